@@ -1,0 +1,3 @@
+//! Vectorized programs, their compiler and a cleartext evaluator.
+
+pub mod stage;

@@ -1,0 +1,168 @@
+//! The compiled form of a program: what the parties execute between two checkpoints.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_math::{Field, MatrixShape};
+use serde::{Deserialize, Serialize};
+
+/// Index into [`Stage::nodes`] or [`Release::nodes`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId(pub u32);
+
+/// Index into [`Stage::openings`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OpeningId(pub u32);
+
+/// Names a secret vector that one stage passes to later stages through a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VariableId(pub u32);
+
+/// What a program does after a checkpoint.
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// Runs another stage.
+    Stage(Stage),
+    /// The checkpoint is the masked result.
+    Release(Release),
+}
+
+/// A static circuit from one checkpoint to the next.
+#[derive(Clone, Debug)]
+pub struct Stage {
+    /// The field of every node.
+    pub field: Field,
+    /// Local computations, in topological order.
+    pub nodes: Vec<Node>,
+    /// Interactive steps, sorted by round. There is at least one, and no round is empty.
+    pub openings: Vec<Opening>,
+    /// Nodes whose elements must all be zero for the integrity check to pass.
+    pub zero_assertions: Vec<NodeId>,
+    /// Masked openings that the next checkpoint keeps, as the value `Opened - Mask`.
+    pub outputs: Vec<(VariableId, OpeningId)>,
+    /// Variables of the previous checkpoint that the next checkpoint keeps.
+    pub retained: Vec<VariableId>,
+}
+
+/// The local computation from the final checkpoint to the shares that recipients get.
+#[derive(Clone, Debug)]
+pub struct Release {
+    /// The field of every node.
+    pub field: Field,
+    /// Local computations, in topological order, without `Input`, `Mask` or `Opened`.
+    pub nodes: Vec<Node>,
+    /// One node per view of the result. Each recipient is entitled to one view.
+    pub views: Vec<NodeId>,
+}
+
+/// A vector that is public or a degree-t sharing. A bit occupies one GF(2^8) element.
+#[derive(Clone, Debug)]
+pub struct Node {
+    /// Number of field elements.
+    pub length: usize,
+    /// How the elements are computed.
+    pub operation: Operation,
+}
+
+/// A local computation.
+#[derive(Clone, Debug)]
+pub enum Operation {
+    /// One public scalar in every element.
+    Constant(u64),
+    /// A public vector.
+    Literal(Bytes),
+    /// Secret elements of a bank's input, starting at element `offset` of the part.
+    Input {
+        /// The input part that holds the elements.
+        source: InputId,
+        /// Index of the first element.
+        offset: usize,
+    },
+    /// A whole secret variable of the previous checkpoint.
+    Variable(VariableId),
+    /// The secret random mask of an opening, available in every round.
+    Mask(OpeningId),
+    /// The public result of an opening, available after its round.
+    Opened(OpeningId),
+    /// The sum of the terms. Each product has at least one public operand.
+    Sum(Vec<Term>),
+    /// Elements of another node, rearranged.
+    Gather {
+        /// The node that is read.
+        source: NodeId,
+        /// The source index of each element.
+        indices: Indices,
+    },
+    /// The elements of several nodes, one node after another.
+    Concatenate(Vec<NodeId>),
+    /// The source as a row-major array `[outer][count][inner]`, summed over the middle axis.
+    SumAxis {
+        /// The node that is read.
+        source: NodeId,
+        /// Length of the axis that is summed.
+        count: usize,
+        /// Number of elements between two summands.
+        inner: usize,
+    },
+}
+
+/// One part of one bank's input bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct InputId {
+    /// Zero-based index of the bank.
+    pub bank: usize,
+    /// Index of the part in the bank's input layout.
+    pub part: usize,
+}
+
+/// The source indices of a [`Operation::Gather`].
+#[derive(Clone, Debug)]
+pub enum Indices {
+    /// A strided view, which covers slices, transpositions and broadcasts.
+    Strided {
+        /// Source index of the first element.
+        offset: usize,
+        /// `(count, stride)` of each axis, outermost first.
+        axes: Vec<(usize, usize)>,
+    },
+    /// One index per element.
+    List(Arc<[u32]>),
+}
+
+/// A summand, of the same length as its sum.
+#[derive(Clone, Copy, Debug)]
+pub enum Term {
+    /// A node times a public scalar.
+    Scaled(u64, NodeId),
+    /// The element-wise product of two nodes.
+    Product(NodeId, NodeId),
+    /// A batch of matrix products.
+    MatrixProduct(NodeId, NodeId, MatrixShape),
+}
+
+/// Opens `sum(terms) + mask + Z`, where `Z` is a degree-2t sharing of zero.
+#[derive(Clone, Debug)]
+pub struct Opening {
+    /// Zero-based round within the stage. The terms depend only on earlier rounds.
+    pub round: usize,
+    /// Number of elements of the sum.
+    pub length: usize,
+    /// The summands. Both operands of a product may be secret.
+    pub terms: Vec<Term>,
+    /// How the sum travels and what the mask consists of.
+    pub encoding: Encoding,
+    /// Whether the mask is omitted. The wire form of all revealed openings of a stage,
+    /// concatenated, is the public output of the stage.
+    pub is_revealed: bool,
+}
+
+/// The wire form of an opening. Bit `i` of a packed vector is bit `i % 8` of byte `i / 8`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encoding {
+    /// The sum and the mask are arbitrary field elements.
+    Elements,
+    /// The sum and the mask are bits, and eight of them travel in one byte.
+    Bits,
+    /// The sum is bytes, and `Mask` and `Opened` have eight bits for each of them.
+    BytesToBits,
+}

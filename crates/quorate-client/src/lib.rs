@@ -1,0 +1,1 @@
+//! Job creation, input submission and result retrieval.

@@ -1,0 +1,1 @@
+//! Counterparty lists, exposure files and result tables.

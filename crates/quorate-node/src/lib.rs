@@ -1,0 +1,1 @@
+//! The party process: event loop, compute pool and durable storage.

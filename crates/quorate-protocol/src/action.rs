@@ -1,0 +1,178 @@
+//! What the state machine asks its caller to do.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::directory::{self, Response};
+use crate::engine;
+use crate::ids::{ClientId, PartyId, PartySet};
+use crate::message::Message;
+use crate::storage::{BlobName, RecordKey, WriteId};
+
+/// An effect for the caller to perform.
+pub enum Action {
+    /// Queues a message. It may be lost, duplicated or overtaken.
+    Send {
+        /// The receivers, never including the sender.
+        receivers: PartySet,
+        /// The message.
+        message: Message,
+        /// Its position in the send queue.
+        delivery: Delivery,
+    },
+    /// Drops queued messages whose tag has this `group` and a sequence in `sequences`.
+    CancelSends {
+        /// The receivers whose queues are affected.
+        receivers: PartySet,
+        /// See [`SendTag::group`].
+        group: u64,
+        /// See [`SendTag::sequence`].
+        sequences: std::ops::Range<u64>,
+    },
+    /// Answers a client. A request may have any number of responses.
+    Respond {
+        /// The connection that carried the request.
+        client: ClientId,
+        /// The response.
+        response: Response,
+    },
+    /// Atomically and durably applies the changes after all earlier ones; `None` deletes a record.
+    WriteRecords {
+        /// Reported to `Party::handle_written`.
+        id: WriteId,
+        /// The changes.
+        records: Vec<(RecordKey, Option<Bytes>)>,
+    },
+    /// Durably writes a blob. Operations on one name are applied in order.
+    WriteBlob {
+        /// Reported to `Party::handle_written`.
+        id: WriteId,
+        /// The blob.
+        name: BlobName,
+        /// Its content.
+        data: Bytes,
+    },
+    /// Reads a blob for `Party::handle_read`, which gets `None` if it is missing or corrupted.
+    ReadBlob(BlobName),
+    /// Deletes a blob, if it exists.
+    DeleteBlob(BlobName),
+    /// Ends `DiskCondition::Damaged` once all earlier record writes are durable.
+    MarkDiskIntact,
+    /// Runs a task off the event loop, and passes its output to `Party::handle_computed`.
+    Compute(Task),
+}
+
+/// The connection and the queue position of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Delivery {
+    /// A small message on the control connection, first in, first out.
+    Control,
+    /// A message on the bulk connection.
+    Bulk {
+        /// The share of the bandwidth that the message competes for.
+        class: TrafficClass,
+        /// Within a class, the lowest value is sent first.
+        priority: u64,
+        /// Makes the message cancellable.
+        tag: Option<SendTag>,
+    },
+}
+
+/// While several classes have queued messages, each gets a fixed share of a bulk connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum TrafficClass {
+    /// Openings of running jobs.
+    Live,
+    /// Checkpoints, opened values and inputs that a lagging party needs for a running job.
+    CatchUp,
+    /// Background repair.
+    Repair,
+}
+
+/// Identifies queued messages for [`Action::CancelSends`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct SendTag {
+    /// Usually the prefix of a digest.
+    pub group: u64,
+    /// The position within the group.
+    pub sequence: u64,
+}
+
+/// A deterministic computation.
+pub struct Task {
+    /// The lowest value runs first.
+    pub priority: u64,
+    /// The computation.
+    pub run: Box<dyn FnOnce() -> TaskOutput + Send>,
+}
+
+/// The output of a [`Task`], by the module that started it.
+pub enum TaskOutput {
+    /// A task of the job directory.
+    Directory(directory::TaskOutput),
+    /// A task of the execution engine.
+    Engine(engine::TaskOutput),
+}
+
+/// The actions that have not been polled yet.
+#[derive(Default)]
+pub struct Outbox {
+    actions: VecDeque<Action>,
+    write_count: u64,
+}
+
+impl Outbox {
+    /// Queues `action`.
+    pub fn push_action(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    /// Takes the oldest action.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Queues `message` for `receivers`.
+    pub fn send_message(&mut self, receivers: PartySet, message: Message, delivery: Delivery) {
+        if !receivers.is_empty() {
+            self.push_action(Action::Send {
+                receivers,
+                message,
+                delivery,
+            });
+        }
+    }
+
+    /// Queues a control message for one party.
+    pub fn send_control(&mut self, receiver: PartyId, message: Message) {
+        self.send_message(PartySet::from_iter([receiver]), message, Delivery::Control);
+    }
+
+    /// Queues a record write and returns its ID.
+    pub fn write_records(&mut self, records: Vec<(RecordKey, Option<Bytes>)>) -> WriteId {
+        let id = self.allocate_write_id();
+        self.push_action(Action::WriteRecords { id, records });
+        id
+    }
+
+    /// Queues a blob write and returns its ID.
+    pub fn write_blob(&mut self, name: BlobName, data: Bytes) -> WriteId {
+        let id = self.allocate_write_id();
+        self.push_action(Action::WriteBlob { id, name, data });
+        id
+    }
+
+    /// Queues a computation.
+    pub fn spawn_task(&mut self, priority: u64, run: impl FnOnce() -> TaskOutput + Send + 'static) {
+        self.push_action(Action::Compute(Task {
+            priority,
+            run: Box::new(run),
+        }));
+    }
+
+    fn allocate_write_id(&mut self) -> WriteId {
+        self.write_count += 1;
+        WriteId(self.write_count)
+    }
+}

@@ -1,0 +1,167 @@
+//! Identifiers of parties, roster members and content.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Zero-based index of a party. Party 0 is displayed as `bank-01`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartyId(pub u8);
+
+impl PartyId {
+    /// Returns the index for use in per-party vectors.
+    pub fn to_index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl fmt::Display for PartyId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "bank-{:02}", self.to_index() + 1)
+    }
+}
+
+/// Index of an organization in the roster. The banks come first, in party order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(pub u16);
+
+/// One authenticated client connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId {
+    /// The organization whose key the client proved.
+    pub member: MemberId,
+    /// Unique among the connections of one party process.
+    pub connection: u64,
+}
+
+/// A set of at most 128 parties.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartySet(u128);
+
+impl PartySet {
+    /// Returns the set of the first `party_count` parties.
+    pub fn with_all(party_count: usize) -> Self {
+        (0..party_count).map(|index| PartyId(index as u8)).collect()
+    }
+
+    /// Adds `party` and returns whether it was new.
+    pub fn insert(&mut self, party: PartyId) -> bool {
+        let is_new = !self.contains(party);
+        self.0 |= Self::get_bit(party);
+        is_new
+    }
+
+    /// Returns the set without `party`.
+    pub fn without(self, party: PartyId) -> Self {
+        Self(self.0 & !Self::get_bit(party))
+    }
+
+    /// Returns whether `party` is in the set.
+    pub fn contains(self, party: PartyId) -> bool {
+        self.0 & Self::get_bit(party) != 0
+    }
+
+    /// Returns the number of parties.
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Returns whether the set has no party.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Iterates in ascending order.
+    pub fn iter(self) -> impl Iterator<Item = PartyId> {
+        let mut remaining = self.0;
+        std::iter::from_fn(move || {
+            let party = (remaining != 0).then(|| PartyId(remaining.trailing_zeros() as u8))?;
+            remaining &= remaining - 1;
+            Some(party)
+        })
+    }
+
+    fn get_bit(party: PartyId) -> u128 {
+        1u128.checked_shl(party.0.into()).unwrap_or(0)
+    }
+}
+
+impl FromIterator<PartyId> for PartySet {
+    fn from_iter<I: IntoIterator<Item = PartyId>>(parties: I) -> Self {
+        Self(
+            parties
+                .into_iter()
+                .fold(0, |bits, party| bits | Self::get_bit(party)),
+        )
+    }
+}
+
+impl std::ops::BitOr for PartySet {
+    type Output = Self;
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl std::ops::BitAnd for PartySet {
+    type Output = Self;
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl std::ops::Sub for PartySet {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+impl fmt::Debug for PartySet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_set()
+            .entries(self.iter().map(|party| party.to_index() + 1))
+            .finish()
+    }
+}
+
+/// A BLAKE3 hash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// Hashes `data`.
+    pub fn from_bytes(data: &[u8]) -> Self {
+        Self(blake3::hash(data).into())
+    }
+
+    /// Hashes the encoding of `value`, separated from other uses by `context`.
+    pub fn from_value(context: &str, value: &impl Serialize) -> Self {
+        Self(blake3::derive_key(context, &encode_value(value)))
+    }
+
+    /// Returns the first eight bytes as an integer.
+    pub fn to_prefix(self) -> u64 {
+        self.0[..8]
+            .iter()
+            .fold(0, |prefix, &byte| prefix << 8 | u64::from(byte))
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        blake3::Hash::from(self.0).fmt(formatter)
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.to_prefix())
+    }
+}
+
+/// Encodes `value` with postcard.
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("protocol types have sequences of known length")
+}

@@ -1,0 +1,10 @@
+//! The party state machine, with no sockets, clock or disk.
+
+pub mod action;
+pub mod context;
+pub mod directory;
+pub mod engine;
+pub mod ids;
+pub mod message;
+pub mod storage;
+pub mod time;

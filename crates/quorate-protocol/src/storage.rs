@@ -1,0 +1,61 @@
+//! The contract between the state machine and its disk.
+//!
+//! Records are small, written in order, and all loaded at start. Blobs are large, written in any
+//! order, and read on demand. Both are checksummed by the storage layer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+
+use crate::ids::Digest;
+
+/// Identifies a write until `Party::handle_written` reports its outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriteId(pub u64);
+
+/// The key of a record. Its first byte names the module that owns it.
+pub type RecordKey = Vec<u8>;
+
+/// The name of a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum BlobName {
+    /// Immutable content whose [`Digest::from_bytes`] is the name.
+    Content(Digest),
+    /// The latest certified checkpoint of the plan with this digest; replaced atomically.
+    Checkpoint(Digest),
+}
+
+/// What the party finds on its disk at start.
+#[derive(Clone, Debug, Default)]
+pub struct StoredState {
+    /// Whether the records can be trusted to be complete.
+    pub condition: DiskCondition,
+    /// Greater than that of every earlier start of this party. Kept outside the data directory.
+    pub incarnation: u64,
+    /// All records whose checksum is valid.
+    pub records: BTreeMap<RecordKey, Bytes>,
+    /// The names of all blobs.
+    pub blobs: BTreeSet<BlobName>,
+}
+
+/// Whether the disk holds every record that the party ever acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskCondition {
+    /// No acknowledged record is missing. This includes the very first start.
+    #[default]
+    Intact,
+    /// The disk was lost, restored or corrupted. Every start reports this condition until
+    /// `Action::MarkDiskIntact` has taken effect.
+    Damaged,
+}
+
+/// Why a write is not durable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    /// The disk has no space for the data. Earlier writes are unaffected.
+    #[error("the disk is full")]
+    DiskFull,
+    /// The operating system reported another error.
+    #[error("the disk write failed: {0}")]
+    Failed(String),
+}

@@ -1,0 +1,32 @@
+//! The time that the caller passes into the state machine.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The period at which the caller invokes `Party::handle_tick`.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Microseconds since the Unix epoch. It never decreases within one process.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Timestamp(pub u64);
+
+impl std::ops::Add<Duration> for Timestamp {
+    type Output = Self;
+    fn add(self, duration: Duration) -> Self {
+        Self(
+            self.0
+                .saturating_add(u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)),
+        )
+    }
+}
+
+/// The difference saturates at zero.
+impl std::ops::Sub for Timestamp {
+    type Output = Duration;
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}

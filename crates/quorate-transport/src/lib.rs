@@ -1,0 +1,1 @@
+//! Prioritized messages over mutual TLS, with optional link emulation.
