@@ -1,0 +1,197 @@
+//! One file per blob: `magic || version: u32 LE || checksum || data`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use quorate_protocol::ids::Digest;
+use quorate_protocol::storage::{BlobName, WriteError};
+
+use super::error::{StorageError, WithPath, to_write_error};
+use super::{FORMAT_VERSION, StorageConfig, StorageStatistics, files};
+
+const MAGIC: &[u8; 4] = b"QBLB";
+const HEADER_SIZE_BYTES: usize = 40;
+const CONTENT_DIRECTORY: &str = "content";
+const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+
+/// Blocking operations on blob files. The caller serializes the operations on each name.
+pub(super) struct BlobFiles {
+    config: StorageConfig,
+    statistics: Arc<StorageStatistics>,
+}
+
+impl BlobFiles {
+    /// Lists the blobs and removes the temporary files of interrupted writes.
+    pub(super) fn open(
+        config: &StorageConfig,
+        statistics: Arc<StorageStatistics>,
+    ) -> Result<(Self, BTreeSet<BlobName>), StorageError> {
+        let mut names = BTreeSet::new();
+        let kinds: [(_, fn(Digest) -> BlobName); 2] = [
+            (CONTENT_DIRECTORY, BlobName::Content),
+            (CHECKPOINT_DIRECTORY, BlobName::Checkpoint),
+        ];
+        for (directory_name, to_name) in kinds {
+            let directory = config.data_directory.join(directory_name);
+            for (digest, size_bytes) in list_blobs(&directory).with_path(&directory)? {
+                names.insert(to_name(digest));
+                statistics
+                    .blob_bytes
+                    .fetch_add(size_bytes, Ordering::Relaxed);
+            }
+        }
+        Ok((
+            Self {
+                config: config.clone(),
+                statistics,
+            },
+            names,
+        ))
+    }
+
+    /// Durably creates or replaces a blob.
+    pub(super) fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
+        self.replace_blob(name, data).map_err(|error| {
+            tracing::warn!(?name, size_bytes = data.len(), %error, "blob write failed");
+            self.statistics
+                .failed_write_count
+                .fetch_add(1, Ordering::Relaxed);
+            to_write_error(&error)
+        })
+    }
+
+    /// Returns the verified content of a blob. A corrupted file is deleted.
+    pub(super) fn read_blob(&self, name: BlobName) -> Option<Bytes> {
+        let mut content = match fs::read(self.get_path(name)) {
+            Ok(content) => Bytes::from(content),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+            Err(error) => {
+                tracing::warn!(?name, %error, "blob read failed");
+                return None;
+            }
+        };
+        let data = content.split_off(HEADER_SIZE_BYTES.min(content.len()));
+        if content == encode_header(compute_checksum(name, &data)) && !is_misnamed(name, &content) {
+            return Some(data);
+        }
+        tracing::warn!(?name, "deleting a blob with an invalid checksum");
+        self.statistics
+            .corrupted_blob_count
+            .fetch_add(1, Ordering::Relaxed);
+        self.delete_blob(name);
+        None
+    }
+
+    /// Deletes a blob. A power loss may undo the deletion.
+    pub(super) fn delete_blob(&self, name: BlobName) {
+        let path = self.get_path(name);
+        let size_bytes = get_file_size(&path);
+        match fs::remove_file(path) {
+            Ok(()) => self.release_bytes(size_bytes),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => tracing::warn!(?name, %error, "blob deletion failed"),
+        }
+    }
+
+    fn replace_blob(&self, name: BlobName, data: &[u8]) -> io::Result<()> {
+        let path = self.get_path(name);
+        let checksum = match name {
+            BlobName::Content(digest) => digest,
+            BlobName::Checkpoint(_) => compute_checksum(name, data),
+        };
+        let old_size_bytes = get_file_size(&path);
+        let size_bytes = (HEADER_SIZE_BYTES + data.len()) as u64;
+        self.reserve_bytes(size_bytes, old_size_bytes)?;
+        files::replace_file(&path, &[&encode_header(checksum), data])
+            .inspect_err(|_| self.release_bytes(size_bytes))?;
+        self.release_bytes(old_size_bytes);
+        self.statistics
+            .written_bytes
+            .fetch_add(size_bytes, Ordering::Relaxed);
+        files::sync_parent(&path)
+    }
+
+    fn reserve_bytes(&self, size_bytes: u64, replaced_bytes: u64) -> io::Result<()> {
+        let refuse = |message: String| io::Error::new(io::ErrorKind::StorageFull, message);
+        let file_system = rustix::fs::statvfs(&self.config.data_directory)?;
+        let free_bytes = file_system.f_bavail.saturating_mul(file_system.f_frsize);
+        let reserve_bytes = self.config.reserve_bytes;
+        if free_bytes.saturating_sub(size_bytes) < reserve_bytes {
+            return Err(refuse(format!(
+                "{free_bytes} bytes are free and reserve_bytes is {reserve_bytes}"
+            )));
+        }
+        let quota_bytes = self.config.quota_bytes.unwrap_or(u64::MAX);
+        self.statistics
+            .blob_bytes
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |used_bytes| {
+                Some(used_bytes + size_bytes)
+                    .filter(|total| total.saturating_sub(replaced_bytes) <= quota_bytes)
+            })
+            .map(drop)
+            .map_err(|used_bytes| {
+                refuse(format!(
+                    "{used_bytes} bytes are used and quota_bytes is {quota_bytes}"
+                ))
+            })
+    }
+
+    /// Saturates, because a file may have been changed by another program.
+    fn release_bytes(&self, size_bytes: u64) {
+        let subtract = |used_bytes: u64| used_bytes.saturating_sub(size_bytes);
+        self.statistics
+            .blob_bytes
+            .update(Ordering::Relaxed, Ordering::Relaxed, subtract);
+    }
+
+    fn get_path(&self, name: BlobName) -> PathBuf {
+        let (directory_name, digest) = match name {
+            BlobName::Content(digest) => (CONTENT_DIRECTORY, digest),
+            BlobName::Checkpoint(digest) => (CHECKPOINT_DIRECTORY, digest),
+        };
+        self.config
+            .data_directory
+            .join(directory_name)
+            .join(digest.to_string())
+    }
+}
+
+fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64)>> {
+    files::create_directory(directory)?;
+    let mut blobs = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.path().extension() == Some(files::TEMPORARY_EXTENSION.as_ref()) {
+            fs::remove_file(entry.path())?;
+        } else if let Ok(hash) = blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) {
+            blobs.push((Digest(hash.into()), entry.metadata()?.len()));
+        }
+    }
+    // A killed process may have renamed a file without syncing the directory.
+    fs::File::open(directory)?.sync_all()?;
+    Ok(blobs)
+}
+
+fn get_file_size(path: &Path) -> u64 {
+    fs::metadata(path).map_or(0, |metadata| metadata.len())
+}
+
+fn compute_checksum(name: BlobName, data: &[u8]) -> Digest {
+    match name {
+        BlobName::Content(_) => Digest::from_bytes(data),
+        BlobName::Checkpoint(plan) => Digest(blake3::keyed_hash(&plan.0, data).into()),
+    }
+}
+
+fn is_misnamed(name: BlobName, header: &[u8]) -> bool {
+    matches!(name, BlobName::Content(digest) if !header.ends_with(&digest.0))
+}
+
+fn encode_header(checksum: Digest) -> Vec<u8> {
+    [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &checksum.0].concat()
+}

@@ -1,0 +1,126 @@
+//! Schedules blob operations: in order for one name, concurrently for different names.
+//!
+//! Reads, checkpoint writes and content writes have threads of their own, so none waits for another.
+
+use std::collections::VecDeque;
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorate_protocol::storage::{BlobName, WriteError, WriteId};
+
+use super::blob_files::BlobFiles;
+use super::{EventSink, StorageEvent};
+use crate::pool::PriorityPool;
+
+const READ_THREAD_COUNT: usize = 2;
+/// Writers mostly wait for `fsync`, and concurrent calls share one file system journal commit.
+const WRITE_THREAD_COUNT: usize = 4;
+/// A write is refused while this much data of its kind waits for the disk.
+const MAX_QUEUED_BYTES: usize = 2 << 30;
+
+/// An operation on one blob.
+pub(super) enum BlobOperation {
+    Write(WriteId, Bytes),
+    Read,
+    Delete,
+}
+
+/// The queued operations and their threads.
+pub(super) struct BlobQueue {
+    files: BlobFiles,
+    sink: EventSink,
+    /// Has an entry for each name with a started operation: the operations that wait for it.
+    waiting: Mutex<BTreeMap<BlobName, VecDeque<BlobOperation>>>,
+    readers: PriorityPool,
+    content_writers: Writers,
+    checkpoint_writers: Writers,
+}
+
+struct Writers {
+    pool: PriorityPool,
+    queued_bytes: AtomicUsize,
+}
+
+impl BlobQueue {
+    /// Starts the threads.
+    pub(super) fn start(files: BlobFiles, sink: EventSink) -> io::Result<Arc<Self>> {
+        let start_writers = |name| {
+            PriorityPool::new(name, WRITE_THREAD_COUNT).map(|pool| Writers {
+                pool,
+                queued_bytes: AtomicUsize::new(0),
+            })
+        };
+        Ok(Arc::new(Self {
+            files,
+            sink,
+            waiting: Mutex::default(),
+            readers: PriorityPool::new("blob-read", READ_THREAD_COUNT)?,
+            content_writers: start_writers("blob-content")?,
+            checkpoint_writers: start_writers("blob-checkpoint")?,
+        }))
+    }
+
+    /// Runs `operation` after the earlier operations on `name`.
+    pub(super) fn submit_operation(self: &Arc<Self>, name: BlobName, operation: BlobOperation) {
+        if let BlobOperation::Write(id, data) = &operation {
+            let queued_bytes = &self.get_writers(name).queued_bytes;
+            if queued_bytes.load(Ordering::Relaxed) > MAX_QUEUED_BYTES {
+                let cause = format!("more than {MAX_QUEUED_BYTES} bytes wait for the disk");
+                return (self.sink)(StorageEvent::Written(*id, Err(WriteError::Failed(cause))));
+            }
+            queued_bytes.fetch_add(data.len(), Ordering::Relaxed);
+        }
+        match self.waiting.lock().entry(name) {
+            Entry::Occupied(mut entry) => entry.get_mut().push_back(operation),
+            Entry::Vacant(entry) => {
+                entry.insert(VecDeque::new());
+                self.start_operation(name, operation);
+            }
+        }
+    }
+
+    fn start_operation(self: &Arc<Self>, name: BlobName, operation: BlobOperation) {
+        let (pool, priority) = match operation {
+            BlobOperation::Read => (&self.readers, 0),
+            // Deletions go first, because they free the space that writes may need.
+            BlobOperation::Delete => (&self.get_writers(name).pool, 0),
+            BlobOperation::Write(..) => (&self.get_writers(name).pool, 1),
+        };
+        let queue = Arc::clone(self);
+        pool.spawn_task(priority, move || {
+            queue.run_operation(name, operation);
+            let mut waiting = queue.waiting.lock();
+            match waiting.get_mut(&name).and_then(VecDeque::pop_front) {
+                Some(next_operation) => queue.start_operation(name, next_operation),
+                None => drop(waiting.remove(&name)),
+            }
+        });
+    }
+
+    fn run_operation(&self, name: BlobName, operation: BlobOperation) {
+        match operation {
+            BlobOperation::Write(id, data) => {
+                let result = self.files.write_blob(name, &data);
+                self.get_writers(name)
+                    .queued_bytes
+                    .fetch_sub(data.len(), Ordering::Relaxed);
+                (self.sink)(StorageEvent::Written(id, result));
+            }
+            BlobOperation::Read => {
+                (self.sink)(StorageEvent::Read(name, self.files.read_blob(name)))
+            }
+            BlobOperation::Delete => self.files.delete_blob(name),
+        }
+    }
+
+    fn get_writers(&self, name: BlobName) -> &Writers {
+        match name {
+            BlobName::Content(_) => &self.content_writers,
+            BlobName::Checkpoint(_) => &self.checkpoint_writers,
+        }
+    }
+}

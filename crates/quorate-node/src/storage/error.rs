@@ -1,0 +1,60 @@
+//! Storage errors.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use quorate_protocol::storage::WriteError;
+
+use super::FORMAT_VERSION;
+
+/// Why the storage cannot be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The operating system reported an error.
+    #[error("cannot access {}: {cause}", path.display())]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The error.
+        cause: io::Error,
+    },
+    /// Another process holds the lock.
+    #[error("{} is locked: another process runs this party", .0.display())]
+    Locked(PathBuf),
+    /// The file was written by another party, or in another cluster.
+    #[error("{} belongs to another party or another cluster", .0.display())]
+    ForeignOwner(PathBuf),
+    /// The file was written in another format.
+    #[error("{} has format version {version}; this release reads version {FORMAT_VERSION}", path.display())]
+    UnsupportedVersion {
+        /// The file.
+        path: PathBuf,
+        /// Its version.
+        version: u32,
+    },
+    /// A restored backup would include the state file and could not be detected.
+    #[error("state_file {} must be outside data_directory", .0.display())]
+    StateInsideData(PathBuf),
+}
+
+/// Attaches a path to an I/O error.
+pub(super) trait WithPath<T> {
+    fn with_path(self, path: &Path) -> Result<T, StorageError>;
+}
+
+impl<T> WithPath<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T, StorageError> {
+        self.map_err(|cause| StorageError::Io {
+            path: path.to_owned(),
+            cause,
+        })
+    }
+}
+
+/// Classifies the error of a write for the state machine.
+pub(super) fn to_write_error(error: &io::Error) -> WriteError {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => WriteError::DiskFull,
+        _ => WriteError::Failed(error.to_string()),
+    }
+}

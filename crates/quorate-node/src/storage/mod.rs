@@ -1,0 +1,160 @@
+//! Durable storage of one party: a record log, blob files, and a state file outside the data
+//! directory that detects a lost or restored disk. `docs/storage.md` describes the formats.
+
+mod blob_files;
+mod blob_queue;
+mod error;
+mod files;
+mod frame;
+mod record_log;
+mod record_store;
+mod state_file;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use bytes::Bytes;
+use quorate_protocol::ids::Digest;
+use quorate_protocol::storage::{BlobName, RecordKey, StoredState, WriteError, WriteId};
+use serde::{Deserialize, Serialize};
+
+use blob_files::BlobFiles;
+use blob_queue::{BlobOperation, BlobQueue};
+pub use error::StorageError;
+use error::WithPath;
+pub use files::lock_file;
+use record_store::{RecordCommand, RecordStore, RecordWriter};
+
+/// The version of all formats in the data directory and of the state file.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// Where a party stores its data, and how much. The `[storage]` table of `party.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// Holds the records and the blobs.
+    pub data_directory: PathBuf,
+    /// Holds the incarnation and the write counter. It must not be part of a backup of
+    /// `data_directory`.
+    pub state_file: PathBuf,
+    /// A blob is refused if it would leave less free space than this, so that records still fit.
+    pub reserve_bytes: u64,
+    /// A blob is refused if it would take the size of all blobs above this.
+    pub quota_bytes: Option<u64>,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            data_directory: "data".into(),
+            state_file: "party.state".into(),
+            reserve_bytes: 64 << 20,
+            quota_bytes: None,
+        }
+    }
+}
+
+/// The completion of a storage operation.
+#[derive(Debug, PartialEq, Eq)]
+pub enum StorageEvent {
+    /// A write is durable, or has failed.
+    Written(WriteId, Result<(), WriteError>),
+    /// The content of a blob, or `None` if it is missing or corrupted.
+    Read(BlobName, Option<Bytes>),
+}
+
+/// Counters since the start of the process.
+#[derive(Debug, Default)]
+pub struct StorageStatistics {
+    /// Bytes written to all files.
+    pub written_bytes: AtomicU64,
+    /// The current size of all blob files.
+    pub blob_bytes: AtomicU64,
+    /// Group commits of the record log.
+    pub commit_count: AtomicU64,
+    /// Writes that were refused or failed.
+    pub failed_write_count: AtomicU64,
+    /// Blobs whose checksum did not match when they were read.
+    pub corrupted_blob_count: AtomicU64,
+    /// Whether the records are not known to be complete.
+    pub is_damaged: AtomicBool,
+}
+
+type EventSink = Arc<dyn Fn(StorageEvent) + Send + Sync>;
+type RecordChanges = Vec<(RecordKey, Option<Bytes>)>;
+
+/// The open storage. Operations return at once and complete on background threads.
+///
+/// Dropping it completes the queued record writes.
+pub struct Storage {
+    records: RecordWriter,
+    blobs: Arc<BlobQueue>,
+    statistics: Arc<StorageStatistics>,
+    _directory_lock: File,
+}
+
+impl Storage {
+    /// Locks and loads the storage, and durably takes a new incarnation.
+    ///
+    /// `owner` identifies the cluster and the party; files of another owner are refused.
+    /// `handle_event` is called on the storage threads and must not block.
+    pub fn open(
+        config: &StorageConfig,
+        owner: Digest,
+        handle_event: impl Fn(StorageEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, StoredState), StorageError> {
+        let directory = &config.data_directory;
+        files::create_directory(directory).with_path(directory)?;
+        let directory_lock = File::open(directory).with_path(directory)?;
+        lock_file(&directory_lock, directory)?;
+
+        let sink: EventSink = Arc::new(handle_event);
+        let statistics = Arc::<StorageStatistics>::default();
+        let (record_store, mut stored) = RecordStore::open(config, owner, Arc::clone(&statistics))?;
+        let (blob_files, blob_names) = BlobFiles::open(config, Arc::clone(&statistics))?;
+        stored.blobs = blob_names;
+        let storage = Self {
+            records: RecordWriter::start(record_store, Arc::clone(&sink)).with_path(directory)?,
+            blobs: BlobQueue::start(blob_files, sink).with_path(directory)?,
+            statistics,
+            _directory_lock: directory_lock,
+        };
+        Ok((storage, stored))
+    }
+
+    /// Atomically applies `changes` after all earlier ones; `None` deletes a record.
+    pub fn write_records(&self, id: WriteId, changes: RecordChanges) {
+        self.records
+            .submit_command(RecordCommand::Write(id, changes));
+    }
+
+    /// Ends the damaged condition once all earlier record writes are durable.
+    pub fn mark_intact(&self) {
+        self.records.submit_command(RecordCommand::MarkIntact);
+    }
+
+    /// Creates or atomically replaces a blob.
+    pub fn write_blob(&self, id: WriteId, name: BlobName, data: Bytes) {
+        self.blobs
+            .submit_operation(name, BlobOperation::Write(id, data));
+    }
+
+    /// Reads and verifies a blob.
+    pub fn read_blob(&self, name: BlobName) {
+        self.blobs.submit_operation(name, BlobOperation::Read);
+    }
+
+    /// Deletes a blob, if it exists.
+    pub fn delete_blob(&self, name: BlobName) {
+        self.blobs.submit_operation(name, BlobOperation::Delete);
+    }
+
+    /// Returns the live counters.
+    pub fn get_statistics(&self) -> Arc<StorageStatistics> {
+        Arc::clone(&self.statistics)
+    }
+}

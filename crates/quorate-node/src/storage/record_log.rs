@@ -1,0 +1,207 @@
+//! The record log: a header frame, then one frame per commit, then preallocated space.
+//!
+//! Loading stops at the first invalid frame. Whatever happened to the file, the result is therefore
+//! the exact state after some earlier commit, and its position says after which.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use quorate_protocol::ids::Digest;
+use quorate_protocol::storage::RecordKey;
+use serde::{Deserialize, Serialize};
+
+use super::error::{StorageError, WithPath};
+use super::frame::{self, Checksum};
+use super::{RecordChanges, StorageStatistics, files};
+
+/// The file grows by this many zero bytes at a time. A commit then overwrites allocated blocks, so
+/// its `fdatasync` needs no file system journal commit, which would wait for blob writes.
+const GROWTH_BYTES: usize = 256 << 10;
+/// The log is compacted when it exceeds twice the size of the live records by this much.
+pub(super) const COMPACTION_SLACK_BYTES: u64 = 4 << 20;
+
+/// Orders all commits that a party ever made, across lost and restored disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct LogPosition {
+    /// The incarnation that made the commit.
+    pub incarnation: u64,
+    /// Increases with each commit of that incarnation.
+    pub sequence: u64,
+}
+
+/// The records and their file.
+pub(super) struct RecordLog {
+    path: PathBuf,
+    owner: Digest,
+    statistics: Arc<StorageStatistics>,
+    records: BTreeMap<RecordKey, Bytes>,
+    live_bytes: u64,
+    position: LogPosition,
+    /// `None` if the file must be rewritten from `records` before the next commit.
+    tail: Option<Tail>,
+}
+
+/// Where the next frame goes.
+struct Tail {
+    file: File,
+    chain: Checksum,
+    used_bytes: u64,
+    allocated_bytes: u64,
+}
+
+impl RecordLog {
+    /// Loads the longest valid prefix of the log at `path`, and makes it durable.
+    pub(super) fn open(
+        path: PathBuf,
+        owner: Digest,
+        statistics: Arc<StorageStatistics>,
+    ) -> Result<Self, StorageError> {
+        let mut file = files::open_private_file(&path).with_path(&path)?;
+        let mut content = Vec::new();
+        file.read_to_end(&mut content).with_path(&path)?;
+        let mut input = content.as_slice();
+        let header = frame::decode_header(&mut input, owner, &path)?;
+        let mut log = Self {
+            path,
+            owner,
+            statistics,
+            records: BTreeMap::new(),
+            live_bytes: 0,
+            position: LogPosition::default(),
+            tail: None,
+        };
+        if let Some(mut chain) = header {
+            while let Some((position, changes)) = frame::decode_frame(&mut input, &mut chain) {
+                log.apply_changes(position, changes);
+            }
+            // A killed process may have left its last commit in the page cache only.
+            file.sync_all()
+                .and_then(|()| files::sync_parent(&log.path))
+                .with_path(&log.path)?;
+            log.tail = Some(Tail {
+                file,
+                chain,
+                used_bytes: (content.len() - input.len()) as u64,
+                allocated_bytes: content.len() as u64,
+            });
+        }
+        Ok(log)
+    }
+
+    /// Returns the records after the last commit.
+    pub(super) fn get_records(&self) -> &BTreeMap<RecordKey, Bytes> {
+        &self.records
+    }
+
+    /// Returns the position of the last commit.
+    pub(super) fn get_position(&self) -> LogPosition {
+        self.position
+    }
+
+    /// Atomically and durably applies `changes`.
+    pub(super) fn commit_changes(
+        &mut self,
+        position: LogPosition,
+        changes: RecordChanges,
+    ) -> io::Result<()> {
+        let mut tail = match self.tail.take() {
+            Some(tail) => tail,
+            None => self
+                .write_snapshot()
+                .and_then(|tail| files::sync_parent(&self.path).map(|()| tail))?,
+        };
+        let (mut encoded, mut chain) = (Vec::new(), tail.chain);
+        frame::encode_frame(&mut encoded, &mut chain, &(position, &changes));
+        let end_bytes = tail.used_bytes + encoded.len() as u64;
+        if let Err(error) = self.allocate_space(&mut tail, end_bytes) {
+            self.tail = Some(tail);
+            return Err(error);
+        }
+        // After a failed `fdatasync` the kernel may drop the dirty pages and report the next call as
+        // a success. An error here therefore leaves `self.tail` empty, and the file is rewritten.
+        tail.file.write_all_at(&encoded, tail.used_bytes)?;
+        tail.file.sync_data()?;
+        self.count_written_bytes(encoded.len());
+        self.tail = Some(Tail {
+            chain,
+            used_bytes: end_bytes,
+            ..tail
+        });
+        self.apply_changes(position, changes);
+        Ok(())
+    }
+
+    /// Rewrites the file without superseded records, if they dominate it.
+    pub(super) fn compact_if_needed(&mut self) -> io::Result<()> {
+        let limit_bytes = 2 * self.live_bytes + COMPACTION_SLACK_BYTES;
+        if self
+            .tail
+            .as_ref()
+            .is_some_and(|tail| tail.used_bytes > limit_bytes)
+        {
+            let tail = self.write_snapshot()?;
+            self.tail = None;
+            files::sync_parent(&self.path)?;
+            self.tail = Some(tail);
+        }
+        Ok(())
+    }
+
+    fn allocate_space(&self, tail: &mut Tail, end_bytes: u64) -> io::Result<()> {
+        while tail.allocated_bytes < end_bytes {
+            let written_bytes = tail
+                .file
+                .write_at(&vec![0; GROWTH_BYTES], tail.allocated_bytes)?;
+            if written_bytes == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            tail.allocated_bytes += written_bytes as u64;
+            self.count_written_bytes(written_bytes);
+        }
+        Ok(())
+    }
+
+    fn write_snapshot(&self) -> io::Result<Tail> {
+        let (mut content, mut chain) = frame::encode_header(self.owner);
+        let changes: Vec<_> = self
+            .records
+            .iter()
+            .map(|(key, value)| (key, Some(value)))
+            .collect();
+        frame::encode_frame(&mut content, &mut chain, &(self.position, changes));
+        let file = files::replace_file(&self.path, &[&content])?;
+        self.count_written_bytes(content.len());
+        Ok(Tail {
+            file,
+            chain,
+            used_bytes: content.len() as u64,
+            allocated_bytes: content.len() as u64,
+        })
+    }
+
+    fn apply_changes(&mut self, position: LogPosition, changes: RecordChanges) {
+        self.position = position;
+        for (key, value) in changes {
+            if let Some(old_value) = self.records.remove(&key) {
+                self.live_bytes -= (key.len() + old_value.len()) as u64;
+            }
+            if let Some(value) = value {
+                self.live_bytes += (key.len() + value.len()) as u64;
+                // The copy keeps a slice from retaining the larger buffer that it points into.
+                self.records.insert(key, Bytes::copy_from_slice(&value));
+            }
+        }
+    }
+
+    fn count_written_bytes(&self, size_bytes: usize) {
+        self.statistics
+            .written_bytes
+            .fetch_add(size_bytes as u64, Ordering::Relaxed);
+    }
+}

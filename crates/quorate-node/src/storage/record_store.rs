@@ -1,0 +1,204 @@
+//! Group commit of records, and detection of a log that lacks acknowledged commits.
+//!
+//! A commit goes to the log first and to the write counter second, and is acknowledged after both.
+//! A crash in between leaves the log ahead of the counter, which is harmless. A log behind the
+//! counter was lost, restored or corrupted.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use crossbeam_channel::{Receiver, Sender};
+use quorate_protocol::ids::Digest;
+use quorate_protocol::storage::{DiskCondition, StoredState, WriteId};
+
+use super::error::{StorageError, WithPath, to_write_error};
+use super::record_log::{LogPosition, RecordLog};
+use super::state_file::{LoadedState, PartyState, SLOT_SIZE_BYTES, StateFile};
+use super::{EventSink, RecordChanges, StorageConfig, StorageEvent, StorageStatistics};
+
+const LOG_FILE_NAME: &str = "records.log";
+/// Submitting blocks while this many commands wait for the disk.
+const MAX_QUEUED_COMMAND_COUNT: usize = 16_384;
+
+/// A request to the writer thread.
+pub(super) enum RecordCommand {
+    Write(WriteId, RecordChanges),
+    MarkIntact,
+}
+
+/// The record log and the state file.
+pub(super) struct RecordStore {
+    log: RecordLog,
+    state_file: StateFile,
+    state: PartyState,
+    sequence: u64,
+    /// Whether a write has failed since the last `MarkIntact`.
+    has_failed_write: bool,
+    statistics: Arc<StorageStatistics>,
+}
+
+impl RecordStore {
+    /// Loads the records, judges their condition and takes a new incarnation.
+    pub(super) fn open(
+        config: &StorageConfig,
+        owner: Digest,
+        statistics: Arc<StorageStatistics>,
+    ) -> Result<(Self, StoredState), StorageError> {
+        let (directory, state_path) = (&config.data_directory, &config.state_file);
+        let (mut state_file, loaded) = StateFile::open(state_path, owner)?;
+        let canonical_directory = directory.canonicalize().with_path(directory)?;
+        if state_path
+            .canonicalize()
+            .with_path(state_path)?
+            .starts_with(canonical_directory)
+        {
+            return Err(StorageError::StateInsideData(state_path.clone()));
+        }
+        let log = RecordLog::open(
+            directory.join(LOG_FILE_NAME),
+            owner,
+            Arc::clone(&statistics),
+        )?;
+        let state = derive_start_state(loaded, log.get_position());
+        state_file.write_all_slots(state).with_path(state_path)?;
+        statistics
+            .is_damaged
+            .store(state.is_damaged, Ordering::Relaxed);
+
+        let stored = StoredState {
+            condition: if state.is_damaged {
+                DiskCondition::Damaged
+            } else {
+                DiskCondition::Intact
+            },
+            incarnation: state.incarnation,
+            records: log.get_records().clone(),
+            ..StoredState::default()
+        };
+        let store = Self {
+            log,
+            state_file,
+            state,
+            sequence: 0,
+            has_failed_write: false,
+            statistics,
+        };
+        Ok((store, stored))
+    }
+
+    fn run_commands(mut self, commands: &Receiver<RecordCommand>, sink: &EventSink) {
+        while let Ok(first) = commands.recv() {
+            let (mut ids, mut changes, mut is_marked_intact) = (Vec::new(), Vec::new(), false);
+            for command in std::iter::once(first).chain(commands.try_iter().take(commands.len())) {
+                match command {
+                    RecordCommand::Write(id, command_changes) => {
+                        ids.push(id);
+                        changes.extend(command_changes);
+                    }
+                    // The failed write may have been part of the recovery, so the next start repeats it.
+                    RecordCommand::MarkIntact => {
+                        is_marked_intact |= !std::mem::take(&mut self.has_failed_write)
+                    }
+                }
+            }
+            let result = self
+                .commit_changes(changes, is_marked_intact)
+                .map_err(|error| {
+                    tracing::warn!(%error, write_count = ids.len(), "record commit failed");
+                    self.statistics
+                        .failed_write_count
+                        .fetch_add(ids.len() as u64, Ordering::Relaxed);
+                    self.has_failed_write = true;
+                    to_write_error(&error)
+                });
+            for id in ids {
+                sink(StorageEvent::Written(id, result.clone()));
+            }
+            if let Err(error) = self.log.compact_if_needed() {
+                tracing::warn!(%error, "record log compaction failed");
+            }
+        }
+    }
+
+    fn commit_changes(&mut self, changes: RecordChanges, is_marked_intact: bool) -> io::Result<()> {
+        self.sequence += 1;
+        let position = LogPosition {
+            incarnation: self.state.incarnation,
+            sequence: self.sequence,
+        };
+        self.log.commit_changes(position, changes)?;
+        self.state.position = position;
+        self.state.is_damaged &= !is_marked_intact;
+        self.state_file.write_state(self.state)?;
+
+        self.statistics
+            .is_damaged
+            .store(self.state.is_damaged, Ordering::Relaxed);
+        self.statistics.commit_count.fetch_add(1, Ordering::Relaxed);
+        self.statistics
+            .written_bytes
+            .fetch_add(SLOT_SIZE_BYTES as u64, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+fn derive_start_state(loaded: LoadedState, log_position: LogPosition) -> PartyState {
+    let (previous, is_counter_lost) = match loaded {
+        LoadedState::Valid(state) => (state, false),
+        LoadedState::Empty => (
+            PartyState::default(),
+            log_position != LogPosition::default(),
+        ),
+        LoadedState::Corrupted => (PartyState::default(), true),
+    };
+    // The clock keeps incarnations increasing when the state file is lost together with the data.
+    let clock_ms = SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_millis();
+    PartyState {
+        incarnation: (previous.incarnation.max(log_position.incarnation) + 1).max(clock_ms as u64),
+        position: previous.position.max(log_position),
+        is_damaged: previous.is_damaged || is_counter_lost || log_position < previous.position,
+    }
+}
+
+/// The thread that owns the [`RecordStore`]. Dropping it completes the queued commands.
+pub(super) struct RecordWriter {
+    running: Option<(Sender<RecordCommand>, JoinHandle<()>)>,
+}
+
+impl RecordWriter {
+    /// Starts the thread.
+    pub(super) fn start(store: RecordStore, sink: EventSink) -> io::Result<Self> {
+        let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_COMMAND_COUNT);
+        let thread = std::thread::Builder::new()
+            .name("records".to_owned())
+            .spawn(move || store.run_commands(&receiver, &sink))?;
+        Ok(Self {
+            running: Some((sender, thread)),
+        })
+    }
+
+    /// Queues `command` for the next group commit.
+    pub(super) fn submit_command(&self, command: RecordCommand) {
+        if let Some((sender, _)) = &self.running {
+            sender
+                .send(command)
+                .expect("the writer thread runs until the sender is dropped");
+        }
+    }
+}
+
+impl Drop for RecordWriter {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.running.take() {
+            drop(sender);
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+    }
+}
