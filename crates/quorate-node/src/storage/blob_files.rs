@@ -16,8 +16,6 @@ use super::{FORMAT_VERSION, StorageConfig, StorageStatistics, files};
 
 const MAGIC: &[u8; 4] = b"QBLB";
 const HEADER_SIZE_BYTES: usize = 40;
-const CONTENT_DIRECTORY: &str = "content";
-const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 
 /// Blocking operations on blob files. The caller serializes the operations on each name.
 pub(super) struct BlobFiles {
@@ -32,12 +30,10 @@ impl BlobFiles {
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, BTreeSet<BlobName>), StorageError> {
         let mut names = BTreeSet::new();
-        let kinds: [(_, fn(Digest) -> BlobName); 2] = [
-            (CONTENT_DIRECTORY, BlobName::Content),
-            (CHECKPOINT_DIRECTORY, BlobName::Checkpoint),
-        ];
-        for (directory_name, to_name) in kinds {
-            let directory = config.data_directory.join(directory_name);
+        for to_name in [BlobName::Content, BlobName::Checkpoint] {
+            let directory = config
+                .data_directory
+                .join(split_name(to_name(Digest::default())).0);
             for (digest, size_bytes) in list_blobs(&directory).with_path(&directory)? {
                 names.insert(to_name(digest));
                 statistics
@@ -150,14 +146,19 @@ impl BlobFiles {
     }
 
     fn get_path(&self, name: BlobName) -> PathBuf {
-        let (directory_name, digest) = match name {
-            BlobName::Content(digest) => (CONTENT_DIRECTORY, digest),
-            BlobName::Checkpoint(digest) => (CHECKPOINT_DIRECTORY, digest),
-        };
+        let (directory_name, digest) = split_name(name);
         self.config
             .data_directory
             .join(directory_name)
             .join(digest.to_string())
+    }
+}
+
+/// Returns the directory and the file name of a blob.
+fn split_name(name: BlobName) -> (&'static str, Digest) {
+    match name {
+        BlobName::Content(digest) => ("content", digest),
+        BlobName::Checkpoint(digest) => ("checkpoints", digest),
     }
 }
 

@@ -1,0 +1,311 @@
+//! Records, and the detection of lost, restored and corrupted disks.
+
+use std::fs;
+use std::sync::atomic::Ordering;
+
+use quorate_protocol::storage::DiskCondition::{Damaged, Intact};
+
+use super::super::record_log::{COMPACTION_SLACK_BYTES, LogPosition, RecordLog};
+use super::super::state_file::{PartyState, SLOT_SIZE_BYTES, StateFile};
+use super::*;
+
+fn get_used_log_size(disk: &Disk) -> usize {
+    fs::read(disk.get_log_path())
+        .unwrap()
+        .iter()
+        .rposition(|&byte| byte != 0)
+        .unwrap()
+        + 1
+}
+
+#[test]
+fn writes_apply_in_order_and_survive_a_restart() {
+    let disk = Disk::new();
+    let run = disk.open();
+    assert_eq!(run.stored.condition, Intact);
+    let first_incarnation = run.stored.incarnation;
+    for index in 0..1000 {
+        let changes = vec![
+            (b"last".into(), Some(index.to_string().into())),
+            (b"deleted".into(), (index < 999).then(Bytes::new)),
+        ];
+        run.storage.write_records(WriteId(index), changes);
+    }
+    for index in 0..1000 {
+        assert_eq!(
+            run.receive_event(),
+            StorageEvent::Written(WriteId(index), Ok(()))
+        );
+    }
+    drop(run);
+    let run = disk.open();
+    assert_eq!(run.stored.condition, Intact);
+    assert!(run.stored.incarnation > first_incarnation);
+    assert_eq!(
+        (run.get_record("last"), run.get_record("deleted")),
+        (Some("999"), None)
+    );
+}
+
+#[test]
+fn a_lost_disk_stays_damaged_until_it_is_marked_intact() {
+    let disk = Disk::new();
+    disk.open().write_record("vote", "a");
+    fs::remove_dir_all(&disk.config.data_directory).unwrap();
+    for _ in 0..2 {
+        let run = disk.open();
+        assert_eq!(run.stored.condition, Damaged);
+        run.write_record("recovered", "b");
+    }
+    disk.open().storage.mark_intact();
+    assert_eq!(disk.open().stored.condition, Intact);
+}
+
+#[test]
+fn a_backup_taken_while_the_party_ran_is_damaged_after_one_more_commit() {
+    let disk = Disk::new();
+    let run = disk.open();
+    run.write_record("vote", "a");
+    let backup = fs::read(disk.get_log_path()).unwrap();
+    run.write_record("vote", "b");
+    drop(run);
+    fs::write(disk.get_log_path(), backup).unwrap();
+    let run = disk.open();
+    assert_eq!(
+        (run.stored.condition, run.get_record("vote")),
+        (Damaged, Some("a"))
+    );
+}
+
+#[test]
+fn a_backup_with_more_commits_from_before_a_recovery_is_damaged() {
+    let disk = Disk::new();
+    let run = disk.open();
+    (0..5).for_each(|_| run.write_record("vote", "a"));
+    drop(run);
+    let backup = fs::read(disk.get_log_path()).unwrap();
+    fs::remove_dir_all(&disk.config.data_directory).unwrap();
+    disk.open().storage.mark_intact();
+    fs::write(disk.get_log_path(), backup).unwrap();
+    assert_eq!(disk.open().stored.condition, Damaged);
+}
+
+#[test]
+fn a_crash_at_any_byte_of_a_commit_is_not_damage() {
+    let disk = Disk::new();
+    let run = disk.open();
+    run.write_record("vote", "a");
+    let (state_before, size_before) = (
+        fs::read(&disk.config.state_file).unwrap(),
+        get_used_log_size(&disk),
+    );
+    run.write_record("vote", "b");
+    drop(run);
+    let (log_after, size_after) = (
+        fs::read(disk.get_log_path()).unwrap(),
+        get_used_log_size(&disk),
+    );
+    for written_size in size_before..=size_after {
+        fs::write(&disk.config.state_file, &state_before).unwrap();
+        fs::write(
+            disk.get_log_path(),
+            [&log_after[..written_size], &[0; 64]].concat(),
+        )
+        .unwrap();
+        let run = disk.open();
+        let expected = if written_size == size_after { "b" } else { "a" };
+        assert_eq!(
+            (run.stored.condition, run.get_record("vote")),
+            (Intact, Some(expected))
+        );
+    }
+}
+
+#[test]
+fn a_commit_that_was_loaded_once_must_not_disappear() {
+    let disk = Disk::new();
+    let run = disk.open();
+    run.write_record("vote", "a");
+    let (state_before, log_before) = (
+        fs::read(&disk.config.state_file).unwrap(),
+        fs::read(disk.get_log_path()).unwrap(),
+    );
+    run.write_record("vote", "b");
+    drop(run);
+    fs::write(&disk.config.state_file, state_before).unwrap();
+    assert_eq!(disk.open().get_record("vote"), Some("b"));
+    fs::write(disk.get_log_path(), log_before).unwrap();
+    assert_eq!(disk.open().stored.condition, Damaged);
+}
+
+#[test]
+fn corruption_of_any_byte_of_the_log_is_damage_and_yields_an_earlier_state() {
+    let disk = Disk::new();
+    let run = disk.open();
+    run.write_record("vote", "a");
+    run.write_record("vote", "b");
+    drop(run);
+    let state = fs::read(&disk.config.state_file).unwrap();
+    let mut log = fs::read(disk.get_log_path()).unwrap();
+    let used_size = get_used_log_size(&disk);
+    log.truncate(used_size + 64);
+    for offset in 0..used_size {
+        fs::write(&disk.config.state_file, &state).unwrap();
+        fs::write(disk.get_log_path(), &log).unwrap();
+        flip_bit(&disk.get_log_path(), offset);
+        let run = disk.open();
+        assert_eq!(run.stored.condition, Damaged, "offset {offset}");
+        assert!(matches!(run.get_record("vote"), None | Some("a")));
+    }
+    let run = disk.open();
+    run.write_record("vote", "c");
+    run.storage.mark_intact();
+    drop(run);
+    let run = disk.open();
+    assert_eq!(
+        (run.stored.condition, run.get_record("vote")),
+        (Intact, Some("c"))
+    );
+}
+
+#[test]
+fn the_state_file_survives_one_corrupted_slot_but_not_two() {
+    for (slot_indices, expected) in [(&[0][..], Intact), (&[1], Intact), (&[0, 1], Damaged)] {
+        let disk = Disk::new();
+        disk.open().write_record("vote", "a");
+        for slot_index in slot_indices {
+            flip_bit(&disk.config.state_file, slot_index * SLOT_SIZE_BYTES + 90);
+        }
+        assert_eq!(disk.open().stored.condition, expected);
+    }
+}
+
+#[test]
+fn data_without_its_state_file_is_damaged() {
+    let disk = Disk::new();
+    let run = disk.open();
+    run.write_record("vote", "a");
+    let incarnation = run.stored.incarnation;
+    drop(run);
+    fs::remove_file(&disk.config.state_file).unwrap();
+    let run = disk.open();
+    assert_eq!(run.stored.condition, Damaged);
+    assert!(run.stored.incarnation > incarnation);
+}
+
+#[test]
+fn a_failed_write_is_not_applied_and_cancels_marking_the_disk_intact() {
+    let disk = Disk::new();
+    disk.open().write_record("vote", "a");
+    fs::remove_dir_all(&disk.config.data_directory).unwrap();
+    let run = disk.open();
+    let obstacle = disk.get_log_path().with_extension("tmp");
+    fs::create_dir(&obstacle).unwrap();
+    run.storage
+        .write_records(WriteId(9), vec![(b"failed".into(), Some(Bytes::new()))]);
+    assert!(matches!(
+        run.receive_event(),
+        StorageEvent::Written(WriteId(9), Err(WriteError::Failed(_)))
+    ));
+    fs::remove_dir(&obstacle).unwrap();
+    run.storage.mark_intact();
+    run.write_record("vote", "b");
+    assert!(
+        run.storage
+            .get_statistics()
+            .is_damaged
+            .load(Ordering::Relaxed)
+    );
+    drop(run);
+    let run = disk.open();
+    assert_eq!(
+        (
+            run.stored.condition,
+            run.get_record("failed"),
+            run.get_record("vote")
+        ),
+        (Damaged, None, Some("b"))
+    );
+}
+
+#[test]
+fn compaction_bounds_the_log_and_keeps_the_records() {
+    let disk = Disk::new();
+    let run = disk.open();
+    run.write_record("first", "a");
+    let value = "x".repeat(256 << 10);
+    (0..60).for_each(|_| run.write_record("large", &value));
+    run.write_record("last", "b");
+    drop(run);
+    assert!(fs::metadata(disk.get_log_path()).unwrap().len() < COMPACTION_SLACK_BYTES + (1 << 20));
+    let run = disk.open();
+    assert_eq!(run.stored.condition, Intact);
+    assert_eq!(
+        ["first", "large", "last"].map(|key| run.get_record(key)),
+        [Some("a"), Some(&*value), Some("b")]
+    );
+}
+
+#[test]
+fn a_second_process_is_refused() {
+    let disk = Disk::new();
+    let _run = disk.open();
+    assert!(matches!(
+        Storage::open(&disk.config, OWNER, drop),
+        Err(StorageError::Locked(_))
+    ));
+}
+
+#[test]
+fn the_data_directory_of_another_owner_is_refused_and_unchanged() {
+    let disk = Disk::new();
+    disk.open().write_record("vote", "a");
+    let config = StorageConfig {
+        state_file: disk.root.path().join("other.state"),
+        ..disk.config.clone()
+    };
+    let result = Storage::open(&config, Digest([8; 32]), drop);
+    assert!(matches!(result, Err(StorageError::ForeignOwner(path)) if path == disk.get_log_path()));
+    let run = disk.open();
+    assert_eq!(
+        (run.stored.condition, run.get_record("vote")),
+        (Intact, Some("a"))
+    );
+}
+
+#[test]
+fn a_state_file_inside_the_data_directory_is_refused() {
+    let mut disk = Disk::new();
+    disk.config.state_file = disk.config.data_directory.join("party.state");
+    assert!(matches!(
+        Storage::open(&disk.config, OWNER, drop),
+        Err(StorageError::StateInsideData(_))
+    ));
+}
+
+#[test]
+fn the_log_and_state_formats_match_their_snapshots() {
+    let disk = Disk::new();
+    let position = LogPosition {
+        incarnation: 2,
+        sequence: 3,
+    };
+    let log_path = disk.root.path().join("records.log");
+    let mut log = RecordLog::open(log_path.clone(), OWNER, Arc::default()).unwrap();
+    log.commit_changes(
+        position,
+        vec![(b"k".into(), Some("v".into())), (b"d".into(), None)],
+    )
+    .unwrap();
+    let (mut state_file, _) = StateFile::open(&disk.config.state_file, OWNER).unwrap();
+    state_file
+        .write_state(PartyState {
+            incarnation: 4,
+            position,
+            is_damaged: true,
+        })
+        .unwrap();
+    let digests = [&log_path, &disk.config.state_file]
+        .map(|path| format!("{:?}", Digest::from_bytes(&fs::read(path).unwrap())));
+    assert_eq!(digests, ["7779f2380fa1c4c0", "6690a8e63c119bed"]);
+}
