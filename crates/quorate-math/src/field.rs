@@ -1,6 +1,10 @@
 //! The two fields that values are shared in.
 
+use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};
+
+use crate::prime::PRIME_MODULUS;
+use crate::{binary, prime};
 
 /// A finite field. Scalars are `u64`; vectors are byte slices of little-endian elements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -9,6 +13,126 @@ pub enum Field {
     Binary,
     /// Integers modulo 2^61-1; eight bytes per element.
     Prime,
+}
+
+impl Field {
+    /// Returns the size of one element in a vector.
+    pub const fn get_element_size_bytes(self) -> usize {
+        match self {
+            Self::Binary => 1,
+            Self::Prime => 8,
+        }
+    }
+
+    /// Returns the number of elements of the field.
+    pub const fn get_order(self) -> u64 {
+        match self {
+            Self::Binary => 256,
+            Self::Prime => PRIME_MODULUS,
+        }
+    }
+
+    /// Returns `left + right`.
+    pub fn add(self, left: u64, right: u64) -> u64 {
+        match self {
+            Self::Binary => (left ^ right) & 0xff,
+            Self::Prime => prime::add(left, right),
+        }
+    }
+
+    /// Returns `-value`.
+    pub fn negate(self, value: u64) -> u64 {
+        match self {
+            Self::Binary => value & 0xff,
+            Self::Prime => prime::reduce(PRIME_MODULUS - prime::reduce(value)),
+        }
+    }
+
+    /// Returns `left - right`.
+    pub fn subtract(self, left: u64, right: u64) -> u64 {
+        self.add(left, self.negate(right))
+    }
+
+    /// Returns `left * right`.
+    pub fn multiply(self, left: u64, right: u64) -> u64 {
+        match self {
+            Self::Binary => binary::multiply(left as u8, right as u8).into(),
+            Self::Prime => prime::multiply(left, right),
+        }
+    }
+
+    /// Returns `base` to the power of the public `exponent`.
+    pub fn raise_to_power(self, base: u64, exponent: u64) -> u64 {
+        (0..u64::BITS - exponent.leading_zeros())
+            .rev()
+            .fold(1, |power, bit| {
+                let square = self.multiply(power, power);
+                if exponent >> bit & 1 == 1 {
+                    self.multiply(square, base)
+                } else {
+                    square
+                }
+            })
+    }
+
+    /// Returns `1 / value`, or 0 if `value` is 0.
+    pub fn invert(self, value: u64) -> u64 {
+        self.raise_to_power(value, self.get_order() - 2)
+    }
+
+    /// Returns the nonzero point at which `party` (below 255) evaluates sharing polynomials.
+    pub fn get_evaluation_point(self, party: usize) -> u64 {
+        match self {
+            Self::Binary => binary::EVALUATION_POINTS[party].into(),
+            Self::Prime => party as u64 + 1,
+        }
+    }
+
+    /// Returns element `index` of `vector` in canonical form.
+    pub fn read_element(self, vector: &[u8], index: usize) -> u64 {
+        match self {
+            Self::Binary => vector[index].into(),
+            Self::Prime => prime::reduce(u64::from_le_bytes(vector.as_chunks().0[index])),
+        }
+    }
+
+    /// Sets element `index` of `vector` to `value`.
+    pub fn write_element(self, vector: &mut [u8], index: usize, value: u64) {
+        match self {
+            Self::Binary => vector[index] = value as u8,
+            Self::Prime => vector.as_chunks_mut().0[index] = prime::reduce(value).to_le_bytes(),
+        }
+    }
+
+    /// Converts scalars to a vector.
+    pub fn encode_elements(self, values: &[u64]) -> Vec<u8> {
+        let mut vector = vec![0; values.len() * self.get_element_size_bytes()];
+        for (index, &value) in values.iter().enumerate() {
+            self.write_element(&mut vector, index, value);
+        }
+        vector
+    }
+
+    /// Converts a vector to canonical scalars.
+    pub fn decode_elements(self, vector: &[u8]) -> Vec<u64> {
+        (0..vector.len() / self.get_element_size_bytes())
+            .map(|index| self.read_element(vector, index))
+            .collect()
+    }
+
+    /// Returns a vector of `element_count` uniform elements.
+    pub fn sample_vector(self, element_count: usize, rng: &mut impl CryptoRng) -> Vec<u8> {
+        let mut vector = vec![0; element_count * self.get_element_size_bytes()];
+        match self {
+            Self::Binary => rng.fill_bytes(&mut vector),
+            Self::Prime => {
+                for element in vector.as_chunks_mut().0 {
+                    *element = rng.random_range(0..PRIME_MODULUS).to_le_bytes();
+                }
+            }
+        }
+        vector
+    }
 }
 
 /// Dimensions of `batch_count` row-major products (`row_count` x `inner_count`) times

@@ -1,5 +1,33 @@
 //! Fields, Shamir sharing, Reed-Solomon coding, PRSS and their SIMD kernels.
+//!
+//! Scalars are `u64`, vectors are byte slices of little-endian elements with no alignment, and
+//! parties are zero-based indices. A shared bit is one GF(2^8) element. Vector functions panic
+//! when the lengths of their operands disagree, and never because of their contents.
 
+mod binary;
 mod field;
+mod kernel;
+mod keystream;
+mod layout;
+mod linear_hash;
+mod parameters;
+mod prime;
+mod prss;
+mod reed_solomon;
+mod shamir;
+mod vector;
 
 pub use field::{Field, MatrixShape};
+pub use layout::{gather_strided, pack_bits, transpose_elements, unpack_bits};
+pub use linear_hash::LinearHash;
+pub use parameters::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError, SharingParameters};
+pub use prime::PRIME_MODULUS;
+pub use prss::{
+    PrssDealer, PrssError, PrssKeys, PrssSeed, Subset, list_held_subsets, list_subsets,
+    list_zero_subsets,
+};
+pub use reed_solomon::ReedSolomon;
+pub use shamir::{
+    SharingError, check_degree, compute_lagrange_coefficients, reconstruct_checked,
+    reconstruct_vector, share_vector,
+};

@@ -1,0 +1,147 @@
+//! The random linear combinations of the integrity check.
+
+use zeroize::Zeroize;
+
+use crate::Field;
+use crate::kernel::{self, Combination};
+use crate::keystream::{AesKey, add_keystream};
+
+/// A vector is cut into rows of this size. Weights are per row, and the same for all its lanes.
+const ROW_BYTES: usize = 256;
+/// Weights are generated for this many rows at once.
+const CHUNK_ROW_COUNT: usize = 256;
+/// Products are formed this many bytes at a time, so that they stay in the L1 cache.
+const PRODUCT_BYTES: usize = 8192;
+
+/// A field-linear hash of any number of vectors, with public pseudorandom weights.
+///
+/// The output is `sum W(seed, stream, offset + i) * vector[i]` over all absorbed vectors, so the
+/// order of absorption is irrelevant, and a hash of shares is a share of the hash. Vectors
+/// absorbed at the same `(stream, offset)` are hashed as their sum.
+///
+/// Each row is added to 6 (binary) or 1 (prime) accumulator rows with independent weights, and
+/// `finish` compresses the accumulators with further weights. A nonzero input that is independent
+/// of the seed hashes to zero with probability at most 2^-48 + 2^-64 (binary) or 2^-59 (prime).
+#[derive(Clone)]
+pub struct LinearHash {
+    field: Field,
+    row_key: AesKey,
+    compression_key: AesKey,
+    accumulators: Vec<u8>,
+}
+
+impl LinearHash {
+    /// The size of the output: eight binary elements or one prime element.
+    pub const OUTPUT_SIZE_BYTES: usize = 8;
+
+    /// Creates the hash of no vectors, with weights derived from `seed`.
+    pub fn new(field: Field, seed: &[u8]) -> Self {
+        let keys = blake3::derive_key("quorate linear hash v1", seed);
+        let (keys, _) = keys.as_chunks();
+        let accumulator_count = match field {
+            Field::Binary => 6,
+            Field::Prime => 1,
+        };
+        Self {
+            field,
+            row_key: AesKey::new(keys[0]),
+            compression_key: AesKey::new(keys[1]),
+            accumulators: vec![0; accumulator_count * ROW_BYTES],
+        }
+    }
+
+    /// Adds `vector`, weighted as the elements of `stream` from index `offset` on.
+    pub fn absorb(&mut self, stream: u64, offset: usize, vector: &[u8]) {
+        let element_bytes = self.field.get_element_size_bytes();
+        let mut position = offset * element_bytes;
+        let mut remaining = vector;
+        let accumulator_count = self.accumulators.len() / ROW_BYTES;
+        let row_weight_bytes = accumulator_count * element_bytes;
+        let mut outputs: Vec<_> = self.accumulators.chunks_exact_mut(ROW_BYTES).collect();
+        while !remaining.is_empty() {
+            let (row, lane) = (position / ROW_BYTES, position % ROW_BYTES);
+            let mut padded = [0; ROW_BYTES];
+            let (rows, size_bytes) = if lane == 0 && remaining.len() >= ROW_BYTES {
+                let size_bytes = (remaining.len() / ROW_BYTES).min(CHUNK_ROW_COUNT) * ROW_BYTES;
+                (&remaining[..size_bytes], size_bytes)
+            } else {
+                let size_bytes = remaining.len().min(ROW_BYTES - lane);
+                padded[lane..lane + size_bytes].copy_from_slice(&remaining[..size_bytes]);
+                (&padded[..], size_bytes)
+            };
+            let inputs: Vec<_> = rows.chunks_exact(ROW_BYTES).collect();
+            let mut weights = vec![0; inputs.len() * row_weight_bytes];
+            add_keystream(
+                &self.row_key,
+                stream,
+                (row * row_weight_bytes) as u64,
+                &mut weights,
+            );
+            let mut coefficients = vec![0; weights.len()];
+            crate::transpose_elements(
+                self.field,
+                &mut coefficients,
+                &weights,
+                inputs.len(),
+                accumulator_count,
+            );
+            kernel::combine(
+                self.field,
+                &mut outputs,
+                Combination {
+                    coefficients: &coefficients,
+                    coefficient_stride: inputs.len(),
+                    inputs: &inputs,
+                    is_accumulating: true,
+                },
+            );
+            position += size_bytes;
+            remaining = &remaining[size_bytes..];
+        }
+    }
+
+    /// Absorbs the element-wise product of `left` and `right`.
+    pub fn absorb_product(&mut self, stream: u64, offset: usize, left: &[u8], right: &[u8]) {
+        assert_eq!(left.len(), right.len(), "operand sizes");
+        let chunk_elements = PRODUCT_BYTES / self.field.get_element_size_bytes();
+        let mut buffer = [0; PRODUCT_BYTES];
+        for (index, (left, right)) in left
+            .chunks(PRODUCT_BYTES)
+            .zip(right.chunks(PRODUCT_BYTES))
+            .enumerate()
+        {
+            let products = &mut buffer[..left.len()];
+            products.fill(0);
+            self.field.add_products(products, left, right);
+            self.absorb(stream, offset + index * chunk_elements, products);
+        }
+    }
+
+    /// Returns the hash as a vector of [`Self::OUTPUT_SIZE_BYTES`] bytes.
+    pub fn finish(&self) -> Vec<u8> {
+        let element_bytes = self.field.get_element_size_bytes();
+        let mut output = vec![0; Self::OUTPUT_SIZE_BYTES];
+        for (index, element) in output.chunks_exact_mut(element_bytes).enumerate() {
+            let mut weights = vec![0; self.accumulators.len()];
+            add_keystream(&self.compression_key, index as u64, 0, &mut weights);
+            let mut products = vec![0; weights.len()];
+            self.field
+                .add_products(&mut products, &weights, &self.accumulators);
+            self.field
+                .add_axis_sums(element, &products, products.len() / element_bytes, 1);
+        }
+        output
+    }
+}
+
+impl std::fmt::Debug for LinearHash {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "LinearHash({:?}, <redacted>)", self.field)
+    }
+}
+
+impl Drop for LinearHash {
+    fn drop(&mut self) {
+        self.accumulators.zeroize();
+    }
+}

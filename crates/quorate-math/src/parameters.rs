@@ -1,0 +1,114 @@
+//! The number of parties and the threshold.
+
+use serde::{Deserialize, Serialize};
+
+/// The largest supported cluster.
+pub const MAX_PARTY_COUNT: usize = 100;
+/// The largest cluster that uses pseudorandom secret sharing.
+pub const MAX_PRSS_PARTY_COUNT: usize = 13;
+const MIN_PARTY_COUNT: usize = 3;
+
+/// Why a pair of party count and threshold is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParameterError {
+    /// The party count is outside the supported range.
+    #[error("a cluster has {MIN_PARTY_COUNT} to {MAX_PARTY_COUNT} parties, not {0}")]
+    PartyCount(usize),
+    /// A quorum would be larger than the cluster.
+    #[error("threshold {threshold} is too high for {party_count} parties: a multiplication needs a quorum of 2t+1 parties, so the maximum is {}", (.party_count - 1) / 2)]
+    ThresholdTooHigh {
+        /// The requested party count.
+        party_count: usize,
+        /// The requested threshold.
+        threshold: usize,
+    },
+    /// Two quorums would have too few parties in common.
+    #[error("threshold {threshold} is too low for {party_count} parties: {}, so the minimum is {}", describe_overlap(*.party_count), SharingParameters::get_default_threshold(*.party_count))]
+    ThresholdTooLow {
+        /// The requested party count.
+        party_count: usize,
+        /// The requested threshold.
+        threshold: usize,
+    },
+}
+
+fn describe_overlap(party_count: usize) -> &'static str {
+    if party_count <= MAX_PRSS_PARTY_COUNT {
+        "two quorums of 2t+1 must intersect (n <= 4t), or one job ID could run on two input sets"
+    } else {
+        "with dealt randomness two quorums of 2t+1 must share t+1 parties (n <= 3t+1)"
+    }
+}
+
+/// An allowed pair of party count n and threshold t. Deserialization validates it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedParameters")]
+#[non_exhaustive]
+pub struct SharingParameters {
+    /// The number of parties, n.
+    pub party_count: usize,
+    /// The largest coalition that learns nothing, t.
+    pub threshold: usize,
+}
+
+#[derive(Deserialize)]
+struct UncheckedParameters {
+    party_count: usize,
+    threshold: usize,
+}
+
+impl TryFrom<UncheckedParameters> for SharingParameters {
+    type Error = ParameterError;
+
+    fn try_from(unchecked: UncheckedParameters) -> Result<Self, ParameterError> {
+        Self::new(unchecked.party_count, unchecked.threshold)
+    }
+}
+
+impl SharingParameters {
+    /// Accepts `2t+1 <= n <= 4t` up to 13 parties and `2t+1 <= n <= 3t+1` above.
+    pub fn new(party_count: usize, threshold: usize) -> Result<Self, ParameterError> {
+        if !(MIN_PARTY_COUNT..=MAX_PARTY_COUNT).contains(&party_count) {
+            Err(ParameterError::PartyCount(party_count))
+        } else if threshold > (party_count - 1) / 2 {
+            Err(ParameterError::ThresholdTooHigh {
+                party_count,
+                threshold,
+            })
+        } else if threshold < Self::get_default_threshold(party_count) {
+            Err(ParameterError::ThresholdTooLow {
+                party_count,
+                threshold,
+            })
+        } else {
+            Ok(Self {
+                party_count,
+                threshold,
+            })
+        }
+    }
+
+    /// Uses the smallest allowed threshold, which tolerates the most unresponsive parties.
+    pub fn with_default_threshold(party_count: usize) -> Result<Self, ParameterError> {
+        Self::new(party_count, Self::get_default_threshold(party_count))
+    }
+
+    /// Returns the smallest allowed threshold for `party_count` parties.
+    pub fn get_default_threshold(party_count: usize) -> usize {
+        if party_count <= MAX_PRSS_PARTY_COUNT {
+            party_count.div_ceil(4)
+        } else {
+            (party_count - 1).div_ceil(3)
+        }
+    }
+
+    /// Returns 2t+1.
+    pub fn get_quorum_size(self) -> usize {
+        2 * self.threshold + 1
+    }
+
+    /// Returns whether the cluster is small enough for pseudorandom secret sharing.
+    pub fn supports_prss(self) -> bool {
+        self.party_count <= MAX_PRSS_PARTY_COUNT
+    }
+}

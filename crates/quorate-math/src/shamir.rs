@@ -1,0 +1,174 @@
+//! Shamir sharing of vectors. A share is given as `(party, vector)`.
+
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use crate::{Field, MAX_PARTY_COUNT};
+
+/// Why a set of shares or code symbols cannot be combined.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SharingError {
+    /// There are too few shares for the degree.
+    #[error("{required} shares are required, but only {actual} are available")]
+    TooFewShares {
+        /// The degree plus one.
+        required: usize,
+        /// The number of shares given.
+        actual: usize,
+    },
+    /// A party index is repeated or out of range.
+    #[error("party index {0} is repeated or out of range")]
+    InvalidParty(usize),
+    /// A share has the wrong length, or ends within an element.
+    #[error("the share of party index {party} has {actual_bytes} bytes, expected {expected_bytes}")]
+    WrongSize {
+        /// The party that the share belongs to.
+        party: usize,
+        /// The size that the other shares imply.
+        expected_bytes: usize,
+        /// The size of the share.
+        actual_bytes: usize,
+    },
+    /// The shares lie on no polynomial of the degree.
+    #[error("the shares do not lie on one polynomial of degree {0}")]
+    Inconsistent(usize),
+}
+
+/// Shares each element of `secrets` on a fresh polynomial of `degree`; returns a vector per party.
+pub fn share_vector(
+    field: Field,
+    secrets: &[u8],
+    degree: usize,
+    party_count: usize,
+    rng: &mut impl CryptoRng,
+) -> Vec<Vec<u8>> {
+    let element_count = secrets.len() / field.get_element_size_bytes();
+    let random_terms: Vec<_> = (0..degree)
+        .map(|_| Zeroizing::new(field.sample_vector(element_count, rng)))
+        .collect();
+    let mut terms = vec![secrets];
+    terms.extend(random_terms.iter().map(|term| term.as_slice()));
+    let vandermonde: Vec<u64> = (0..party_count)
+        .map(|party| field.get_evaluation_point(party))
+        .flat_map(|point| (0..=degree as u64).map(move |power| field.raise_to_power(point, power)))
+        .collect();
+    let mut shares = vec![vec![0; secrets.len()]; party_count];
+    let mut outputs: Vec<_> = shares.iter_mut().map(Vec::as_mut_slice).collect();
+    field.write_combinations(&mut outputs, &vandermonde, &terms);
+    shares
+}
+
+/// Returns the weights that map the values at the distinct `parties` to the value at `point`.
+/// The secret is at point 0.
+pub fn compute_lagrange_coefficients(field: Field, parties: &[usize], point: u64) -> Vec<u64> {
+    compute_interpolation_matrix(field, parties, [point])
+}
+
+/// Returns one row of Lagrange coefficients for each of `targets`.
+pub(crate) fn compute_interpolation_matrix(
+    field: Field,
+    parties: &[usize],
+    targets: impl IntoIterator<Item = u64>,
+) -> Vec<u64> {
+    let points: Vec<u64> = parties
+        .iter()
+        .map(|&party| field.get_evaluation_point(party))
+        .collect();
+    let evaluate_basis = |index: usize, target: u64| {
+        let others = points[..index].iter().chain(&points[index + 1..]);
+        others.fold(1, |product, &point| {
+            field.multiply(product, field.subtract(target, point))
+        })
+    };
+    let scales: Vec<u64> = (0..points.len())
+        .map(|index| field.invert(evaluate_basis(index, points[index])))
+        .collect();
+    let mut matrix = Vec::new();
+    for target in targets {
+        matrix.extend(
+            (0..points.len())
+                .map(|index| field.multiply(scales[index], evaluate_basis(index, target))),
+        );
+    }
+    matrix
+}
+
+/// Reconstructs the secrets from the first `degree + 1` of `shares`, without a consistency check.
+pub fn reconstruct_vector(
+    field: Field,
+    degree: usize,
+    shares: &[(usize, &[u8])],
+) -> Result<Vec<u8>, SharingError> {
+    let size_bytes = validate_shares(field, degree + 1, shares)?;
+    let (parties, vectors): (Vec<_>, Vec<_>) = shares[..=degree].iter().copied().unzip();
+    let mut secrets = vec![0; size_bytes];
+    field.write_combination(
+        &mut secrets,
+        &compute_lagrange_coefficients(field, &parties, 0),
+        &vectors,
+    );
+    Ok(secrets)
+}
+
+/// Checks that, element by element, all of `shares` lie on one polynomial of `degree`.
+pub fn check_degree(
+    field: Field,
+    degree: usize,
+    shares: &[(usize, &[u8])],
+) -> Result<(), SharingError> {
+    validate_shares(field, degree + 1, shares)?;
+    let (parties, vectors): (Vec<_>, Vec<_>) = shares[..=degree].iter().copied().unzip();
+    for &(party, share) in &shares[degree + 1..] {
+        let coefficients =
+            compute_lagrange_coefficients(field, &parties, field.get_evaluation_point(party));
+        let mut difference = vec![0; share.len()];
+        field.write_combination(&mut difference, &coefficients, &vectors);
+        field.subtract_vector(&mut difference, share);
+        if difference.iter().any(|&byte| byte != 0) {
+            return Err(SharingError::Inconsistent(degree));
+        }
+    }
+    Ok(())
+}
+
+/// Reconstructs the secrets if all of `shares` lie on one polynomial of `degree`.
+pub fn reconstruct_checked(
+    field: Field,
+    degree: usize,
+    shares: &[(usize, &[u8])],
+) -> Result<Vec<u8>, SharingError> {
+    check_degree(field, degree, shares)?;
+    reconstruct_vector(field, degree, shares)
+}
+
+/// Checks the count (`required` is at least 1), parties and sizes; returns the common size.
+pub(crate) fn validate_shares(
+    field: Field,
+    required: usize,
+    shares: &[(usize, &[u8])],
+) -> Result<usize, SharingError> {
+    if shares.len() < required {
+        return Err(SharingError::TooFewShares {
+            required,
+            actual: shares.len(),
+        });
+    }
+    let expected_bytes = shares[0]
+        .1
+        .len()
+        .next_multiple_of(field.get_element_size_bytes());
+    let mut is_seen = [false; MAX_PARTY_COUNT];
+    for &(party, share) in shares {
+        if party >= MAX_PARTY_COUNT || std::mem::replace(&mut is_seen[party], true) {
+            return Err(SharingError::InvalidParty(party));
+        }
+        if share.len() != expected_bytes {
+            return Err(SharingError::WrongSize {
+                party,
+                expected_bytes,
+                actual_bytes: share.len(),
+            });
+        }
+    }
+    Ok(expected_bytes)
+}
