@@ -8,3 +8,7 @@ pub mod ids;
 pub mod message;
 pub mod storage;
 pub mod time;
+pub mod identity;
+pub mod roster;
+pub mod sealing;
+pub mod signed;

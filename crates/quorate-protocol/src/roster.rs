@@ -1,0 +1,215 @@
+//! The organizations of a cluster and their public keys.
+
+use std::collections::BTreeSet;
+
+use ed25519_dalek::VerifyingKey;
+use quorate_math::SharingParameters;
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Identity, PublicKeys, Signature};
+use crate::ids::{Digest, MemberId, PartyId, PartySet};
+
+/// The largest number of members, banks included.
+pub const MAX_MEMBER_COUNT: usize = 1024;
+/// The longest name of a member.
+pub const MAX_NAME_LENGTH_BYTES: usize = 64;
+
+/// One organization.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// Lower-case ASCII letters, digits and hyphens, such as `bank-03`.
+    pub name: String,
+    /// Its public keys.
+    pub keys: PublicKeys,
+}
+
+/// The validated list of members. The first `party_count` are banks, and each bank runs a party.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "RosterFields", into = "RosterFields")]
+pub struct Roster {
+    parameters: SharingParameters,
+    members: Vec<Member>,
+    verifying_keys: Vec<VerifyingKey>,
+    fingerprint: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RosterFields {
+    parameters: SharingParameters,
+    members: Vec<Member>,
+}
+
+/// Why a list of members is not a roster.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    /// There are fewer members than parties, or too many.
+    #[error("the roster has {member_count} members; expected {party_count} to {MAX_MEMBER_COUNT}")]
+    MemberCount {
+        /// The number of members.
+        member_count: usize,
+        /// The number of parties.
+        party_count: usize,
+    },
+    /// A name is empty, too long, or has a forbidden character.
+    #[error("member name {0:?} is not 1 to {MAX_NAME_LENGTH_BYTES} characters of a-z, 0-9 and '-'")]
+    InvalidName(String),
+    /// A signing key is not a curve point of large order.
+    #[error("the signing key of member {0} is invalid")]
+    InvalidKey(String),
+    /// Two members have the same name or key.
+    #[error("member {0} repeats the name or a key of an earlier member")]
+    Duplicate(String),
+}
+
+/// A signature was not made by the member that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the signature does not match the key of roster member index {}", .0.0)]
+pub struct SignatureError(pub MemberId);
+
+impl Roster {
+    /// Validates `members`, which lists the banks in party order and then other organizations.
+    pub fn new(parameters: SharingParameters, members: Vec<Member>) -> Result<Self, RosterError> {
+        let party_count = parameters.party_count;
+        if !(party_count..=MAX_MEMBER_COUNT).contains(&members.len()) {
+            return Err(RosterError::MemberCount {
+                member_count: members.len(),
+                party_count,
+            });
+        }
+        let mut names = BTreeSet::new();
+        let mut keys = BTreeSet::new();
+        let mut verifying_keys = Vec::new();
+        for member in &members {
+            verifying_keys.push(validate_member(member)?);
+            if !(names.insert(&member.name)
+                && keys.insert(member.keys.signing_key)
+                && keys.insert(member.keys.sealing_key))
+            {
+                return Err(RosterError::Duplicate(member.name.clone()));
+            }
+        }
+        let content = (parameters, &members);
+        Ok(Self {
+            fingerprint: Digest::from_value("quorate v1 roster", &content),
+            parameters,
+            members,
+            verifying_keys,
+        })
+    }
+
+    /// Generates all identities of a local cluster: `bank-01` onwards, then `risk-desk`.
+    pub fn generate(
+        parameters: SharingParameters,
+        random: &mut impl CryptoRng,
+    ) -> (Self, Vec<Identity>) {
+        let (members, identities) = PartySet::with_all(parameters.party_count)
+            .iter()
+            .map(|party| party.to_string())
+            .chain(["risk-desk".to_owned()])
+            .map(|name| {
+                let identity = Identity::generate(random);
+                let keys = identity.get_public_keys();
+                (Member { name, keys }, identity)
+            })
+            .unzip();
+        let roster = Self::new(parameters, members).expect("generated members are distinct");
+        (roster, identities)
+    }
+
+    /// Returns n and t.
+    pub fn get_parameters(&self) -> SharingParameters {
+        self.parameters
+    }
+
+    /// Returns all parties.
+    pub fn get_parties(&self) -> PartySet {
+        PartySet::with_all(self.parameters.party_count)
+    }
+
+    /// Returns the digest that the organizations compare to confirm that they have one roster.
+    pub fn get_fingerprint(&self) -> Digest {
+        self.fingerprint
+    }
+
+    /// Returns all members, indexed by [`MemberId`].
+    pub fn get_members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Returns the member with this ID.
+    pub fn get_member(&self, member: MemberId) -> Option<&Member> {
+        self.members.get(usize::from(member.0))
+    }
+
+    /// Returns the party that `member` runs, if it is a bank.
+    pub fn get_party(&self, member: MemberId) -> Option<PartyId> {
+        (usize::from(member.0) < self.parameters.party_count)
+            .then_some(PartyId(member.0 as u8))
+    }
+
+    /// Returns the member with this `name`.
+    pub fn find_by_name(&self, name: &str) -> Option<MemberId> {
+        self.find_member(|member| member.name == name)
+    }
+
+    /// Returns the member with this Ed25519 public key.
+    pub fn find_by_signing_key(&self, signing_key: &[u8; 32]) -> Option<MemberId> {
+        self.find_member(|member| member.keys.signing_key == *signing_key)
+    }
+
+    /// Verifies a signature that `signer` made with [`Identity::sign_value`].
+    pub fn verify_value(
+        &self,
+        signer: MemberId,
+        context: &str,
+        value: &impl Serialize,
+        signature: &Signature,
+    ) -> Result<(), SignatureError> {
+        self.verifying_keys
+            .get(usize::from(signer.0))
+            .ok_or(SignatureError(signer))?
+            .verify_strict(&Digest::from_value(context, value).0, signature)
+            .map_err(|_| SignatureError(signer))
+    }
+
+    fn find_member(&self, is_match: impl Fn(&Member) -> bool) -> Option<MemberId> {
+        let index = self.members.iter().position(is_match)?;
+        Some(MemberId(index as u16))
+    }
+}
+
+fn validate_member(Member { name, keys }: &Member) -> Result<VerifyingKey, RosterError> {
+    let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
+    if !(1..=MAX_NAME_LENGTH_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {
+        return Err(RosterError::InvalidName(name.clone()));
+    }
+    VerifyingKey::from_bytes(&keys.signing_key)
+        .ok()
+        .filter(|key| !key.is_weak())
+        .ok_or_else(|| RosterError::InvalidKey(name.clone()))
+}
+
+impl From<PartyId> for MemberId {
+    fn from(party: PartyId) -> Self {
+        Self(party.0.into())
+    }
+}
+
+impl TryFrom<RosterFields> for Roster {
+    type Error = RosterError;
+    fn try_from(fields: RosterFields) -> Result<Self, RosterError> {
+        Self::new(fields.parameters, fields.members)
+    }
+}
+
+impl From<Roster> for RosterFields {
+    fn from(roster: Roster) -> Self {
+        Self {
+            parameters: roster.parameters,
+            members: roster.members,
+        }
+    }
+}
