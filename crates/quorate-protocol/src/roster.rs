@@ -146,8 +146,7 @@ impl Roster {
 
     /// Returns the party that `member` runs, if it is a bank.
     pub fn get_party(&self, member: MemberId) -> Option<PartyId> {
-        (usize::from(member.0) < self.parameters.party_count)
-            .then_some(PartyId(member.0 as u8))
+        (usize::from(member.0) < self.parameters.party_count).then_some(PartyId(member.0 as u8))
     }
 
     /// Returns the member with this `name`.
