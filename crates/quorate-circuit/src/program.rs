@@ -1,0 +1,111 @@
+//! Programs: what a job computes, as a deterministic sequence of stages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::report::{self, ReportParameters};
+use crate::stage::Step;
+
+/// What a job computes.
+///
+/// The variant index is the version of the serialized form. A change to a variant's fields, input
+/// layout or stages takes a new variant, because all parties must build identical stages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Program {
+    /// The concentration report.
+    Report(ReportParameters),
+}
+
+/// The facts of a plan that the stages depend on. Banks are zero-based indices.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProgramContext {
+    /// The largest number of colluding parties.
+    pub threshold: usize,
+    /// The banks whose inputs are in the plan, in ascending order.
+    pub included_banks: Vec<usize>,
+    /// The included banks whose inputs no other plan uses, in ascending order. Only these banks
+    /// supply permutations.
+    pub fresh_banks: Vec<usize>,
+}
+
+/// The element type of an input part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputKind {
+    /// Bits, shared in GF(2^8). Bit `i` is bit `i % 8` of byte `i / 8`.
+    Bits,
+    /// Integers modulo 2^61-1, in eight little-endian bytes each.
+    Integers,
+}
+
+/// The shape of one part of a bank's input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputPart {
+    /// The element type.
+    pub kind: InputKind,
+    /// Number of bits or integers.
+    pub length: usize,
+}
+
+impl InputPart {
+    /// Returns the size of the packed part.
+    pub fn get_size_bytes(&self) -> usize {
+        match self.kind {
+            InputKind::Bits => self.length.div_ceil(8),
+            InputKind::Integers => self.length * 8,
+        }
+    }
+}
+
+/// Why a program, an input or an output is unusable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProgramError {
+    /// A parameter of the program is outside its limits.
+    #[error("invalid program: {0}")]
+    InvalidParameters(String),
+    /// The banks of the plan cannot run the program.
+    #[error("invalid plan: {0}")]
+    InvalidContext(String),
+    /// A bank's values do not fit the program.
+    #[error("invalid input: {0}")]
+    InvalidInput(String),
+    /// The revealed output of a stage cannot be the result of a correct computation.
+    #[error("the revealed output of stage {stage_index} is inconsistent")]
+    InconsistentReveal {
+        /// Zero-based index of the stage.
+        stage_index: usize,
+    },
+    /// A released view cannot be the result of a correct computation.
+    #[error("the released result is malformed")]
+    MalformedOutput,
+}
+
+impl Program {
+    /// Checks the parameters against the limits.
+    pub fn validate(&self) -> Result<(), ProgramError> {
+        match self {
+            Self::Report(parameters) => parameters.validate(),
+        }
+    }
+
+    /// Returns the parts of the input of `bank`. The program must have passed [`Self::validate`].
+    pub fn get_input_layout(&self, _bank: usize) -> Vec<InputPart> {
+        match self {
+            Self::Report(parameters) => parameters.get_input_layout(),
+        }
+    }
+
+    /// Builds the step that follows the stages whose public outputs are `revealed`.
+    ///
+    /// The result depends only on the arguments. Arbitrary bytes in `revealed` give a step or an
+    /// error, and the number of stages is bounded.
+    pub fn build_step(
+        &self,
+        context: &ProgramContext,
+        revealed: &[Bytes],
+    ) -> Result<Step, ProgramError> {
+        self.validate()?;
+        match self {
+            Self::Report(parameters) => report::build_step(parameters, context, revealed),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The recipient's side: a released view becomes rows.
+//!
+//! A view is one byte with the number of included banks, followed by one little-endian key per
+//! row. The low field of a key is the complemented index. The high field is the offset total in
+//! rounding units, and the ranks view omits it.
+
+use std::collections::BTreeSet;
+
+use super::layout::Layout;
+use super::parameters::{ReportParameters, ReportView};
+use crate::ProgramError;
+
+/// One row of the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReportRow {
+    /// Zero-based index into the banks' amounts.
+    pub counterparty_index: usize,
+    /// The combined exposure, or `None` in [`ReportView::Ranks`].
+    pub total_hundredths: Option<i64>,
+}
+
+impl ReportParameters {
+    /// Returns the rows in rank order, from the reconstructed GF(2^8) elements of `view`.
+    pub fn decode_output(
+        &self,
+        view: ReportView,
+        elements: &[u8],
+    ) -> Result<Vec<ReportRow>, ProgramError> {
+        self.validate()?;
+        self.decode_rows(view, elements)
+            .ok_or(ProgramError::MalformedOutput)
+    }
+
+    fn decode_rows(&self, view: ReportView, elements: &[u8]) -> Option<Vec<ReportRow>> {
+        let (&bank_count, key_bytes) = elements.split_first()?;
+        let key_size_bytes = key_bytes.len() / self.get_result_row_count();
+        if !(1..=16).contains(&key_size_bytes)
+            || key_size_bytes * self.get_result_row_count() != key_bytes.len()
+        {
+            return None;
+        }
+        let read_key = |bytes: &[u8]| {
+            bytes
+                .iter()
+                .rev()
+                .fold(0, |key, &byte| key << 8 | u128::from(byte))
+        };
+        let mut keys: Vec<u128> = key_bytes.chunks(key_size_bytes).map(read_key).collect();
+        if !self.is_sorted_by_parties() {
+            keys.sort_unstable_by(|left, right| right.cmp(left));
+        }
+        let layout = Layout::new(self);
+        let unit = self.rounding_unit_hundredths;
+        let offset = i64::try_from(layout.get_total_offset(bank_count.into(), unit)).ok()?;
+        let mut indices = BTreeSet::new();
+        let decode_row = |key: u128| {
+            let counterparty_index = layout.complement_index(key as usize);
+            let offset_total = (key >> layout.index_bit_count).checked_mul(unit.into())?;
+            let total = i64::try_from(offset_total).ok()? - offset;
+            let is_valid =
+                counterparty_index < self.counterparty_count && indices.insert(counterparty_index);
+            let total_hundredths = (view == ReportView::Totals).then_some(total);
+            is_valid.then_some(ReportRow {
+                counterparty_index,
+                total_hundredths,
+            })
+        };
+        keys.into_iter().map(decode_row).collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! The public parameters of a report and their limits.
+
+use serde::{Deserialize, Serialize};
+
+use super::clos::ClosNetwork;
+use crate::ProgramError;
+
+/// The largest number of rows in a report's input.
+pub const MAX_COUNTERPARTY_COUNT: usize = 1_000_000;
+
+/// The exclusive limit of the absolute value of a bank's net amount per counterparty.
+pub const AMOUNT_LIMIT_HUNDREDTHS: i64 = 1_000_000_000_000_000;
+
+/// The limit of one bank's permutation matrices, which only `shuffle_stage_count` can exceed.
+const MAX_MATRIX_BIT_COUNT: u64 = 1 << 30;
+
+/// What a report computes and discloses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportParameters {
+    /// Number of amounts in each bank's input.
+    pub counterparty_count: usize,
+    /// Number of rows to release. From `counterparty_count` up, all totals are released.
+    pub top_count: usize,
+    /// Totals are rounded to the nearest multiple of this unit, halves upward, before they are
+    /// released. Ranks follow the exact totals. With 1, the totals are exact.
+    pub rounding_unit_hundredths: u64,
+    /// Whether each bank's negative net amounts count as zero. The input then has no sign bit.
+    pub is_floored: bool,
+    /// Whether the result has the view [`ReportView::Ranks`].
+    pub has_ranks_view: bool,
+    /// Stages of each Clos network: 1, 3, 5 or 7. More stages make inputs smaller, and cost rounds
+    /// and opened bytes. `None` uses a cost model, so set it only to measure (`journal/top-k.md`).
+    pub shuffle_stage_count: Option<u8>,
+}
+
+/// What one recipient gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReportView {
+    /// The counterparties in rank order, with their totals.
+    Totals,
+    /// The counterparties in rank order, for a recipient that is a bank.
+    Ranks,
+}
+
+impl ReportView {
+    /// Returns the index into [`crate::stage::Release::views`].
+    pub fn get_index(self) -> usize {
+        self as usize
+    }
+}
+
+impl ReportParameters {
+    /// Returns the parameters of an exact report with one view.
+    pub fn new(counterparty_count: usize, top_count: usize) -> Self {
+        Self {
+            counterparty_count,
+            top_count,
+            rounding_unit_hundredths: 1,
+            is_floored: false,
+            has_ranks_view: false,
+            shuffle_stage_count: None,
+        }
+    }
+
+    /// Returns the number of rows in the result.
+    pub fn get_result_row_count(&self) -> usize {
+        self.top_count.min(self.counterparty_count)
+    }
+
+    /// Returns whether the result has a row for every counterparty.
+    pub fn has_all_rows(&self) -> bool {
+        self.top_count >= self.counterparty_count
+    }
+
+    /// Returns whether some view lacks the exact totals, so that the parties must order the rows.
+    pub(super) fn is_sorted_by_parties(&self) -> bool {
+        self.has_ranks_view || self.rounding_unit_hundredths > 1
+    }
+
+    /// Checks the parameters against the limits.
+    pub fn validate(&self) -> Result<(), ProgramError> {
+        let refuse = |cause: String| Err(ProgramError::InvalidParameters(cause));
+        let row_count = self.counterparty_count;
+        if !(1..=MAX_COUNTERPARTY_COUNT).contains(&row_count) {
+            return refuse(format!(
+                "counterparty_count is {row_count}, expected 1 to {MAX_COUNTERPARTY_COUNT}"
+            ));
+        }
+        if self.top_count == 0 {
+            return refuse("top_count is 0, expected at least 1".into());
+        }
+        let unit = self.rounding_unit_hundredths;
+        if !(1..=AMOUNT_LIMIT_HUNDREDTHS.unsigned_abs()).contains(&unit) {
+            return refuse(format!(
+                "rounding_unit_hundredths is {unit}, expected 1 to {AMOUNT_LIMIT_HUNDREDTHS}"
+            ));
+        }
+        let Some(stage_count) = self.shuffle_stage_count else {
+            return Ok(());
+        };
+        if !ClosNetwork::STAGE_COUNTS.contains(&stage_count) {
+            return refuse(format!(
+                "shuffle_stage_count is {stage_count}, expected 1, 3, 5 or 7"
+            ));
+        }
+        let bit_count = ClosNetwork::new(row_count, stage_count).get_matrix_bit_count();
+        if bit_count > MAX_MATRIX_BIT_COUNT {
+            return refuse(format!(
+                "shuffle_stage_count {stage_count} needs {bit_count} input bits for {row_count} \
+                 counterparties, expected at most {MAX_MATRIX_BIT_COUNT}"
+            ));
+        }
+        Ok(())
+    }
+}
