@@ -19,7 +19,7 @@ pub struct OpeningId(pub u32);
 pub struct VariableId(pub u32);
 
 /// What a program does after a checkpoint.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum Step {
     /// Runs another stage.
     Stage(Stage),
@@ -28,7 +28,7 @@ pub enum Step {
 }
 
 /// A static circuit from one checkpoint to the next.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Stage {
     /// The field of every node.
     pub field: Field,
@@ -45,7 +45,7 @@ pub struct Stage {
 }
 
 /// The local computation from the final checkpoint to the shares that recipients get.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Release {
     /// The field of every node.
     pub field: Field,
@@ -56,7 +56,7 @@ pub struct Release {
 }
 
 /// A vector that is public or a degree-t sharing. A bit occupies one GF(2^8) element.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Node {
     /// Number of field elements.
     pub length: usize,
@@ -65,7 +65,7 @@ pub struct Node {
 }
 
 /// A local computation.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum Operation {
     /// One public scalar in every element.
     Constant(u64),
@@ -116,7 +116,7 @@ pub struct InputId {
 }
 
 /// The source indices of a [`Operation::Gather`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub enum Indices {
     /// A strided view, which covers slices, transpositions and broadcasts.
     Strided {
@@ -130,7 +130,7 @@ pub enum Indices {
 }
 
 /// A summand, of the same length as its sum.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub enum Term {
     /// A node times a public scalar.
     Scaled(u64, NodeId),
@@ -141,7 +141,7 @@ pub enum Term {
 }
 
 /// Opens `sum(terms) + mask + Z`, where `Z` is a degree-2t sharing of zero.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Opening {
     /// Zero-based round within the stage. The terms depend only on earlier rounds.
     pub round: usize,
@@ -157,7 +157,7 @@ pub struct Opening {
 }
 
 /// The wire form of an opening. Bit `i` of a packed vector is bit `i % 8` of byte `i / 8`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Encoding {
     /// The sum and the mask are arbitrary field elements.
     Elements,

@@ -4,6 +4,7 @@ pub mod action;
 pub mod context;
 pub mod directory;
 pub mod engine;
+pub mod evaluation;
 pub mod identity;
 pub mod ids;
 pub mod key_setup;

@@ -1,0 +1,190 @@
+//! Evaluates a program on cleartext inputs, with the machine that parties run on shares.
+//!
+//! Masks are random, as in a real run, so a compiler error that is hidden by zero masks shows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_math::LinearHash;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::machine::{
+    Backend, CheckTerm, Machine, Secret, SecretSource, StageError, Subject, WireVector,
+    evaluate_view,
+};
+use crate::stage::{Encoding, InputId, OpeningId, Release, Stage, Step, VariableId};
+use crate::{InputKind, Program, ProgramContext, ProgramError};
+
+/// Why a cleartext evaluation has no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CleartextError {
+    /// The program refused to build a step.
+    #[error(transparent)]
+    Program(#[from] ProgramError),
+    /// The step with this index is malformed, or an input is missing.
+    #[error("step {0}: {1}")]
+    Stage(usize, StageError),
+    /// In the stage with this index, an assertion is false or a `Bits` opening is not bits.
+    #[error("stage {0} would fail the integrity check at {1:?}")]
+    Check(usize, Subject),
+}
+
+/// Runs `program` on `inputs`, the packed parts of each bank, and returns the elements of each view.
+pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
+    program: &Program,
+    context: &ProgramContext,
+    inputs: &BTreeMap<usize, Vec<Part>>,
+) -> Result<Vec<Vec<u8>>, CleartextError> {
+    program.validate()?;
+    let mut evaluator = CleartextEvaluator::default();
+    for (&bank, parts) in inputs {
+        for (part, (layout, data)) in program.get_input_layout(bank).iter().zip(parts).enumerate() {
+            evaluator.set_input(InputId { bank, part }, layout.kind, data.as_ref());
+        }
+    }
+    loop {
+        match program.build_step(context, evaluator.get_revealed())? {
+            Step::Stage(stage) => evaluator.run_stage(stage)?,
+            Step::Release(release) => return evaluator.evaluate_release(&release),
+        }
+    }
+}
+
+/// The state of a cleartext evaluation between two stages.
+#[derive(Default)]
+pub struct CleartextEvaluator {
+    inputs: BTreeMap<InputId, WireVector>,
+    /// Unmasked, with one element per bit.
+    variables: BTreeMap<VariableId, WireVector>,
+    revealed: Vec<Bytes>,
+}
+
+impl CleartextEvaluator {
+    /// Provides the packed input part `id`.
+    pub fn set_input(&mut self, id: InputId, kind: InputKind, data: &[u8]) {
+        let vector = WireVector::from_input(kind, Bytes::copy_from_slice(data));
+        self.inputs.insert(id, vector);
+    }
+
+    /// Returns the public output of each stage that has run.
+    pub fn get_revealed(&self) -> &[Bytes] {
+        &self.revealed
+    }
+
+    /// Runs the next stage.
+    pub fn run_stage(&mut self, stage: Stage) -> Result<(), CleartextError> {
+        let (stage, stage_index) = (Arc::new(stage), self.revealed.len());
+        let mut backend = CleartextBackend {
+            evaluator: self,
+            stage: &stage,
+            empty_hash: LinearHash::new(stage.field, b"cleartext"),
+            residuals: BTreeMap::new(),
+        };
+        let mut machine = Machine::new(Arc::clone(&stage), &backend)
+            .map_err(|error| CleartextError::Stage(stage_index, error))?;
+        for _ in 0..stage.get_round_count() {
+            let opened = machine.compute_shares(&mut backend);
+            machine.apply_opened(opened.into());
+        }
+        machine.run_deferred_work(&mut backend);
+        let is_nonzero = |hash: &LinearHash| hash.finish().iter().any(|&byte| byte != 0);
+        if let Some((&subject, _)) = backend.residuals.iter().find(|(_, hash)| is_nonzero(hash)) {
+            return Err(CleartextError::Check(stage_index, subject));
+        }
+
+        let mut variables = BTreeMap::new();
+        for (id, opening, masked) in machine.get_outputs() {
+            let size_bytes = masked.length * stage.field.get_element_size_bytes();
+            let (mut elements, mut mask) = (vec![0; size_bytes], vec![0; size_bytes]);
+            masked.write_elements(0, &mut elements);
+            backend.write_secret(Secret::Mask(opening), &mut mask);
+            stage.field.subtract_vector(&mut elements, &mask);
+            let unmasked = WireVector {
+                is_packed: false,
+                data: elements.into(),
+                ..masked
+            };
+            variables.insert(id, unmasked);
+        }
+        self.variables.retain(|id, _| stage.retained.contains(id));
+        self.variables.extend(variables);
+        self.revealed.push(machine.get_revealed());
+        Ok(())
+    }
+
+    /// Returns the elements of each view of `release`.
+    pub fn evaluate_release(&self, release: &Release) -> Result<Vec<Vec<u8>>, CleartextError> {
+        let views = (0..release.views.len()).map(|view| evaluate_view(release, view, &mut &*self));
+        let views = views.collect::<Result<_, _>>();
+        views.map_err(|error| CleartextError::Stage(self.revealed.len(), error))
+    }
+}
+
+impl SecretSource for &CleartextEvaluator {
+    fn get_input(&self, id: InputId) -> Option<&WireVector> {
+        self.inputs.get(&id)
+    }
+
+    fn get_variable(&self, id: VariableId) -> Option<&WireVector> {
+        self.variables.get(&id)
+    }
+
+    fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
+        match secret {
+            Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
+            Secret::Variable(id) => self.variables[&id].write_elements(0, output),
+            Secret::Mask(_) => unreachable!("a release has no openings"),
+        }
+    }
+}
+
+struct CleartextBackend<'a> {
+    evaluator: &'a CleartextEvaluator,
+    stage: &'a Stage,
+    empty_hash: LinearHash,
+    /// The hash of each identity, which must end as zero.
+    residuals: BTreeMap<Subject, LinearHash>,
+}
+
+impl SecretSource for CleartextBackend<'_> {
+    fn get_input(&self, id: InputId) -> Option<&WireVector> {
+        self.evaluator.inputs.get(&id)
+    }
+
+    fn get_variable(&self, id: VariableId) -> Option<&WireVector> {
+        self.evaluator.variables.get(&id)
+    }
+
+    fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
+        let Secret::Mask(id) = secret else {
+            return self.evaluator.write_secret(secret, output);
+        };
+        let (field, opening) = (self.stage.field, &self.stage.openings[id.0 as usize]);
+        let stage_index = self.evaluator.revealed.len() as u64;
+        let mut rng = StdRng::seed_from_u64(stage_index << 32 | u64::from(id.0));
+        let mask = WireVector {
+            field,
+            is_packed: opening.encoding != Encoding::Elements,
+            length: opening.get_mask_length(),
+            data: field
+                .sample_vector(opening.get_wire_length(), &mut rng)
+                .into(),
+        };
+        mask.write_elements(0, output);
+    }
+}
+
+impl Backend for CleartextBackend<'_> {
+    fn add_zero_sharing(&mut self, _: OpeningId, _: &mut [u8]) {}
+
+    fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
+        if let CheckTerm::Linear(subject) | CheckTerm::Product(subject) = term {
+            let residual = self.residuals.entry(subject);
+            residual
+                .or_insert_with(|| self.empty_hash.clone())
+                .absorb(0, offset, elements);
+        }
+    }
+}

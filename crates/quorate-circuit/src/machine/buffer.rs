@@ -1,0 +1,143 @@
+//! Buffers for shares, and their reuse.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+/// Secret bytes that are erased when dropped.
+#[derive(Clone, Default)]
+pub struct Buffer {
+    /// Never shrinks, so that reuse needs no initialization.
+    storage: Vec<u8>,
+    size_bytes: usize,
+}
+
+impl Buffer {
+    /// Allocates `size_bytes` zero bytes.
+    pub fn new(size_bytes: usize) -> Self {
+        Self {
+            storage: vec![0; size_bytes],
+            size_bytes,
+        }
+    }
+
+    /// Changes the size. The content is unspecified afterwards.
+    fn set_size(&mut self, size_bytes: usize) {
+        if size_bytes > self.storage.len() {
+            *self = Self::new(size_bytes);
+        }
+        self.size_bytes = size_bytes;
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        &self.storage[..self.size_bytes]
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.storage[..self.size_bytes]
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        // `memset` behind an optimization barrier: `zeroize` writes one byte per instruction.
+        self.storage.fill(0);
+        std::hint::black_box(&self.storage);
+    }
+}
+
+impl fmt::Debug for Buffer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Buffer({} redacted bytes)", self.size_bytes)
+    }
+}
+
+/// Recycles the buffers of stored values.
+#[derive(Default)]
+pub(super) struct BufferPool {
+    /// Oldest first.
+    idle: Vec<Buffer>,
+    /// The storage of all buffers, idle or in use.
+    allocated_bytes: usize,
+}
+
+impl BufferPool {
+    /// Bounds the search in [`Self::take_buffer`].
+    const MAX_IDLE_COUNT: usize = 64;
+
+    /// Returns a buffer with unspecified content. Idle buffers are dropped to keep the total
+    /// within `limit_bytes`.
+    pub fn take_buffer(&mut self, size_bytes: usize, limit_bytes: usize) -> Buffer {
+        let allowed_sizes = size_bytes..=size_bytes + size_bytes / 8;
+        let is_fitting = |buffer: &Buffer| allowed_sizes.contains(&buffer.storage.len());
+        // The most recently freed buffer is the most likely to be in the cache.
+        if let Some(index) = self.idle.iter().rposition(is_fitting) {
+            let mut buffer = self.idle.remove(index);
+            buffer.set_size(size_bytes);
+            return buffer;
+        }
+        self.allocated_bytes += size_bytes;
+        self.trim_idle(limit_bytes);
+        Buffer::new(size_bytes)
+    }
+
+    pub fn return_buffer(&mut self, buffer: Buffer, limit_bytes: usize) {
+        self.idle.push(buffer);
+        self.trim_idle(limit_bytes);
+    }
+
+    fn trim_idle(&mut self, limit_bytes: usize) {
+        while !self.idle.is_empty()
+            && (self.allocated_bytes > limit_bytes || self.idle.len() > Self::MAX_IDLE_COUNT)
+        {
+            self.allocated_bytes -= self.idle.remove(0).storage.len();
+        }
+    }
+}
+
+/// A stack of small buffers that stay in the cache.
+#[derive(Default)]
+pub(super) struct Scratch(RefCell<Vec<Buffer>>);
+
+impl Scratch {
+    /// Returns a tile with unspecified content.
+    pub fn take_tile(&self, size_bytes: usize) -> ScratchTile<'_> {
+        let mut buffer = self.0.borrow_mut().pop().unwrap_or_default();
+        buffer.set_size(size_bytes);
+        ScratchTile {
+            buffer,
+            scratch: self,
+        }
+    }
+}
+
+/// A buffer that returns to its [`Scratch`] when dropped.
+pub(super) struct ScratchTile<'a> {
+    buffer: Buffer,
+    scratch: &'a Scratch,
+}
+
+impl Deref for ScratchTile<'_> {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+impl DerefMut for ScratchTile<'_> {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.buffer
+    }
+}
+
+impl Drop for ScratchTile<'_> {
+    fn drop(&mut self) {
+        let buffer = std::mem::take(&mut self.buffer);
+        self.scratch.0.borrow_mut().push(buffer);
+    }
+}

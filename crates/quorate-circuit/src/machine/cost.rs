@@ -1,0 +1,94 @@
+//! What a stage costs, known before it runs.
+
+use std::collections::BTreeSet;
+
+use quorate_math::Field;
+
+use super::schedule::Schedule;
+use crate::stage::{Encoding, InputId, Opening, OpeningId, Operation, Stage};
+
+/// Allowance for the tiles of fused values.
+const SCRATCH_BYTES: usize = 256 << 10;
+
+impl Opening {
+    /// Returns the number of elements of `Mask` and of `Opened`.
+    pub fn get_mask_length(&self) -> usize {
+        match self.encoding {
+            Encoding::Elements | Encoding::Bits => self.length,
+            Encoding::BytesToBits => self.length.saturating_mul(8),
+        }
+    }
+
+    /// Returns the number of field elements that travel.
+    pub fn get_wire_length(&self) -> usize {
+        match self.encoding {
+            Encoding::Elements | Encoding::BytesToBits => self.length,
+            Encoding::Bits => self.length.div_ceil(8),
+        }
+    }
+
+    /// Returns the size of the wire form in `field`.
+    pub fn get_size_bytes(&self, field: Field) -> usize {
+        self.get_wire_length() * field.get_element_size_bytes()
+    }
+}
+
+impl Stage {
+    /// Returns the number of rounds.
+    pub fn get_round_count(&self) -> usize {
+        self.openings.last().map_or(0, |opening| opening.round + 1)
+    }
+
+    /// Returns the openings of `round`, in wire order.
+    pub fn get_round_openings(&self, round: usize) -> impl Iterator<Item = (OpeningId, &Opening)> {
+        let start = self
+            .openings
+            .partition_point(|opening| opening.round < round);
+        let ids = (start as u32..).map(OpeningId);
+        ids.zip(&self.openings[start..])
+            .take_while(move |(_, opening)| opening.round == round)
+    }
+
+    /// Returns the size of one party's shares of `round`, which is also the size of its result.
+    pub fn get_round_size_bytes(&self, round: usize) -> usize {
+        let openings = self.get_round_openings(round);
+        openings
+            .map(|(_, opening)| opening.get_size_bytes(self.field))
+            .sum()
+    }
+
+    /// Returns whether `round` opens a value without a mask.
+    pub fn has_reveal(&self, round: usize) -> bool {
+        self.get_round_openings(round)
+            .any(|(_, opening)| opening.is_revealed)
+    }
+
+    /// Returns the input parts that the stage reads.
+    pub fn get_inputs(&self) -> BTreeSet<InputId> {
+        let sources = self.nodes.iter().filter_map(|node| match node.operation {
+            Operation::Input { source, .. } => Some(source),
+            _ => None,
+        });
+        sources.collect()
+    }
+
+    /// Returns the peak memory of one party's evaluation, or zero for a malformed stage.
+    ///
+    /// It covers stored values, opened results and outgoing shares, but neither the input bundles
+    /// nor the previous checkpoint.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        if self.validate().is_err() {
+            return 0;
+        }
+        let schedule = Schedule::from_stage(self);
+        let peaks = schedule.compute_remaining_peaks_bytes();
+        let (mut opened_bytes, mut start, mut estimate) = (0, 0, 0);
+        for (round, ends) in schedule.rounds.iter().enumerate() {
+            let size_bytes = self.get_round_size_bytes(round);
+            opened_bytes += size_bytes;
+            estimate = estimate.max(peaks[start] + opened_bytes + size_bytes);
+            start = ends.sent.min(peaks.len() - 1);
+        }
+        estimate + SCRATCH_BYTES
+    }
+}

@@ -1,0 +1,205 @@
+//! Runs the instructions of a schedule.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_math::pack_bits;
+
+use super::buffer::{Buffer, BufferPool, Scratch};
+use super::graph::Kind;
+use super::pass::Pass;
+use super::reader::{Reader, split_tiles};
+use super::schedule::{Instruction, Schedule};
+use super::{Backend, CheckTerm, SecretSource, Subject};
+use crate::stage::{Encoding, NodeId, OpeningId, Stage};
+
+pub(super) struct Executor {
+    pub schedule: Schedule,
+    /// The result of each opened round.
+    pub opened: Vec<Bytes>,
+    /// The outgoing shares of the rounds that are begun and not yet opened.
+    pub shares: BTreeMap<usize, Vec<u8>>,
+    /// Index of the next instruction.
+    position: usize,
+    remaining_peaks_bytes: Vec<usize>,
+    stored: Vec<Option<Buffer>>,
+    pool: BufferPool,
+    scratch: Scratch,
+}
+
+impl Executor {
+    pub fn new(schedule: Schedule) -> Self {
+        Self {
+            opened: Vec::new(),
+            shares: BTreeMap::new(),
+            position: 0,
+            remaining_peaks_bytes: schedule.compute_remaining_peaks_bytes(),
+            stored: vec![None; schedule.graph.values.len()],
+            pool: BufferPool::default(),
+            scratch: Scratch::default(),
+            schedule,
+        }
+    }
+
+    /// Runs the instructions of `stage` before index `end`, without the shares of opened rounds.
+    pub fn run_stage(&mut self, stage: &Stage, end: usize, backend: &mut impl Backend) {
+        while self.position < end {
+            match self.schedule.instructions[self.position] {
+                Instruction::Begin(id) => self.begin_opening(stage, id, backend),
+                Instruction::Evaluate {
+                    pass,
+                    is_sent,
+                    is_checked,
+                } => self.run_pass(stage, pass, is_sent, is_checked, backend),
+                instruction => self.run_local(instruction, backend),
+            }
+            self.position += 1;
+        }
+    }
+
+    /// Runs all instructions of a release and returns the value `result`.
+    pub fn run_release(mut self, result: NodeId, source: &mut impl SecretSource) -> Vec<u8> {
+        while let Some(&instruction) = self.schedule.instructions.get(self.position) {
+            self.run_local(instruction, source);
+            self.position += 1;
+        }
+        self.stored[result.0 as usize]
+            .take()
+            .unwrap_or_default()
+            .to_vec()
+    }
+
+    fn run_local(&mut self, instruction: Instruction, source: &mut impl SecretSource) {
+        let limit_bytes = self.remaining_peaks_bytes[self.position];
+        let graph = &self.schedule.graph;
+        match instruction {
+            Instruction::Store(id) => {
+                let mut buffer = self.pool.take_buffer(graph.get_size_bytes(id), limit_bytes);
+                match graph.get_value(id).kind {
+                    Kind::Secret(secret) => source.write_secret(secret, &mut buffer),
+                    _ => self.get_reader().write_value(id, &mut buffer),
+                }
+                self.stored[id.0 as usize] = Some(buffer);
+            }
+            Instruction::Free(id) => {
+                if let Some(buffer) = self.stored[id.0 as usize].take() {
+                    self.pool.return_buffer(buffer, limit_bytes);
+                }
+            }
+            Instruction::Begin(_) | Instruction::Evaluate { .. } => {}
+        }
+    }
+
+    fn get_reader(&self) -> Reader<'_> {
+        Reader {
+            graph: &self.schedule.graph,
+            stored: &self.stored,
+            opened: &self.opened,
+            scratch: &self.scratch,
+        }
+    }
+
+    fn begin_opening(&mut self, stage: &Stage, id: OpeningId, backend: &mut impl Backend) {
+        let round = stage.openings[id.0 as usize].round;
+        if round >= self.opened.len() {
+            let allocate = || vec![0; stage.get_round_size_bytes(round)];
+            let shares = self.shares.entry(round).or_insert_with(allocate);
+            backend.add_zero_sharing(id, &mut shares[self.schedule.graph.get_wire_range(id)]);
+        }
+    }
+
+    fn run_pass(
+        &mut self,
+        stage: &Stage,
+        pass: usize,
+        is_sent: bool,
+        is_checked: bool,
+        backend: &mut impl Backend,
+    ) {
+        let mut shares = std::mem::take(&mut self.shares);
+        let wire = match self.schedule.passes[pass].subject {
+            Subject::Opening(id) if is_sent => {
+                let opening = &stage.openings[id.0 as usize];
+                shares.get_mut(&opening.round).map(|shares| Wire {
+                    shares: &mut shares[self.schedule.graph.get_wire_range(id)],
+                    is_packed: opening.encoding == Encoding::Bits,
+                })
+            }
+            _ => None,
+        };
+        if wire.is_some() || is_checked {
+            let checker = is_checked.then_some(backend);
+            evaluate_pass(
+                self.get_reader(),
+                &self.schedule.passes[pass],
+                wire,
+                checker,
+            );
+        }
+        self.shares = shares;
+    }
+}
+
+/// The outgoing shares of one opening.
+struct Wire<'a> {
+    shares: &'a mut [u8],
+    is_packed: bool,
+}
+
+/// Adds `pass` to `wire` and to the check of `checker`.
+///
+/// The check never sees an intermediate result of the shares. It multiplies the operands again,
+/// and absorbs them afterwards, so that a corrupted operand that entered both products fails the
+/// degree check.
+fn evaluate_pass(
+    reader: Reader<'_>,
+    pass: &Pass,
+    mut wire: Option<Wire<'_>>,
+    mut checker: Option<&mut impl Backend>,
+) {
+    let field = reader.graph.field;
+    let terms = pass.linear_terms.iter().chain(&pass.secret_products);
+    for range in split_tiles(field, pass.length, terms) {
+        let mut sum = reader.take_tile(range.len());
+        reader.write_sum(&pass.linear_terms, range.start, &mut sum);
+        let mut recomputed = None;
+        if let Some(checker) = checker.as_mut().filter(|_| !pass.linear_terms.is_empty()) {
+            checker.absorb_term(CheckTerm::Linear(pass.subject), range.start, &sum);
+        }
+        for (index, &term) in pass.secret_products.iter().enumerate() {
+            let Some(factors) = reader.read_factors(term, range.clone()) else {
+                continue;
+            };
+            if wire.is_some() {
+                factors.add_product(field, &mut sum);
+            }
+            if let Some(checker) = &mut checker {
+                let products = recomputed.get_or_insert_with(|| {
+                    let mut products = reader.take_tile(range.len());
+                    products.fill(0);
+                    products
+                });
+                factors.add_product(field, products);
+                for (side, (start, operand)) in factors.operands.iter().enumerate() {
+                    let index = pass.first_operand_index + 2 * index + side;
+                    checker.absorb_term(CheckTerm::Operand(index), *start, operand);
+                }
+            }
+        }
+        if let (Some(checker), Some(products)) = (&mut checker, recomputed) {
+            checker.absorb_term(CheckTerm::Product(pass.subject), range.start, &products);
+        }
+        match &mut wire {
+            Some(wire) if wire.is_packed => {
+                let mut packed = reader.take_tile(range.len().div_ceil(8));
+                pack_bits(&mut packed, &sum);
+                field.add_vector(
+                    &mut wire.shares[range.start / 8..range.end.div_ceil(8)],
+                    &packed,
+                );
+            }
+            Some(wire) => field.add_vector(&mut wire.shares[reader.to_bytes(range)], &sum),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Strided and indexed copies.
+
+use quorate_math::Field;
+
+/// Shorter runs are cheaper to copy once than to visit in every read.
+const MIN_FUSED_RUN_BYTES: usize = 512;
+
+/// Side of the square blocks in which a transposition is done, in elements.
+const BLOCK_LENGTH: usize = 64;
+
+/// A strided view in normal form: a sequence of contiguous runs of equal length.
+pub(super) struct StridedView {
+    pub offset: usize,
+    /// `(count, stride)` of the axes that enumerate the runs, outermost first.
+    axes: Vec<(usize, usize)>,
+    pub run_length: usize,
+}
+
+impl StridedView {
+    /// Drops axes of one element, and merges adjacent axes that one stride describes.
+    pub fn new(offset: usize, axes: &[(usize, usize)]) -> Self {
+        let mut merged = Vec::<(usize, usize)>::with_capacity(axes.len());
+        for &(count, stride) in axes.iter().filter(|&&(count, _)| count > 1) {
+            match merged.last_mut() {
+                Some(outer) if outer.1 == count.saturating_mul(stride) => {
+                    *outer = (outer.0.saturating_mul(count), stride);
+                }
+                _ => merged.push((count, stride)),
+            }
+        }
+        let run = merged.pop_if(|&mut (_, stride)| stride == 1);
+        Self {
+            offset,
+            axes: merged,
+            run_length: run.map_or(1, |(count, _)| count),
+        }
+    }
+
+    pub fn is_contiguous(&self) -> bool {
+        self.axes.is_empty()
+    }
+
+    pub fn has_long_runs(&self, field: Field) -> bool {
+        self.is_contiguous()
+            || self.run_length * field.get_element_size_bytes() >= MIN_FUSED_RUN_BYTES
+    }
+
+    /// Returns the source index of element `index`, and the number of elements left in its run.
+    pub fn locate_element(&self, index: usize) -> (usize, usize) {
+        let (mut run, position) = (index / self.run_length, index % self.run_length);
+        let mut source_index = self.offset + position;
+        for &(count, stride) in self.axes.iter().rev() {
+            source_index += run % count * stride;
+            run /= count;
+        }
+        (source_index, self.run_length - position)
+    }
+
+    /// Overwrites `output` with the whole view of `source`.
+    pub fn copy_elements(&self, field: Field, source: &[u8], output: &mut [u8]) {
+        let element_size = field.get_element_size_bytes();
+        let run_bytes = self.run_length * element_size;
+        let mut output_stride = run_bytes;
+        let mut axes = Vec::with_capacity(self.axes.len());
+        for &(count, stride) in self.axes.iter().rev() {
+            axes.push(Axis {
+                count,
+                source_stride: stride * element_size,
+                output_stride,
+            });
+            output_stride *= count;
+        }
+        // The innermost axes of the output and of the source are traversed together, in blocks.
+        let column = if axes.is_empty() {
+            UNIT_AXIS
+        } else {
+            axes.remove(0)
+        };
+        let row = (0..axes.len())
+            .filter(|&index| axes[index].source_stride > 0)
+            .min_by_key(|&index| axes[index].source_stride)
+            .map_or(UNIT_AXIS, |index| axes.remove(index));
+        let plane = Plane {
+            row,
+            column,
+            run_bytes,
+        };
+        plane.copy_planes(&axes, &source[self.offset * element_size..], output);
+    }
+}
+
+/// One loop of a copy, with strides in bytes.
+#[derive(Clone, Copy)]
+struct Axis {
+    count: usize,
+    source_stride: usize,
+    output_stride: usize,
+}
+
+const UNIT_AXIS: Axis = Axis {
+    count: 1,
+    source_stride: 0,
+    output_stride: 0,
+};
+
+/// The two innermost loops of a copy. The runs of one row are adjacent in the output.
+struct Plane {
+    row: Axis,
+    column: Axis,
+    run_bytes: usize,
+}
+
+impl Plane {
+    fn copy_planes(&self, outer_axes: &[Axis], source: &[u8], output: &mut [u8]) {
+        let Some((axis, inner_axes)) = outer_axes.split_last() else {
+            // A constant run size lets the compiler replace `memcpy` with one move.
+            return match self.run_bytes {
+                1 => self.copy_plane(1, source, output),
+                8 => self.copy_plane(8, source, output),
+                run_bytes => self.copy_plane(run_bytes, source, output),
+            };
+        };
+        for index in 0..axis.count {
+            let output = &mut output[index * axis.output_stride..];
+            self.copy_planes(inner_axes, &source[index * axis.source_stride..], output);
+        }
+    }
+
+    #[inline(always)]
+    fn copy_plane(&self, run_bytes: usize, source: &[u8], output: &mut [u8]) {
+        let (row, column) = (self.row, self.column);
+        for first_column in (0..column.count).step_by(BLOCK_LENGTH) {
+            let block_bytes = BLOCK_LENGTH.min(column.count - first_column) * run_bytes;
+            for row_index in 0..row.count {
+                let source_start =
+                    row_index * row.source_stride + first_column * column.source_stride;
+                let output_start = row_index * row.output_stride + first_column * run_bytes;
+                let runs = output[output_start..][..block_bytes].chunks_exact_mut(run_bytes);
+                for (index, run) in runs.enumerate() {
+                    let start = source_start + index * column.source_stride;
+                    run.copy_from_slice(&source[start..start + run_bytes]);
+                }
+            }
+        }
+    }
+}
+
+/// Overwrites `output` with the elements of `source` at `indices`.
+pub(super) fn copy_listed(field: Field, source: &[u8], indices: &[u32], output: &mut [u8]) {
+    fn copy_arrays<const SIZE: usize>(source: &[u8], indices: &[u32], output: &mut [u8]) {
+        let source = source.as_chunks::<SIZE>().0;
+        for (element, &index) in output.as_chunks_mut().0.iter_mut().zip(indices) {
+            *element = source[index as usize];
+        }
+    }
+    match field {
+        Field::Binary => copy_arrays::<1>(source, indices, output),
+        Field::Prime => copy_arrays::<8>(source, indices, output),
+    }
+}

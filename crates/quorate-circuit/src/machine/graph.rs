@@ -1,0 +1,250 @@
+//! Lowers the nodes of a stage to the values that the machine evaluates.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_math::Field;
+
+use super::Secret;
+use super::gather::StridedView;
+use crate::stage::{Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, Term};
+
+/// Values in topological order. A [`NodeId`] inside the graph is an index into `values`.
+pub(super) struct Graph {
+    pub field: Field,
+    pub values: Vec<Value>,
+    /// The value of each node of the stage.
+    node_values: Vec<NodeId>,
+    /// The values of each opening of the stage.
+    pub opening_values: Vec<OpeningValues>,
+}
+
+pub(super) struct OpeningValues {
+    wire_range: Range<usize>,
+    pub mask: NodeId,
+    /// The wire form of the result.
+    pub wire: NodeId,
+    /// The result with one element per element of the mask.
+    pub opened: NodeId,
+}
+
+pub(super) struct Value {
+    pub length: usize,
+    pub kind: Kind,
+    pub is_secret: bool,
+    /// The number of rounds that must have been opened.
+    pub ready_round: usize,
+}
+
+pub(super) enum Kind {
+    Constant(u64),
+    Literal(Bytes),
+    Wire {
+        round: usize,
+        offset_bytes: usize,
+    },
+    Secret(Secret),
+    /// One element per bit of the source.
+    Unpack(NodeId),
+    /// One element per eight bits of the source.
+    Pack(NodeId),
+    Sum(Vec<Term>),
+    Strided(NodeId, StridedView),
+    List(NodeId, Arc<[u32]>),
+    /// Each part with the index of its first element.
+    Concatenate(Vec<(usize, NodeId)>),
+    SumAxis {
+        source: NodeId,
+        count: usize,
+        inner: usize,
+    },
+}
+
+impl Kind {
+    pub fn get_operands(&self) -> Vec<NodeId> {
+        match self {
+            Self::Constant(_) | Self::Literal(_) | Self::Wire { .. } | Self::Secret(_) => vec![],
+            Self::Unpack(source)
+            | Self::Pack(source)
+            | Self::Strided(source, _)
+            | Self::List(source, _)
+            | Self::SumAxis { source, .. } => vec![*source],
+            Self::Sum(terms) => get_term_operands(terms),
+            Self::Concatenate(parts) => parts.iter().map(|&(_, part)| part).collect(),
+        }
+    }
+}
+
+pub(super) fn get_term_operands(terms: &[Term]) -> Vec<NodeId> {
+    let mut operands = Vec::with_capacity(2 * terms.len());
+    for term in terms {
+        match *term {
+            Term::Scaled(_, source) => operands.push(source),
+            Term::Product(left, right) | Term::MatrixProduct(left, right, _) => {
+                operands.extend([left, right]);
+            }
+        }
+    }
+    operands
+}
+
+impl Graph {
+    /// Lowers `nodes` and `openings`, which must have been validated.
+    pub fn new(field: Field, nodes: &[Node], openings: &[Opening]) -> Self {
+        let mut graph = Self {
+            field,
+            values: Vec::new(),
+            node_values: Vec::with_capacity(nodes.len()),
+            opening_values: Vec::with_capacity(openings.len()),
+        };
+        let (mut round, mut offset_bytes) = (0, 0);
+        for (index, opening) in openings.iter().enumerate() {
+            if opening.round != round {
+                (round, offset_bytes) = (opening.round, 0);
+            }
+            graph.lower_opening(OpeningId(index as u32), opening, offset_bytes);
+            offset_bytes += opening.get_size_bytes(field);
+        }
+        for node in nodes {
+            let value = graph.lower_node(node);
+            graph.node_values.push(value);
+        }
+        graph
+    }
+
+    pub fn get_value(&self, id: NodeId) -> &Value {
+        &self.values[id.0 as usize]
+    }
+
+    pub fn get_size_bytes(&self, id: NodeId) -> usize {
+        self.get_value(id).length * self.field.get_element_size_bytes()
+    }
+
+    /// Returns the byte range of `opening` within the wire form of its round.
+    pub fn get_wire_range(&self, opening: OpeningId) -> Range<usize> {
+        self.opening_values[opening.0 as usize].wire_range.clone()
+    }
+
+    /// Translates the ID of a node of the stage.
+    pub fn resolve_node(&self, node: NodeId) -> NodeId {
+        self.node_values[node.0 as usize]
+    }
+
+    /// Translates terms of the stage, and drops the matrix products that have no elements.
+    pub fn resolve_terms(&self, terms: &[Term]) -> Vec<Term> {
+        let resolve = |node| self.resolve_node(node);
+        let terms = terms.iter().filter_map(|term| match *term {
+            Term::Scaled(scalar, source) => Some(Term::Scaled(scalar, resolve(source))),
+            Term::Product(left, right) => Some(Term::Product(resolve(left), resolve(right))),
+            Term::MatrixProduct(left, right, shape) => {
+                let (left, right) = (resolve(left), resolve(right));
+                let is_empty = self.get_size_bytes(left) == 0 || self.get_size_bytes(right) == 0;
+                (!is_empty).then_some(Term::MatrixProduct(left, right, shape))
+            }
+        });
+        terms.collect()
+    }
+
+    /// Returns the number of rounds that must have been opened to evaluate `term`.
+    pub fn get_ready_round(&self, term: Term) -> usize {
+        let operands = get_term_operands(&[term]).into_iter();
+        operands.fold(0, |round, id| round.max(self.get_value(id).ready_round))
+    }
+
+    /// Returns whether `term` multiplies two sharings.
+    pub fn is_secret_product(&self, term: Term) -> bool {
+        let operands = get_term_operands(&[term]).into_iter();
+        operands.filter(|&id| self.get_value(id).is_secret).count() == 2
+    }
+
+    pub fn push_value(&mut self, length: usize, kind: Kind) -> NodeId {
+        let kind = if length == 0 { Kind::Constant(0) } else { kind };
+        let mut is_secret = matches!(kind, Kind::Secret(_));
+        let mut ready_round = match kind {
+            Kind::Wire { round, .. } => round + 1,
+            _ => 0,
+        };
+        for operand in kind.get_operands() {
+            let operand = self.get_value(operand);
+            is_secret |= operand.is_secret;
+            ready_round = ready_round.max(operand.ready_round);
+        }
+        self.values.push(Value {
+            length,
+            kind,
+            is_secret,
+            ready_round,
+        });
+        NodeId(self.values.len() as u32 - 1)
+    }
+
+    fn lower_opening(&mut self, id: OpeningId, opening: &Opening, offset_bytes: usize) {
+        let (round, mask_length) = (opening.round, opening.get_mask_length());
+        let mask = match opening.is_revealed {
+            true => Kind::Constant(0),
+            false => Kind::Secret(Secret::Mask(id)),
+        };
+        let mask = self.push_value(mask_length, mask);
+        let wire = Kind::Wire {
+            round,
+            offset_bytes,
+        };
+        let wire = self.push_value(opening.get_wire_length(), wire);
+        let opened = match opening.encoding {
+            Encoding::Elements => wire,
+            Encoding::Bits | Encoding::BytesToBits => {
+                self.push_value(mask_length, Kind::Unpack(wire))
+            }
+        };
+        self.opening_values.push(OpeningValues {
+            wire_range: offset_bytes..offset_bytes + opening.get_size_bytes(self.field),
+            mask,
+            wire,
+            opened,
+        });
+    }
+
+    fn lower_node(&mut self, node: &Node) -> NodeId {
+        let kind = match node.operation {
+            Operation::Mask(id) => return self.opening_values[id.0 as usize].mask,
+            Operation::Opened(id) => return self.opening_values[id.0 as usize].opened,
+            Operation::Constant(scalar) => Kind::Constant(scalar),
+            Operation::Literal(ref bytes) => Kind::Literal(bytes.clone()),
+            Operation::Input { source, offset } => Kind::Secret(Secret::Input { source, offset }),
+            Operation::Variable(id) => Kind::Secret(Secret::Variable(id)),
+            Operation::Sum(ref terms) => Kind::Sum(self.resolve_terms(terms)),
+            Operation::Gather {
+                source,
+                ref indices,
+            } => {
+                let source = self.resolve_node(source);
+                match indices {
+                    Indices::Strided { offset, axes } => {
+                        Kind::Strided(source, StridedView::new(*offset, axes))
+                    }
+                    Indices::List(list) => Kind::List(source, Arc::clone(list)),
+                }
+            }
+            Operation::Concatenate(ref parts) => {
+                let parts = parts.iter().scan(0, |end, &part| {
+                    let (start, part) = (*end, self.resolve_node(part));
+                    *end += self.get_value(part).length;
+                    Some((start, part))
+                });
+                Kind::Concatenate(parts.collect())
+            }
+            Operation::SumAxis { count: 0, .. } => Kind::Constant(0),
+            Operation::SumAxis {
+                source,
+                count,
+                inner,
+            } => Kind::SumAxis {
+                source: self.resolve_node(source),
+                count,
+                inner,
+            },
+        };
+        self.push_value(node.length, kind)
+    }
+}

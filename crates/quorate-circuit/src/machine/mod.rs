@@ -1,0 +1,187 @@
+//! The vector interpreter, which evaluates a stage on cleartext values or on one party's shares.
+//!
+//! A stage is lowered to a graph of values, of which only some get a buffer (`placement`); the
+//! others are recomputed tile by tile inside their readers. A static schedule orders the work so
+//! that the only step between one round's result and the next round's shares is the evaluation of
+//! the terms that depend on that result. A [`Backend`] supplies the secrets and takes the check.
+
+mod buffer;
+mod cost;
+mod executor;
+mod gather;
+mod graph;
+mod pass;
+mod placement;
+mod reader;
+mod schedule;
+mod secret;
+mod validation;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use buffer::Buffer;
+use executor::Executor;
+use schedule::Schedule;
+use secret::validate_secrets;
+pub use secret::{Secret, SecretSource, WireVector};
+pub use validation::{Defect, StageError};
+
+use crate::stage::{Encoding, OpeningId, Release, Stage, VariableId};
+
+/// A vector identity that holds in a correct execution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    /// `sum(terms) + mask - opened = 0`.
+    Opening(OpeningId),
+    /// The unused bits in the last byte of this opening are zero.
+    Padding(OpeningId),
+    /// The node at this index of [`Stage::zero_assertions`] is zero.
+    Assertion(u32),
+}
+
+/// A vector that the integrity check covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckTerm {
+    /// A summand of the identity that has degree t at most.
+    Linear(Subject),
+    /// A summand of the identity that has degree 2t, recomputed from its operands.
+    Product(Subject),
+    /// An operand of a product of two sharings. The index is unique within the stage.
+    Operand(usize),
+}
+
+/// What differs between a cleartext evaluation of a stage and an evaluation on shares.
+pub trait Backend: SecretSource {
+    /// Adds a degree-2t sharing of zero to `shares`, the wire form of `opening`.
+    fn add_zero_sharing(&mut self, opening: OpeningId, shares: &mut [u8]);
+
+    /// Adds `elements` to the check, as the part of `term` that starts at element `offset`.
+    fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]);
+}
+
+/// The evaluation of one stage. Each method first does the work that earlier calls left out.
+pub struct Machine {
+    stage: Arc<Stage>,
+    executor: Executor,
+    is_current_round_sent: bool,
+}
+
+impl Machine {
+    /// Validates `stage` against the secrets of `source`, and schedules it.
+    pub fn new(stage: Arc<Stage>, source: &impl SecretSource) -> Result<Self, StageError> {
+        stage.validate()?;
+        validate_secrets(stage.field, &stage.nodes, source)?;
+        if let Some(id) = stage
+            .retained
+            .iter()
+            .find(|&&id| source.get_variable(id).is_none())
+        {
+            return Err(StageError::Output(Defect::MissingVariable(id.0)));
+        }
+        Ok(Self {
+            executor: Executor::new(Schedule::from_stage(&stage)),
+            stage,
+            is_current_round_sent: false,
+        })
+    }
+
+    /// Returns the index of the current round, which is the number of opened rounds.
+    pub fn get_round(&self) -> usize {
+        self.executor.opened.len()
+    }
+
+    /// Returns the wire form of the current round, or nothing after the last round.
+    pub fn compute_shares(&mut self, backend: &mut impl Backend) -> Vec<u8> {
+        let round = self.get_round();
+        if round == self.stage.get_round_count() {
+            return Vec::new();
+        }
+        let end = self.executor.schedule.rounds[round].sent;
+        self.executor.run_stage(&self.stage, end, backend);
+        self.is_current_round_sent = true;
+        self.executor
+            .shares
+            .get(&round)
+            .cloned()
+            .unwrap_or_default()
+    }
+
+    /// Does everything that precedes the next call of [`Self::compute_shares`] and needs no
+    /// further result. After the last round, it completes the check.
+    pub fn run_deferred_work(&mut self, backend: &mut impl Backend) {
+        let round = self.get_round() + usize::from(self.is_current_round_sent);
+        let schedule = &self.executor.schedule;
+        let end = match self.get_round() == self.stage.get_round_count() {
+            true => schedule.instructions.len(),
+            false => schedule.rounds[round].prepared,
+        };
+        self.executor.run_stage(&self.stage, end, backend);
+    }
+
+    /// Records the result of the current round and advances to the next, without computing.
+    ///
+    /// A result of the wrong size is truncated or padded, and one after the last round is ignored.
+    pub fn apply_opened(&mut self, mut opened: Bytes) {
+        let round = self.get_round();
+        if round == self.stage.get_round_count() {
+            return;
+        }
+        let size_bytes = self.stage.get_round_size_bytes(round);
+        if opened.len() != size_bytes {
+            let mut resized = opened.to_vec();
+            resized.resize(size_bytes, 0);
+            opened = resized.into();
+        }
+        self.executor.shares.remove(&round);
+        self.executor.opened.push(opened);
+        self.is_current_round_sent = false;
+    }
+
+    /// Returns each variable of [`Stage::outputs`] whose round is opened, in masked form.
+    pub fn get_outputs(&self) -> impl Iterator<Item = (VariableId, OpeningId, WireVector)> {
+        self.stage.outputs.iter().filter_map(|&(variable, id)| {
+            let opening = &self.stage.openings[id.0 as usize];
+            let masked = WireVector {
+                field: self.stage.field,
+                is_packed: opening.encoding != Encoding::Elements,
+                length: opening.get_mask_length(),
+                data: Bytes::copy_from_slice(self.get_opened(id)?),
+            };
+            Some((variable, id, masked))
+        })
+    }
+
+    /// Returns the concatenated results of the revealed openings that are opened.
+    pub fn get_revealed(&self) -> Bytes {
+        let openings = (0..).map(OpeningId).zip(&self.stage.openings);
+        let revealed = openings.filter(|(_, opening)| opening.is_revealed);
+        let results: Vec<_> = revealed.filter_map(|(id, _)| self.get_opened(id)).collect();
+        results.concat().into()
+    }
+
+    fn get_opened(&self, opening: OpeningId) -> Option<&[u8]> {
+        let result = self
+            .executor
+            .opened
+            .get(self.stage.openings[opening.0 as usize].round)?;
+        Some(&result[self.executor.schedule.graph.get_wire_range(opening)])
+    }
+}
+
+/// Validates `release` and returns the elements of the view with index `view`.
+pub fn evaluate_view(
+    release: &Release,
+    view: usize,
+    source: &mut impl SecretSource,
+) -> Result<Vec<u8>, StageError> {
+    release.validate()?;
+    validate_secrets(release.field, &release.nodes, source)?;
+    let node = release
+        .views
+        .get(view)
+        .ok_or(StageError::UndefinedView(view))?;
+    let (schedule, result) = Schedule::from_release(release, *node);
+    Ok(Executor::new(schedule).run_release(result, source))
+}

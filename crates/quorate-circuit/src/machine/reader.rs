@@ -1,0 +1,306 @@
+//! Evaluates a range of a value from the stored values and the opened results.
+
+use std::ops::{Deref, Range};
+
+use bytes::Bytes;
+use quorate_math::{Field, MatrixShape, pack_bits};
+
+use super::buffer::{Buffer, Scratch, ScratchTile};
+use super::gather::copy_listed;
+use super::graph::{Graph, Kind};
+use super::secret::unpack_range;
+use crate::stage::{NodeId, Term};
+
+/// Several tiles of this size fit in the L1 data cache together.
+const TILE_BYTES: usize = 8 << 10;
+
+/// The number of summands that one kernel call adds.
+const COMBINATION_WIDTH: usize = 8;
+
+/// Splits `0..length` into tiles that hold whole bytes of bits and whole matrices of `terms`.
+pub(super) fn split_tiles<'a>(
+    field: Field,
+    length: usize,
+    terms: impl IntoIterator<Item = &'a Term>,
+) -> impl Iterator<Item = Range<usize>> {
+    let granularity = terms.into_iter().fold(8, |multiple, term| match term {
+        Term::MatrixProduct(_, _, shape) => {
+            let matrix_length = shape.row_count * shape.column_count;
+            (multiple / compute_gcd(multiple, matrix_length)).saturating_mul(matrix_length)
+        }
+        _ => multiple,
+    });
+    split_range(field, length, granularity)
+}
+
+fn split_range(
+    field: Field,
+    length: usize,
+    granularity: usize,
+) -> impl Iterator<Item = Range<usize>> {
+    let tile_length =
+        (TILE_BYTES / field.get_element_size_bytes() / granularity).max(1) * granularity;
+    let starts = (0..length).step_by(tile_length);
+    starts.map(move |start| start..length.min(start.saturating_add(tile_length)))
+}
+
+fn compute_gcd(left: usize, right: usize) -> usize {
+    match right {
+        0 => left,
+        _ => compute_gcd(right, left % right),
+    }
+}
+
+/// The elements of a range, borrowed if they are stored contiguously.
+pub(super) enum Tile<'a> {
+    Borrowed(&'a [u8]),
+    Computed(ScratchTile<'a>),
+}
+
+impl Deref for Tile<'_> {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Borrowed(elements) => elements,
+            Self::Computed(elements) => elements,
+        }
+    }
+}
+
+/// The operands of a product term over one tile of its result.
+pub(super) struct Factors<'a> {
+    /// Each operand with the index of its first element.
+    pub operands: [(usize, Tile<'a>); 2],
+    shape: Option<MatrixShape>,
+}
+
+impl Factors<'_> {
+    pub fn add_product(&self, field: Field, output: &mut [u8]) {
+        let [(_, left), (_, right)] = &self.operands;
+        match self.shape {
+            Some(shape) => field.add_matrix_products(output, left, right, shape),
+            None => field.add_products(output, left, right),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Reader<'a> {
+    pub graph: &'a Graph,
+    /// Per value, its buffer while it is stored.
+    pub stored: &'a [Option<Buffer>],
+    /// The result of each opened round.
+    pub opened: &'a [Bytes],
+    pub scratch: &'a Scratch,
+}
+
+impl<'a> Reader<'a> {
+    /// Overwrites `output` with the whole value `id`, which is not a secret from the backend.
+    pub fn write_value(self, id: NodeId, output: &mut [u8]) {
+        let (field, value) = (self.graph.field, self.graph.get_value(id));
+        let read_whole = |source| self.read_range(source, 0..self.graph.get_value(source).length);
+        match value.kind {
+            Kind::List(source, ref indices) => {
+                copy_listed(field, &read_whole(source), indices, output)
+            }
+            Kind::Strided(source, ref view) if !view.has_long_runs(field) => {
+                view.copy_elements(field, &read_whole(source), output);
+            }
+            Kind::SumAxis {
+                source,
+                count,
+                inner,
+            } => self.write_axis_sums(source, count, inner, output),
+            ref kind => {
+                let terms = match kind {
+                    Kind::Sum(terms) => terms.as_slice(),
+                    _ => &[],
+                };
+                for range in split_tiles(field, value.length, terms) {
+                    self.write_range(id, range.start, &mut output[self.to_bytes(range)]);
+                }
+            }
+        }
+    }
+
+    /// Overwrites `output` with the sum of `terms`, from element `start` on.
+    pub fn write_sum(self, terms: &[Term], start: usize, output: &mut [u8]) {
+        let field = self.graph.field;
+        let range = self.get_range(start, output);
+        let mut summands = terms.iter().filter_map(|term| match *term {
+            Term::Scaled(scalar, source) => Some((scalar, self.read_range(source, range.clone()))),
+            _ => None,
+        });
+        let mut is_written = false;
+        loop {
+            let (scalars, tiles): (Vec<_>, Vec<_>) =
+                summands.by_ref().take(COMBINATION_WIDTH).unzip();
+            let inputs: Vec<&[u8]> = tiles.iter().map(|tile| &**tile).collect();
+            match (inputs.is_empty(), is_written) {
+                (true, true) => break,
+                (true, false) => output.fill(0),
+                (false, true) => field.add_combination(output, &scalars, &inputs),
+                (false, false) => field.write_combination(output, &scalars, &inputs),
+            }
+            is_written = true;
+        }
+        for factors in terms
+            .iter()
+            .filter_map(|&term| self.read_factors(term, range.clone()))
+        {
+            factors.add_product(field, output);
+        }
+    }
+
+    /// Reads the operands that `range` of a product depends on; `None` if `term` is no product.
+    pub fn read_factors(self, term: Term, range: Range<usize>) -> Option<Factors<'a>> {
+        let read = |id, range: Range<usize>| (range.start, self.read_range(id, range));
+        match term {
+            Term::Scaled(..) => None,
+            Term::Product(left, right) => Some(Factors {
+                operands: [read(left, range.clone()), read(right, range)],
+                shape: None,
+            }),
+            Term::MatrixProduct(left, right, shape) => {
+                let matrix_length = shape.row_count * shape.column_count;
+                let batch = range.start / matrix_length..range.end / matrix_length;
+                let operands = [(left, shape.row_count), (right, shape.column_count)]
+                    .map(|(id, count)| read(id, scale_range(&batch, count * shape.inner_count)));
+                let batch_count = batch.len();
+                let shape = Some(MatrixShape {
+                    batch_count,
+                    ..shape
+                });
+                Some(Factors { operands, shape })
+            }
+        }
+    }
+
+    pub fn take_tile(self, length: usize) -> ScratchTile<'a> {
+        self.scratch
+            .take_tile(length * self.graph.field.get_element_size_bytes())
+    }
+
+    pub fn to_bytes(self, range: Range<usize>) -> Range<usize> {
+        scale_range(&range, self.graph.field.get_element_size_bytes())
+    }
+
+    fn get_range(self, start: usize, elements: &[u8]) -> Range<usize> {
+        start..start + elements.len() / self.graph.field.get_element_size_bytes()
+    }
+
+    fn read_range(self, id: NodeId, range: Range<usize>) -> Tile<'a> {
+        if let Some(elements) = self.borrow_range(id, range.clone()) {
+            return Tile::Borrowed(elements);
+        }
+        let mut tile = self.take_tile(range.len());
+        self.write_range(id, range.start, &mut tile);
+        Tile::Computed(tile)
+    }
+
+    /// Returns `range` of the value if it is contiguous in memory.
+    fn borrow_range(self, id: NodeId, range: Range<usize>) -> Option<&'a [u8]> {
+        let elements: &[u8] = match (&self.stored[id.0 as usize], &self.graph.get_value(id).kind) {
+            (Some(buffer), _) => buffer,
+            (_, Kind::Literal(bytes)) => bytes,
+            (
+                _,
+                &Kind::Wire {
+                    round,
+                    offset_bytes,
+                },
+            ) => &self.opened[round][offset_bytes..],
+            _ => {
+                let (source, run) = self.locate_run(id, range.start)?;
+                let source_range = run.start..run.start + range.len();
+                return (range.len() <= run.len())
+                    .then(|| self.borrow_range(source, source_range))
+                    .flatten();
+            }
+        };
+        Some(&elements[self.to_bytes(range)])
+    }
+
+    /// For a view, returns the contiguous range of a source that starts at its element `index`.
+    fn locate_run(self, id: NodeId, index: usize) -> Option<(NodeId, Range<usize>)> {
+        match &self.graph.get_value(id).kind {
+            Kind::Strided(source, view) => {
+                let (start, length) = view.locate_element(index);
+                Some((*source, start..start + length))
+            }
+            Kind::Concatenate(parts) => {
+                let (start, part) = parts[parts.partition_point(|&(start, _)| start <= index) - 1];
+                Some((part, index - start..self.graph.get_value(part).length))
+            }
+            _ => None,
+        }
+    }
+
+    fn write_range(self, id: NodeId, start: usize, output: &mut [u8]) {
+        let range = self.get_range(start, output);
+        if let Some(elements) = self.borrow_range(id, range.clone()) {
+            return output.copy_from_slice(elements);
+        }
+        match self.graph.get_value(id).kind {
+            Kind::Constant(scalar) => {
+                output.fill(0);
+                self.graph.field.add_scalar(output, scalar);
+            }
+            Kind::Sum(ref terms) => self.write_sum(terms, start, output),
+            Kind::Pack(source) => {
+                pack_bits(output, &self.read_range(source, scale_range(&range, 8)))
+            }
+            Kind::Unpack(source) => {
+                let packed = self.read_range(source, start / 8..range.end.div_ceil(8));
+                unpack_range(output, &packed, start % 8);
+            }
+            _ => {
+                let mut index = start;
+                while index < range.end {
+                    let (source, run) = self
+                        .locate_run(id, index)
+                        .expect("the schedule stores every other kind of value before it is read");
+                    let end = range.end.min(index + run.len());
+                    let part = &mut output[self.to_bytes(index - start..end - start)];
+                    self.write_range(source, run.start, part);
+                    index = end;
+                }
+            }
+        }
+    }
+
+    fn write_axis_sums(self, source: NodeId, count: usize, inner: usize, output: &mut [u8]) {
+        let field = self.graph.field;
+        let length = self.get_range(0, output).end;
+        output.fill(0);
+        if count * inner * field.get_element_size_bytes() <= 8 * TILE_BYTES {
+            for range in split_range(field, length * count, count * inner) {
+                let sums = &mut output[self.to_bytes(range.start / count..range.end / count)];
+                field.add_axis_sums(sums, &self.read_range(source, range), count, inner);
+            }
+            return;
+        }
+        // Blocks exceed the cache: read several short rows, or a part of a long row, at a time.
+        for (outer, sums) in output
+            .chunks_exact_mut(self.to_bytes(0..inner).end)
+            .enumerate()
+        {
+            for rows in split_range(field, count * inner, inner) {
+                let (start, row_count) = (outer * count * inner + rows.start, rows.len() / inner);
+                if row_count > 1 {
+                    let summands = self.read_range(source, start..start + rows.len());
+                    field.add_axis_sums(sums, &summands, row_count, inner);
+                    continue;
+                }
+                for part in split_range(field, inner, 1) {
+                    let summands = self.read_range(source, start + part.start..start + part.end);
+                    field.add_vector(&mut sums[self.to_bytes(part)], &summands);
+                }
+            }
+        }
+    }
+}
+
+fn scale_range(range: &Range<usize>, factor: usize) -> Range<usize> {
+    range.start * factor..range.end * factor
+}

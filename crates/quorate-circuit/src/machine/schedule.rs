@@ -1,0 +1,224 @@
+//! Orders the work of a stage: each value as late as possible, and freed after its last use.
+
+use super::Subject;
+use super::graph::Graph;
+use super::pass::{Pass, Timing, build_passes};
+use super::placement::{Usage, place_values};
+use crate::stage::{NodeId, OpeningId, Release, Stage};
+
+/// One step of a [`Schedule`].
+#[derive(Clone, Copy)]
+pub(super) enum Instruction {
+    /// Computes a value into a buffer.
+    Store(NodeId),
+    Free(NodeId),
+    /// Starts the shares of an opening with its sharing of zero.
+    Begin(OpeningId),
+    /// Adds the pass with this index to the shares of its opening, to the check, or to both.
+    Evaluate {
+        pass: usize,
+        is_sent: bool,
+        is_checked: bool,
+    },
+}
+
+/// The instruction counts at which the phases of one round end.
+#[derive(Clone, Copy)]
+pub(super) struct RoundEnds {
+    /// Everything that does not need the result of the previous round is done.
+    pub prepared: usize,
+    /// The shares are complete.
+    pub sent: usize,
+}
+
+/// A straight-line program that evaluates a stage or one view of a release.
+pub(super) struct Schedule {
+    pub graph: Graph,
+    pub passes: Vec<Pass>,
+    pub instructions: Vec<Instruction>,
+    /// One entry per round, and one for the work after the last round.
+    pub rounds: Vec<RoundEnds>,
+}
+
+impl Schedule {
+    /// Schedules `stage`, which must have been validated.
+    pub fn from_stage(stage: &Stage) -> Self {
+        let mut graph = Graph::new(stage.field, &stage.nodes, &stage.openings);
+        let passes = build_passes(&mut graph, stage);
+        let mut scheduler = Scheduler::new(&graph, &passes, None);
+        let rounds = scheduler.schedule_rounds(stage);
+        let instructions = scheduler.instructions;
+        Self {
+            graph,
+            passes,
+            instructions,
+            rounds,
+        }
+    }
+
+    /// Schedules `view` of the validated `release`, and returns the value that holds the result.
+    pub fn from_release(release: &Release, view: NodeId) -> (Self, NodeId) {
+        let graph = Graph::new(release.field, &release.nodes, &[]);
+        let result = graph.resolve_node(view);
+        let mut scheduler = Scheduler::new(&graph, &[], Some(result));
+        scheduler.store_values(vec![result], 0);
+        let instructions = scheduler.instructions;
+        let schedule = Self {
+            graph,
+            passes: Vec::new(),
+            instructions,
+            rounds: Vec::new(),
+        };
+        (schedule, result)
+    }
+
+    /// Returns, per instruction, the largest total size of the stored values from there on.
+    pub fn compute_remaining_peaks_bytes(&self) -> Vec<usize> {
+        let mut live_bytes = 0;
+        let mut peaks = Vec::with_capacity(self.instructions.len());
+        for instruction in &self.instructions {
+            match *instruction {
+                Instruction::Store(value) => live_bytes += self.graph.get_size_bytes(value),
+                Instruction::Free(value) => live_bytes -= self.graph.get_size_bytes(value),
+                Instruction::Begin(_) | Instruction::Evaluate { .. } => {}
+            }
+            peaks.push(live_bytes);
+        }
+        for index in (1..peaks.len()).rev() {
+            peaks[index - 1] = peaks[index - 1].max(peaks[index]);
+        }
+        peaks
+    }
+}
+
+/// Indices of the passes that belong to one round.
+#[derive(Clone, Default)]
+struct RoundPasses {
+    early: Vec<usize>,
+    critical: Vec<usize>,
+    /// Run after the shares of the round are complete.
+    check_only: Vec<usize>,
+}
+
+struct Scheduler<'a> {
+    graph: &'a Graph,
+    passes: &'a [Pass],
+    usages: Vec<Usage>,
+    /// Per value, one more than the opened round count of the last traversal that reached it.
+    visit_marks: Vec<usize>,
+    instructions: Vec<Instruction>,
+}
+
+impl<'a> Scheduler<'a> {
+    fn new(graph: &'a Graph, passes: &'a [Pass], result: Option<NodeId>) -> Self {
+        Self {
+            graph,
+            passes,
+            usages: place_values(graph, passes, result),
+            visit_marks: vec![0; graph.values.len()],
+            instructions: Vec::new(),
+        }
+    }
+
+    fn schedule_rounds(&mut self, stage: &Stage) -> Vec<RoundEnds> {
+        let round_count = stage.get_round_count();
+        let mut rounds = Vec::with_capacity(round_count + 1);
+        for (round, passes) in self.group_passes(round_count).into_iter().enumerate() {
+            let previous_round = round.saturating_sub(1);
+            let openings = stage.get_round_openings(round);
+            self.instructions
+                .extend(openings.map(|(id, _)| Instruction::Begin(id)));
+            for &pass in &passes.early {
+                self.evaluate_pass(pass, previous_round, true, true);
+            }
+            for &pass in &passes.critical {
+                self.store_values(self.passes[pass].get_operands(), previous_round);
+            }
+            let prepared = self.instructions.len();
+            for &pass in &passes.critical {
+                self.evaluate_pass(pass, round, true, false);
+            }
+            let sent = self.instructions.len();
+            rounds.push(RoundEnds { prepared, sent });
+            for &pass in passes.critical.iter().chain(&passes.check_only) {
+                self.evaluate_pass(pass, round, false, true);
+            }
+        }
+        rounds
+    }
+
+    /// Groups the passes by round, with one extra round for the checks of the last results.
+    ///
+    /// An assertion joins the round in which the openings have stored its operands anyway.
+    fn group_passes(&self, round_count: usize) -> Vec<RoundPasses> {
+        let mut due_rounds = Vec::<usize>::with_capacity(self.usages.len());
+        for (value, usage) in self.graph.values.iter().zip(&self.usages) {
+            let operands = value.kind.get_operands().into_iter();
+            let operand_rounds = operands.map(|operand| due_rounds[operand.0 as usize]);
+            let due_round = operand_rounds.fold(value.ready_round, usize::max);
+            due_rounds.push(usage.first_round.unwrap_or(due_round));
+        }
+        let mut groups = vec![RoundPasses::default(); round_count + 1];
+        for (index, pass) in self.passes.iter().enumerate() {
+            match pass.timing {
+                Timing::Early(round) => groups[round].early.push(index),
+                Timing::Critical(round) => groups[round].critical.push(index),
+                Timing::CheckOnly => {
+                    let operand = pass.get_operands()[0];
+                    let round = match pass.subject {
+                        Subject::Assertion(_) => due_rounds[operand.0 as usize],
+                        _ => self.graph.get_value(operand).ready_round,
+                    };
+                    groups[round].check_only.push(index);
+                }
+            }
+        }
+        groups
+    }
+
+    /// Emits a pass after its operands. The check is the last use of a pass.
+    fn evaluate_pass(&mut self, pass: usize, opened_count: usize, is_sent: bool, is_checked: bool) {
+        let operands = self.passes[pass].get_operands();
+        self.store_values(operands.clone(), opened_count);
+        self.instructions.push(Instruction::Evaluate {
+            pass,
+            is_sent,
+            is_checked,
+        });
+        if is_checked {
+            self.release_values(operands);
+        }
+    }
+
+    /// Stores what `roots` depend on, as far as the results of `opened_count` rounds allow.
+    fn store_values(&mut self, roots: Vec<NodeId>, opened_count: usize) {
+        let mut stack: Vec<_> = roots.into_iter().rev().map(|id| (id, false)).collect();
+        while let Some((id, are_operands_done)) = stack.pop() {
+            let (index, value) = (id.0 as usize, self.graph.get_value(id));
+            if are_operands_done {
+                if self.usages[index].is_stored && value.ready_round <= opened_count {
+                    self.instructions.push(Instruction::Store(id));
+                    self.release_values(value.kind.get_operands());
+                }
+            } else if self.visit_marks[index] <= opened_count.min(value.ready_round) {
+                self.visit_marks[index] = opened_count + 1;
+                stack.push((id, true));
+                let operands = value.kind.get_operands().into_iter().rev();
+                stack.extend(operands.map(|operand| (operand, false)));
+            }
+        }
+    }
+
+    /// Removes one reader from each of `values`. A fused value holds its operands until its end.
+    fn release_values(&mut self, mut values: Vec<NodeId>) {
+        while let Some(id) = values.pop() {
+            let usage = &mut self.usages[id.0 as usize];
+            usage.reader_count -= 1;
+            match (usage.reader_count, usage.is_stored) {
+                (0, true) => self.instructions.push(Instruction::Free(id)),
+                (0, false) => values.extend(self.graph.get_value(id).kind.get_operands()),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,341 @@
+//! Checks that a stage or a release is well formed, so that evaluation cannot panic.
+
+use std::collections::BTreeSet;
+
+use quorate_math::{Field, MatrixShape};
+
+use crate::stage::{
+    Encoding, Indices, InputId, Node, NodeId, Opening, OpeningId, Operation, Release, Stage, Term,
+};
+
+/// Why a [`Stage`] or a [`Release`] is malformed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StageError {
+    /// The node with this index is malformed.
+    #[error("node {0}: {1}")]
+    Node(usize, Defect),
+    /// The opening with this index is malformed.
+    #[error("opening {0}: {1}")]
+    Opening(usize, Defect),
+    /// A zero assertion, output, retained variable or view is malformed.
+    #[error("assertions, outputs or views: {0}")]
+    Output(Defect),
+    /// The stage has no opening.
+    #[error("the stage has no opening")]
+    NoOpening,
+    /// The release has no view with this index.
+    #[error("view {0} does not exist")]
+    UndefinedView(usize),
+}
+
+/// What is wrong with one element of a stage.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Defect {
+    /// An operand is not an earlier node.
+    #[error("node {0} is not defined before its use")]
+    UndefinedNode(u32),
+    /// The stage has no opening with this index.
+    #[error("opening {0} does not exist")]
+    UndefinedOpening(u32),
+    /// Two lengths that must be equal differ.
+    #[error("length is {actual}, expected {expected}")]
+    Length {
+        /// The length that was found.
+        actual: usize,
+        /// The length that the operation requires.
+        expected: usize,
+    },
+    /// A gather reads past the end of its source, which has this length.
+    #[error("an index exceeds the source length {0}")]
+    IndexOutOfRange(usize),
+    /// A scalar is not reduced.
+    #[error("scalar {0} is not an element of the field")]
+    Scalar(u64),
+    /// A local product would have degree 2t.
+    #[error("both operands of a local product are secret")]
+    SecretProduct,
+    /// The opening with this index is revealed, so it has no mask.
+    #[error("opening {0} is revealed and has no mask")]
+    RevealedMask(u32),
+    /// A term of an opening depends on the result of this round, which is not an earlier one.
+    #[error("a term depends on the result of round {0}")]
+    RoundDependency(usize),
+    /// Rounds do not start at zero and ascend in steps of one.
+    #[error("round {0} is out of sequence")]
+    RoundOrder(usize),
+    /// A bit encoding is used in the prime field.
+    #[error("encoding {0:?} requires the binary field")]
+    Encoding(Encoding),
+    /// A checkpoint would have two variables with this ID.
+    #[error("variable {0} is kept twice")]
+    DuplicateVariable(u32),
+    /// The input part is absent, too short or over another field.
+    #[error("{0:?} is missing or has another shape")]
+    MissingInput(InputId),
+    /// The previous checkpoint has no variable with this ID and shape.
+    #[error("variable {0} is missing or has another shape")]
+    MissingVariable(u32),
+    /// A release reads an input.
+    #[error("a release cannot read an input")]
+    InputInRelease,
+}
+
+impl Stage {
+    /// Checks shapes, round dependencies and the degree of every local product.
+    pub fn validate(&self) -> Result<(), StageError> {
+        if self.openings.is_empty() {
+            return Err(StageError::NoOpening);
+        }
+        let validator = Validator::validate_nodes(self.field, &self.nodes, &self.openings)?;
+        let mut allowed_rounds = 0..=0;
+        for (index, opening) in self.openings.iter().enumerate() {
+            let result = match allowed_rounds.contains(&opening.round) {
+                true => validator.validate_opening(opening),
+                false => Err(Defect::RoundOrder(opening.round)),
+            };
+            result.map_err(|defect| StageError::Opening(index, defect))?;
+            allowed_rounds = opening.round..=opening.round + 1;
+        }
+        validator.validate_outputs(self).map_err(StageError::Output)
+    }
+}
+
+impl Release {
+    /// Checks shapes and the degree of every product.
+    pub fn validate(&self) -> Result<(), StageError> {
+        let is_input = |node: &Node| matches!(node.operation, Operation::Input { .. });
+        if let Some(index) = self.nodes.iter().position(is_input) {
+            return Err(StageError::Node(index, Defect::InputInRelease));
+        }
+        let validator = Validator::validate_nodes(self.field, &self.nodes, &[])?;
+        for &view in &self.views {
+            validator.get_facts(view).map_err(StageError::Output)?;
+        }
+        Ok(())
+    }
+}
+
+/// What is statically known about a node or a term.
+#[derive(Clone, Copy, Default)]
+struct Facts {
+    length: usize,
+    /// In multiples of t: 0 if public, 1 if shared, 2 for a product of sharings.
+    degree: u8,
+    /// The number of rounds that must have been opened.
+    ready_round: usize,
+}
+
+impl Facts {
+    fn merge_summand(&mut self, summand: Self) {
+        self.degree = self.degree.max(summand.degree);
+        self.ready_round = self.ready_round.max(summand.ready_round);
+    }
+}
+
+struct Validator<'a> {
+    field: Field,
+    openings: &'a [Opening],
+    facts: Vec<Facts>,
+}
+
+impl<'a> Validator<'a> {
+    fn validate_nodes(
+        field: Field,
+        nodes: &[Node],
+        openings: &'a [Opening],
+    ) -> Result<Self, StageError> {
+        let mut validator = Self {
+            field,
+            openings,
+            facts: Vec::with_capacity(nodes.len()),
+        };
+        for (index, node) in nodes.iter().enumerate() {
+            let facts = validator.validate_node(node);
+            let facts = facts.map_err(|defect| StageError::Node(index, defect))?;
+            validator.facts.push(facts);
+        }
+        Ok(validator)
+    }
+
+    fn validate_node(&self, node: &Node) -> Result<Facts, Defect> {
+        let mut facts = Facts {
+            length: node.length,
+            ..Facts::default()
+        };
+        match &node.operation {
+            Operation::Constant(scalar) => self.validate_scalar(*scalar)?,
+            Operation::Literal(bytes) => {
+                let size_bytes = node
+                    .length
+                    .saturating_mul(self.field.get_element_size_bytes());
+                require_length(bytes.len(), size_bytes)?;
+            }
+            Operation::Input { .. } | Operation::Variable(_) => facts.degree = 1,
+            Operation::Mask(id) => {
+                require_length(node.length, self.get_masked_opening(*id)?.get_mask_length())?;
+                facts.degree = 1;
+            }
+            Operation::Opened(id) => {
+                let opening = self.get_opening(*id)?;
+                require_length(node.length, opening.get_mask_length())?;
+                facts.ready_round = opening.round.saturating_add(1);
+            }
+            Operation::Sum(terms) => {
+                facts = self.validate_sum(terms, node.length)?;
+                if facts.degree > 1 {
+                    return Err(Defect::SecretProduct);
+                }
+            }
+            Operation::Gather { source, indices } => {
+                let source = self.get_facts(*source)?;
+                validate_indices(indices, node.length, source.length)?;
+                facts.merge_summand(source);
+            }
+            Operation::Concatenate(parts) => {
+                let mut total_length = 0usize;
+                for &part in parts {
+                    let part = self.get_facts(part)?;
+                    total_length = total_length.saturating_add(part.length);
+                    facts.merge_summand(part);
+                }
+                require_length(node.length, total_length)?;
+            }
+            Operation::SumAxis {
+                source,
+                count,
+                inner,
+            } => {
+                let source = self.get_facts(*source)?;
+                require_length(source.length, node.length.saturating_mul(*count))?;
+                let outer = node.length.checked_div(*inner).unwrap_or(0);
+                require_length(node.length, outer * inner)?;
+                facts.merge_summand(source);
+            }
+        }
+        Ok(facts)
+    }
+
+    fn validate_sum(&self, terms: &[Term], length: usize) -> Result<Facts, Defect> {
+        let mut sum = Facts {
+            length,
+            ..Facts::default()
+        };
+        for term in terms {
+            let summand = self.validate_term(*term)?;
+            require_length(summand.length, length)?;
+            sum.merge_summand(summand);
+        }
+        Ok(sum)
+    }
+
+    fn validate_term(&self, term: Term) -> Result<Facts, Defect> {
+        let (left, right, shape) = match term {
+            Term::Scaled(scalar, node) => {
+                self.validate_scalar(scalar)?;
+                return self.get_facts(node);
+            }
+            Term::Product(left, right) => (left, right, None),
+            Term::MatrixProduct(left, right, shape) => (left, right, Some(shape)),
+        };
+        let (left, right) = (self.get_facts(left)?, self.get_facts(right)?);
+        let shape = shape.unwrap_or(MatrixShape {
+            batch_count: left.length,
+            row_count: 1,
+            inner_count: 1,
+            column_count: 1,
+        });
+        let get_length = |rows, columns| multiply_counts([shape.batch_count, rows, columns]);
+        require_length(left.length, get_length(shape.row_count, shape.inner_count))?;
+        require_length(
+            right.length,
+            get_length(shape.inner_count, shape.column_count),
+        )?;
+        Ok(Facts {
+            length: get_length(shape.row_count, shape.column_count),
+            degree: left.degree + right.degree,
+            ready_round: left.ready_round.max(right.ready_round),
+        })
+    }
+
+    fn validate_opening(&self, opening: &Opening) -> Result<(), Defect> {
+        if self.field != Field::Binary && opening.encoding != Encoding::Elements {
+            return Err(Defect::Encoding(opening.encoding));
+        }
+        let sum = self.validate_sum(&opening.terms, opening.length)?;
+        if sum.ready_round > opening.round {
+            return Err(Defect::RoundDependency(sum.ready_round - 1));
+        }
+        Ok(())
+    }
+
+    fn validate_outputs(&self, stage: &Stage) -> Result<(), Defect> {
+        for &node in &stage.zero_assertions {
+            self.get_facts(node)?;
+        }
+        for &(_, opening) in &stage.outputs {
+            self.get_masked_opening(opening)?;
+        }
+        let mut variables = BTreeSet::new();
+        let outputs = stage.outputs.iter().map(|(variable, _)| variable);
+        match outputs
+            .chain(&stage.retained)
+            .find(|&&variable| !variables.insert(variable))
+        {
+            Some(variable) => Err(Defect::DuplicateVariable(variable.0)),
+            None => Ok(()),
+        }
+    }
+
+    fn validate_scalar(&self, scalar: u64) -> Result<(), Defect> {
+        match scalar < self.field.get_order() {
+            true => Ok(()),
+            false => Err(Defect::Scalar(scalar)),
+        }
+    }
+
+    fn get_facts(&self, node: NodeId) -> Result<Facts, Defect> {
+        let facts = self.facts.get(node.0 as usize);
+        facts.copied().ok_or(Defect::UndefinedNode(node.0))
+    }
+
+    fn get_opening(&self, id: OpeningId) -> Result<&Opening, Defect> {
+        let opening = self.openings.get(id.0 as usize);
+        opening.ok_or(Defect::UndefinedOpening(id.0))
+    }
+
+    fn get_masked_opening(&self, id: OpeningId) -> Result<&Opening, Defect> {
+        let opening = self.get_opening(id)?;
+        match opening.is_revealed {
+            true => Err(Defect::RevealedMask(id.0)),
+            false => Ok(opening),
+        }
+    }
+}
+
+fn validate_indices(indices: &Indices, length: usize, source_length: usize) -> Result<(), Defect> {
+    let (index_count, largest_index) = match indices {
+        Indices::Strided { offset, axes } => (
+            multiply_counts(axes.iter().map(|&(count, _)| count)),
+            axes.iter().fold(*offset, |index, &(count, stride)| {
+                index.saturating_add(count.saturating_sub(1).saturating_mul(stride))
+            }),
+        ),
+        Indices::List(list) => (list.len(), list.iter().copied().max().unwrap_or(0) as usize),
+    };
+    require_length(length, index_count)?;
+    match length == 0 || largest_index < source_length {
+        true => Ok(()),
+        false => Err(Defect::IndexOutOfRange(source_length)),
+    }
+}
+
+fn multiply_counts(counts: impl IntoIterator<Item = usize>) -> usize {
+    counts.into_iter().fold(1, usize::saturating_mul)
+}
+
+fn require_length(actual: usize, expected: usize) -> Result<(), Defect> {
+    match actual == expected {
+        true => Ok(()),
+        false => Err(Defect::Length { actual, expected }),
+    }
+}

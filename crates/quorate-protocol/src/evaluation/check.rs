@@ -1,0 +1,137 @@
+//! The integrity check of a stage.
+//!
+//! Every opening and assertion is an identity `L + P = 0`, where `P` is its sum of products of two
+//! sharings and `L` is the rest: the linear terms, the mask, and minus the opened value. With a
+//! public linear hash `h` that weights every unpacked share, each party sends shares of
+//!
+//! ```text
+//! A = sum h(L) + sum h(operands of P) + r      r: uniform, of degree t
+//! B = sum h(L) + sum h(P)             + Z      Z: uniform sharing of zero, of degree 2t
+//! ```
+//!
+//! If at most t of 2t+1 parties hold wrong shares, `A` is not of degree t. If all shares are right
+//! and an opened value is not, `B` is not zero.
+
+use quorate_circuit::machine::{CheckTerm, Subject};
+use quorate_math::{Field, LinearHash, SharingError, check_degree, reconstruct_checked};
+use serde::{Deserialize, Serialize};
+
+use super::label::Purpose;
+use super::randomness::JobRandomness;
+
+type HashShare = [u8; LinearHash::OUTPUT_SIZE_BYTES];
+
+/// One party's contribution to the check of one stage. It is safe to publish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckShare {
+    /// The share of `A`.
+    pub(super) degree: HashShare,
+    /// The share of `B`.
+    pub(super) identity: HashShare,
+}
+
+/// Why a stage has not passed its check.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckError {
+    /// There are fewer than 2t+1 shares, or two from one party.
+    #[error("the check shares are unusable: {0}")]
+    Shares(SharingError),
+    /// Check A failed: a party computed on a corrupted share or public value.
+    #[error("the parties' shares do not lie on one polynomial of degree t")]
+    Degree,
+    /// Check B failed: an opened value is wrong, or an input violates an assertion.
+    #[error("an opened value or an assertion does not match its operands")]
+    Identity,
+}
+
+/// Verifies a stage from the shares of at least 2t+1 distinct parties that ran all of it.
+pub fn verify_check(
+    field: Field,
+    threshold: usize,
+    shares: &[(usize, CheckShare)],
+) -> Result<(), CheckError> {
+    // B needs more shares than A, so it reports an unusable set first.
+    let identity_result = verify_identity(field, threshold, shares);
+    if !matches!(identity_result, Err(CheckError::Shares(_))) {
+        verify_degree(field, threshold, shares)?;
+    }
+    identity_result
+}
+
+pub(super) fn verify_degree(
+    field: Field,
+    threshold: usize,
+    shares: &[(usize, CheckShare)],
+) -> Result<(), CheckError> {
+    let shares: Vec<_> = shares
+        .iter()
+        .map(|(party, share)| (*party, &share.degree[..]))
+        .collect();
+    check_degree(field, threshold, &shares).map_err(|_| CheckError::Degree)
+}
+
+pub(super) fn verify_identity(
+    field: Field,
+    threshold: usize,
+    shares: &[(usize, CheckShare)],
+) -> Result<(), CheckError> {
+    let shares: Vec<_> = shares
+        .iter()
+        .map(|(party, share)| (*party, &share.identity[..]))
+        .collect();
+    match reconstruct_checked(field, 2 * threshold, &shares) {
+        Ok(value) if value.iter().all(|&byte| byte == 0) => Ok(()),
+        Ok(_) | Err(SharingError::Inconsistent(_)) => Err(CheckError::Identity),
+        Err(error) => Err(CheckError::Shares(error)),
+    }
+}
+
+/// The three partial sums of one party. They share one set of weights.
+pub(super) struct CheckAccumulator {
+    field: Field,
+    linear: LinearHash,
+    products: LinearHash,
+    operands: LinearHash,
+}
+
+impl CheckAccumulator {
+    pub fn new(field: Field, seed: &[u8]) -> Self {
+        let empty = LinearHash::new(field, seed);
+        Self {
+            field,
+            linear: empty.clone(),
+            products: empty.clone(),
+            operands: empty,
+        }
+    }
+
+    pub fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
+        let (hash, stream) = match term {
+            CheckTerm::Linear(subject) => (&mut self.linear, get_weight_stream(subject)),
+            CheckTerm::Product(subject) => (&mut self.products, get_weight_stream(subject)),
+            CheckTerm::Operand(index) => (&mut self.operands, 3 << 62 | index as u64),
+        };
+        hash.absorb(stream, offset, elements);
+    }
+
+    pub fn finish_share(&self, randomness: &JobRandomness, stage_index: u32) -> CheckShare {
+        let (field, label) = (self.field, randomness.get_label(stage_index, 0));
+        let linear = self.linear.finish();
+        let [mut degree, mut identity] = [&self.operands, &self.products].map(|hash| {
+            let mut share = HashShare::default();
+            field.write_combination(&mut share, &[1, 1], &[&linear, &hash.finish()]);
+            share
+        });
+        randomness.add_mask(label, Purpose::CheckMask, field, false, &mut degree);
+        randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut identity);
+        CheckShare { degree, identity }
+    }
+}
+
+fn get_weight_stream(subject: Subject) -> u64 {
+    match subject {
+        Subject::Opening(id) => u64::from(id.0),
+        Subject::Padding(id) => 1 << 62 | u64::from(id.0),
+        Subject::Assertion(index) => 2 << 62 | u64::from(index),
+    }
+}

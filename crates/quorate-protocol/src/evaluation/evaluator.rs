@@ -1,0 +1,144 @@
+//! Runs one stage round by round, and computes the shares of a release.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::machine::{Machine, StageError, evaluate_view};
+use quorate_circuit::stage::{InputId, Release, Stage};
+
+use super::backend::{CheckpointShares, StageBackend};
+use super::check::{CheckAccumulator, CheckShare};
+use super::checkpoint::{Checkpoint, MaskedVariable};
+use super::input::InputShares;
+use super::label::{Label, StageIdentity};
+use super::randomness::JobRandomness;
+
+/// Why a step cannot be evaluated. The cause is the same at every party.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvaluationError {
+    /// The step is malformed, or does not fit the inputs or the checkpoint.
+    #[error("invalid step: {0}")]
+    Step(#[from] StageError),
+    /// The program has more stages than labels can address.
+    #[error("the program exceeds {} stages", Label::MAX_STAGE_COUNT)]
+    TooManyStages,
+}
+
+/// One party's evaluation of one stage.
+///
+/// Each round opens `sum(terms) + mask + Z`. Only [`Self::apply_opened`] is required per round:
+/// the other methods first do whatever work has been left out.
+pub struct StageEvaluator {
+    machine: Machine,
+    backend: StageBackend,
+}
+
+impl StageEvaluator {
+    /// Prepares the `stage` that follows `checkpoint`. `inputs` must cover [`Stage::get_inputs`].
+    pub fn new(
+        stage: Arc<Stage>,
+        randomness: Arc<JobRandomness>,
+        checkpoint: Checkpoint,
+        inputs: BTreeMap<InputId, Arc<InputShares>>,
+    ) -> Result<Self, EvaluationError> {
+        if checkpoint.revealed.len() >= Label::MAX_STAGE_COUNT {
+            return Err(EvaluationError::TooManyStages);
+        }
+        let seed = randomness.get_check_seed(checkpoint.revealed.len() as u32);
+        let backend = StageBackend {
+            check: CheckAccumulator::new(stage.field, &seed),
+            stage: Arc::clone(&stage),
+            randomness,
+            checkpoint,
+            inputs,
+        };
+        let machine = Machine::new(stage, &backend)?;
+        if cfg!(debug_assertions) {
+            register_labels(&backend);
+        }
+        Ok(Self { machine, backend })
+    }
+
+    /// Returns the index of the current round, which is the number of opened rounds.
+    pub fn get_round(&self) -> usize {
+        self.machine.get_round()
+    }
+
+    /// Returns this party's degree-2t shares of all openings of the current round.
+    pub fn compute_shares(&mut self) -> Vec<u8> {
+        self.machine.compute_shares(&mut self.backend)
+    }
+
+    /// Does the work that needs no further opened value: the check of the shares computed so far,
+    /// and the masks, inputs and known terms of the next shares.
+    pub fn run_deferred_work(&mut self) {
+        self.machine.run_deferred_work(&mut self.backend);
+    }
+
+    /// Records the opened value of the current round and advances to the next, without computing.
+    pub fn apply_opened(&mut self, opened: Bytes) {
+        self.machine.apply_opened(opened);
+    }
+
+    /// Returns the checkpoint that ends the stage. Panics unless every round is opened.
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.assert_all_opened();
+        let mut checkpoint = self.backend.checkpoint.clone();
+        checkpoint
+            .variables
+            .retain(|id, _| self.backend.stage.retained.contains(id));
+        for (id, opening, masked) in self.machine.get_outputs() {
+            let variable = MaskedVariable::new(self.backend.get_label(opening), masked);
+            checkpoint.variables.insert(id, Arc::new(variable));
+        }
+        checkpoint.revealed.push(self.machine.get_revealed());
+        checkpoint
+    }
+
+    /// Completes the check of the stage. Panics unless every round is opened.
+    pub fn finish_check(mut self) -> CheckShare {
+        self.assert_all_opened();
+        self.run_deferred_work();
+        let backend = &self.backend;
+        backend
+            .check
+            .finish_share(&backend.randomness, backend.get_stage_index())
+    }
+
+    fn assert_all_opened(&self) {
+        let round_count = self.backend.stage.get_round_count();
+        assert_eq!(self.get_round(), round_count, "opened round count");
+    }
+}
+
+/// Returns this party's degree-t shares of `view` of the result that `checkpoint` masks.
+pub fn compute_release(
+    release: &Release,
+    view: usize,
+    randomness: &JobRandomness,
+    checkpoint: &Checkpoint,
+) -> Result<Vec<u8>, EvaluationError> {
+    let mut shares = CheckpointShares {
+        checkpoint,
+        randomness,
+    };
+    Ok(evaluate_view(release, view, &mut shares)?)
+}
+
+fn register_labels(backend: &StageBackend) {
+    let mut hasher = DefaultHasher::new();
+    backend.stage.hash(&mut hasher);
+    for id in backend.stage.get_inputs() {
+        backend.inputs[&id].get_masked().data.hash(&mut hasher);
+    }
+    let identity = StageIdentity {
+        checkpoint: backend.checkpoint.get_digest(),
+        fingerprint: hasher.finish(),
+    };
+    let opening_count = backend.stage.openings.len();
+    backend
+        .randomness
+        .register_stage(backend.get_stage_index(), opening_count, identity);
+}

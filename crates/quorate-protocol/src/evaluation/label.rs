@@ -1,0 +1,64 @@
+//! Addresses of randomness within one plan.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Digest;
+
+/// Names the randomness of one opening. The key epoch and the plan are in the keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Label {
+    pub attempt: u32,
+    pub stage_index: u32,
+    /// The opening, which determines the layer; zero for the check.
+    pub opening_index: u32,
+}
+
+/// What a random sharing is used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    OpeningMask = 0,
+    OpeningZero = 1,
+    CheckMask = 2,
+    CheckZero = 3,
+}
+
+impl Label {
+    /// The stage index has 30 bits in a stream number.
+    pub const MAX_STAGE_COUNT: usize = 1 << 30;
+
+    /// Returns the number of the keystream under the keys of this label's attempt.
+    pub fn to_stream(self, purpose: Purpose) -> u64 {
+        (purpose as u64) << 62 | u64::from(self.stage_index) << 32 | u64::from(self.opening_index)
+    }
+}
+
+/// Identifies the computation that a stage's randomness hides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct StageIdentity {
+    /// The digest of the checkpoint that the stage starts from.
+    pub checkpoint: Digest,
+    /// A hash of the stage and of its masked inputs.
+    pub fingerprint: u64,
+}
+
+/// Records the use of each stream, to detect a mask that covers two values.
+#[derive(Default)]
+pub(super) struct LabelRegistry(BTreeMap<u64, (Label, Purpose, StageIdentity)>);
+
+impl LabelRegistry {
+    /// Records a use, and returns whether it is the first one or a replay of it.
+    ///
+    /// A party whose checkpoint was corrupted runs the stage again from the certified checkpoint,
+    /// so fingerprints are comparable only under equal checkpoints.
+    pub fn register_use(&mut self, label: Label, purpose: Purpose, stage: StageIdentity) -> bool {
+        let previous_use = self
+            .0
+            .insert(label.to_stream(purpose), (label, purpose, stage));
+        previous_use.is_none_or(|(previous_label, previous_purpose, previous_stage)| {
+            (previous_label, previous_purpose) == (label, purpose)
+                && (previous_stage.checkpoint != stage.checkpoint || previous_stage == stage)
+        })
+    }
+}

@@ -1,0 +1,17 @@
+//! One party's evaluation of a stage on shares. `docs/evaluation.md` describes it.
+//!
+//! Everything here is deterministic and runs inside compute tasks.
+
+mod backend;
+mod check;
+mod checkpoint;
+mod evaluator;
+mod input;
+mod label;
+mod randomness;
+
+pub use check::{CheckError, CheckShare, verify_check};
+pub use checkpoint::{Checkpoint, MaskedVariable};
+pub use evaluator::{EvaluationError, StageEvaluator, compute_release};
+pub use input::{InputShares, mask_input};
+pub use randomness::JobRandomness;
