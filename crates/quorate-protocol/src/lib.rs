@@ -9,6 +9,7 @@ pub mod identity;
 pub mod ids;
 pub mod key_setup;
 pub mod message;
+pub mod register;
 pub mod roster;
 pub mod sealed_seeds;
 pub mod sealing;

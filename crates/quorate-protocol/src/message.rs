@@ -11,4 +11,6 @@ pub enum Message {
     Directory(directory::Message),
     /// Job execution.
     Engine(engine::Message),
+    /// Write-once registers.
+    Register(crate::register::Message),
 }

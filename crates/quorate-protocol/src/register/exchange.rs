@@ -1,0 +1,92 @@
+//! Sending and receiving messages under the incarnation vector.
+
+use rand::Rng;
+
+use super::Registers;
+use super::incarnation::{Incarnation, VectorEncoding};
+use super::message::{Body, Message};
+use super::records::RecordName;
+use crate::action::Delivery;
+use crate::context::Context;
+use crate::ids::{PartyId, PartySet};
+
+impl Registers {
+    /// Handles a message from the party `from`.
+    pub fn handle_message(&mut self, context: &mut Context, from: PartyId, message: Message) {
+        let Some(changed) = self.incarnations.receive_vector(from, &message.vector) else {
+            return;
+        };
+        self.handle_new_incarnations(context, changed);
+        if self.incarnations.get_vector().get(&from) != Some(&message.sender) {
+            if !matches!(*message.body, Body::Superseded) {
+                let vector = VectorEncoding::Full(self.incarnations.get_vector().clone());
+                let message = self.wrap_body(vector, Body::Superseded);
+                context.outbox.send_control(from, message);
+            }
+            return;
+        }
+        match *message.body {
+            Body::Votes { votes, is_retry } => self.handle_votes(context, from, votes, is_retry),
+            Body::Outcomes(entries) => self.learn_entries(entries),
+            Body::Superseded => {}
+            Body::PullRequest(request) => {
+                self.catch_up.unanswered_requests.insert(from, request);
+            }
+            Body::PullResponse(response) => self.handle_pull_response(context, from, response),
+        }
+    }
+
+    /// Sends `body`, with the full vector only to the receivers that need it.
+    pub(super) fn send_body(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        body: Body,
+        delivery: Delivery,
+    ) {
+        let agreeing = receivers & self.incarnations.get_agreeing_peers();
+        for subset in [agreeing, receivers - agreeing] {
+            if !subset.is_empty() {
+                let message = self.wrap_body(self.incarnations.encode_vector(subset), body.clone());
+                context.outbox.send_message(subset, message, delivery);
+            }
+        }
+    }
+
+    /// Stops voting, takes an incarnation above all known ones of this party, and starts a sync.
+    pub(super) fn start_incarnation(&mut self, context: &mut Context, min_counter: u64) {
+        let known = self.incarnations.get_vector().get(&context.party);
+        let next_counter = known.map_or(0, |known| known.counter.saturating_add(1));
+        self.incarnation = Incarnation {
+            counter: min_counter.max(next_counter),
+            nonce: self.rng.random(),
+        };
+        let own_entry = [(context.party, self.incarnation)].into();
+        self.incarnations.merge_vector(&own_entry);
+        self.writer.mark_dirty(RecordName::Incarnations);
+        self.writer.discard_unsent_votes();
+        self.forget_votes(context.party);
+        self.start_sync(context);
+    }
+
+    fn handle_new_incarnations(&mut self, context: &mut Context, parties: PartySet) {
+        for peer in (parties & context.peers).iter() {
+            self.writer.mark_dirty(RecordName::Incarnations);
+            self.forget_votes(peer);
+            self.forget_sync_answer(peer);
+            self.handle_peer_returned(context, peer);
+        }
+        if parties.contains(context.party) {
+            tracing::warn!("a peer knows a later incarnation of this party: it was rolled back");
+            self.start_incarnation(context, 0);
+        }
+    }
+
+    fn wrap_body(&self, vector: VectorEncoding, body: Body) -> crate::message::Message {
+        crate::message::Message::Register(Message {
+            sender: self.incarnation,
+            vector,
+            body: Box::new(body),
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! The voting rules for one undecided register, with no timers, messages or disk.
+//!
+//! This is single-decree Paxos in which every party is proposer, acceptor and learner, and every
+//! durable vote is broadcast. Ballot 0 has no owner and no promise phase: each party endorses one
+//! value, and the value with 2t+1 endorsements, unique because quorums intersect, is the value of
+//! ballot 0. Higher ballots are classic.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::quorums::Quorums;
+use super::vote::{Ballot, Choice, EndorsementState, Proposal, Vote};
+use crate::ids::{PartyId, PartySet};
+
+/// What one party knows about one undecided register.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Instance {
+    /// This party's vote, which may not be durable yet.
+    pub vote: Vote,
+    /// The caller's proposal.
+    pub proposal: Option<Proposal>,
+    /// The latest durable vote of each party's current incarnation, this party included.
+    pub durable_votes: BTreeMap<PartyId, Vote>,
+}
+
+impl Instance {
+    /// Keeps the first proposal, except that any other replaces a default.
+    pub fn add_proposal(&mut self, proposal: Proposal) {
+        let is_replaceable = |current: &Proposal| current.is_default && !proposal.is_default;
+        if self.proposal.as_ref().is_none_or(is_replaceable) {
+            self.proposal = Some(proposal);
+        }
+    }
+
+    /// Records a durable vote of `party`, and returns whether it was new.
+    pub fn record_vote(&mut self, party: PartyId, vote: Vote) -> bool {
+        let known = self.durable_votes.get(&party);
+        let is_new = known.is_none_or(|known| vote.is_newer_than(known));
+        if is_new {
+            self.durable_votes.insert(party, vote);
+        }
+        is_new
+    }
+
+    /// Returns the value that a quorum accepted in one ballot.
+    pub fn find_decision(&self, quorums: &Quorums) -> Option<&Bytes> {
+        let acceptances = self.durable_votes.values().filter_map(Vote::get_acceptance);
+        let ((_, value), count) = find_most_frequent(acceptances)?;
+        (count >= quorums.vote_count).then_some(value)
+    }
+
+    /// Applies every rule that changes this party's vote. `nonce` identifies its incarnation.
+    pub fn advance_vote(&mut self, quorums: &Quorums, nonce: u64) {
+        for vote in self.durable_votes.values() {
+            self.vote.adopt_ballots(vote);
+        }
+        if self.vote.get_accepted_ballot().is_none() {
+            self.endorse_candidate(quorums);
+            self.accept_endorsed_value(quorums);
+        }
+        self.complete_own_ballot(quorums, nonce);
+    }
+
+    /// Promises a new ballot owned by `nonce`, if there is a value for it.
+    pub fn start_ballot(&mut self, quorums: &Quorums, nonce: u64) {
+        if self.find_ballot_value(quorums).is_some() {
+            self.vote.promised = Ballot {
+                round: self.vote.promised.round.saturating_add(1),
+                owner: nonce,
+            };
+        }
+    }
+
+    /// Returns whether no classic ballot has started, and `voters` can no longer give any value
+    /// a quorum of endorsements.
+    pub fn is_contested(&self, quorums: &Quorums, voters: PartySet) -> bool {
+        if self.vote.promised != Ballot::default() || self.vote.get_accepted_ballot().is_some() {
+            return false;
+        }
+        let values = iter_endorsements(self.durable_votes.values())
+            .filter(|(_, state)| *state != EndorsementState::Void)
+            .map(|(proposal, _)| &proposal.value);
+        let leading_count = find_most_frequent(values).map_or(0, |(_, count)| count);
+        let votes = self.durable_votes.iter();
+        let endorsers = votes.filter(|(_, vote)| vote.choice != Choice::Empty);
+        let silent_voters = voters - endorsers.map(|(party, _)| *party).collect();
+        leading_count + silent_voters.len() < quorums.vote_count
+    }
+
+    fn endorse_candidate(&mut self, quorums: &Quorums) {
+        let reserved_value = match self.vote.get_endorsement() {
+            None => None,
+            Some((proposal, EndorsementState::Reserved)) => Some(&proposal.value),
+            Some(_) => return,
+        };
+        if let Some(candidate) = self.find_candidate(quorums).or(self.proposal.as_ref())
+            && reserved_value.is_none_or(|value| *value == candidate.value)
+        {
+            self.vote.choice = Choice::Endorsed(candidate.clone(), EndorsementState::Cast);
+        }
+    }
+
+    fn accept_endorsed_value(&mut self, quorums: &Quorums) {
+        let values = iter_endorsements(self.durable_votes.values())
+            .filter(|(_, state)| *state == EndorsementState::Cast)
+            .map(|(proposal, _)| &proposal.value);
+        if let Some((value, count)) = find_most_frequent(values)
+            && count >= quorums.vote_count
+        {
+            self.vote.choice = Choice::Accepted(Ballot::default(), value.clone());
+        }
+    }
+
+    fn complete_own_ballot(&mut self, quorums: &Quorums, nonce: u64) {
+        let ballot = self.vote.promised;
+        if ballot.round == 0 || ballot.owner != nonce || self.vote.get_acceptance().is_some() {
+            return;
+        }
+        let promises = self.durable_votes.values();
+        if promises.filter(|vote| vote.promised == ballot).count() >= quorums.vote_count
+            && let Some(value) = self.find_ballot_value(quorums)
+        {
+            self.vote.choice = Choice::Accepted(ballot, value.clone());
+        }
+    }
+
+    /// `advance_vote` has adopted the highest accepted value of all recorded promises.
+    fn find_ballot_value(&self, quorums: &Quorums) -> Option<&Bytes> {
+        match &self.vote.choice {
+            Choice::Accepted(_, value) => Some(value),
+            _ => self.find_candidate(quorums).map(|proposal| &proposal.value),
+        }
+    }
+
+    /// Returns the most frequent ordinary proposal, or else a default that t+1 parties endorsed.
+    fn find_candidate(&self, quorums: &Quorums) -> Option<&Proposal> {
+        let ordinary = iter_endorsements(self.durable_votes.values().chain([&self.vote]))
+            .map(|(proposal, _)| proposal)
+            .chain(&self.proposal)
+            .filter(|proposal| !proposal.is_default);
+        if let Some((proposal, _)) = find_most_frequent(ordinary) {
+            return Some(proposal);
+        }
+        let defaults = iter_endorsements(self.durable_votes.values())
+            .filter(|(_, state)| *state != EndorsementState::Reserved)
+            .map(|(proposal, _)| proposal);
+        let (proposal, count) = find_most_frequent(defaults)?;
+        (count >= quorums.default_count).then_some(proposal)
+    }
+}
+
+fn iter_endorsements<'a>(
+    votes: impl Iterator<Item = &'a Vote>,
+) -> impl Iterator<Item = (&'a Proposal, EndorsementState)> {
+    votes.filter_map(Vote::get_endorsement)
+}
+
+/// Returns the most frequent item and its count. There are few distinct items, usually one.
+fn find_most_frequent<T: PartialEq>(items: impl Iterator<Item = T>) -> Option<(T, usize)> {
+    let mut counts: Vec<(T, usize)> = Vec::new();
+    for item in items {
+        match counts.iter_mut().find(|(known, _)| *known == item) {
+            Some((_, count)) => *count += 1,
+            None => counts.push((item, 1)),
+        }
+    }
+    counts.into_iter().rev().max_by_key(|(_, count)| *count)
+}

@@ -1,0 +1,162 @@
+//! Decisions and tombstones, numbered in the order in which this party learned them.
+//!
+//! A peer keeps a cursor into this order, so catching up costs only what it has not read yet.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::key::RegisterKey;
+use crate::ids::Digest;
+
+/// The number of starts of this party that a peer's cursor survives.
+const MAX_SEGMENT_COUNT: usize = 64;
+
+/// What a log entry is about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Subject {
+    Register(RegisterKey),
+    Group(Bytes),
+}
+
+/// The decision of a register, or the tombstone of a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub subject: Subject,
+    pub value: Bytes,
+}
+
+/// A position in the log of one party.
+///
+/// A crash or a rollback truncates the log, and the next start reuses the sequence numbers. So each
+/// start opens a segment with a random ID, and a cursor is valid only up to the end of its segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    pub segment: u64,
+    pub sequence: u64,
+}
+
+#[derive(Default)]
+pub(super) struct DecisionLog {
+    /// The sequence number and the value of every entry.
+    entries: BTreeMap<Subject, (u64, Bytes)>,
+    subjects: BTreeMap<u64, Subject>,
+    /// The start of each segment, oldest first.
+    pub segments: Vec<Cursor>,
+    /// The XOR of the hashes of all subjects, which is independent of their order.
+    digest: u128,
+}
+
+impl DecisionLog {
+    pub fn get_digest(&self) -> u128 {
+        self.digest
+    }
+
+    pub fn get_entry(&self, subject: &Subject) -> Option<&(u64, Bytes)> {
+        self.entries.get(subject)
+    }
+
+    pub fn get_decision(&self, key: &RegisterKey) -> Option<&Bytes> {
+        let (_, value) = self.get_entry(&Subject::Register(key.clone()))?;
+        Some(value)
+    }
+
+    pub fn get_tombstone(&self, group: Bytes) -> Option<&Bytes> {
+        let (_, value) = self.get_entry(&Subject::Group(group))?;
+        Some(value)
+    }
+
+    /// Returns the decision or the tombstone that ends voting on `key`.
+    pub fn find_outcome(&self, key: &RegisterKey) -> Option<Entry> {
+        let subjects = [
+            Subject::Register(key.clone()),
+            Subject::Group(key.group.clone()),
+        ];
+        subjects.into_iter().find_map(|subject| {
+            let value = self.get_entry(&subject)?.1.clone();
+            Some(Entry { subject, value })
+        })
+    }
+
+    /// Iterates over the decisions from `first` on, in key order.
+    pub fn iter_decisions(
+        &self,
+        first: RegisterKey,
+    ) -> impl Iterator<Item = (&RegisterKey, &Bytes)> {
+        let entries = self.entries.range(Subject::Register(first)..);
+        entries.map_while(|(subject, (_, value))| match subject {
+            Subject::Register(key) => Some((key, value)),
+            Subject::Group(_) => None,
+        })
+    }
+
+    /// Iterates over the tombstones from the group `first` on, in group order.
+    pub fn iter_tombstones(&self, first: Bytes) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let entries = self.entries.range(Subject::Group(first)..);
+        entries.filter_map(|(subject, (_, value))| match subject {
+            Subject::Register(_) => None,
+            Subject::Group(group) => Some((group, value)),
+        })
+    }
+
+    /// Iterates over the entries from `cursor` on, each with the cursor that follows it.
+    pub fn iter_entries(&self, cursor: Cursor) -> impl Iterator<Item = (Entry, Cursor)> {
+        let range = (
+            Bound::Included(self.resolve_cursor(cursor)),
+            Bound::Unbounded,
+        );
+        let segment = self.get_end().segment;
+        self.subjects.range(range).filter_map(move |(_, subject)| {
+            let (sequence, value) = self.get_entry(subject)?.clone();
+            let (subject, sequence) = (subject.clone(), sequence + 1);
+            Some((Entry { subject, value }, Cursor { segment, sequence }))
+        })
+    }
+
+    /// Returns the cursor after the last entry. A tombstone follows the decisions that it removes,
+    /// so the end never moves back.
+    pub fn get_end(&self) -> Cursor {
+        Cursor {
+            segment: self.segments.last().map_or(0, |start| start.segment),
+            sequence: self.subjects.keys().last().map_or(0, |last| last + 1),
+        }
+    }
+
+    /// Starts the segment of this process, after the stored entries were inserted.
+    pub fn open_segment(&mut self, segment: u64) {
+        let sequence = self.get_end().sequence;
+        self.segments.push(Cursor { segment, sequence });
+        let excess_count = self.segments.len().saturating_sub(MAX_SEGMENT_COUNT);
+        self.segments.drain(..excess_count);
+    }
+
+    /// Adds an entry whose subject and `sequence` are unused.
+    pub fn insert_entry(&mut self, sequence: u64, entry: Entry) {
+        self.digest ^= hash_subject(&entry.subject);
+        self.subjects.insert(sequence, entry.subject.clone());
+        self.entries.insert(entry.subject, (sequence, entry.value));
+    }
+
+    pub fn remove_entry(&mut self, subject: &Subject) {
+        if let Some((sequence, _)) = self.entries.remove(subject) {
+            self.subjects.remove(&sequence);
+            self.digest ^= hash_subject(subject);
+        }
+    }
+
+    /// Returns the first sequence number that the holder of `cursor` may not have read.
+    fn resolve_cursor(&self, cursor: Cursor) -> u64 {
+        let mut starts = self.segments.iter();
+        if !starts.any(|start| start.segment == cursor.segment) {
+            return 0;
+        }
+        starts.fold(cursor.sequence, |first, start| first.min(start.sequence))
+    }
+}
+
+fn hash_subject(subject: &Subject) -> u128 {
+    let Digest(hash) = Digest::from_value("quorate register subject", subject);
+    u128::from_le_bytes(std::array::from_fn(|index| hash[index]))
+}

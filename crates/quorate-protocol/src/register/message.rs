@@ -1,0 +1,91 @@
+//! The messages of the registers, and the limit on their size.
+
+use std::iter::Peekable;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::incarnation::{Incarnation, VectorEncoding};
+use super::key::RegisterKey;
+use super::log::{Cursor, Entry};
+use super::vote::Vote;
+
+/// A list of votes or entries ends with the item that reaches this size.
+pub(super) const PAGE_BYTES: usize = 256 << 10;
+
+/// A message between the registers of two parties.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(super) sender: Incarnation,
+    pub(super) vector: VectorEncoding,
+    pub(super) body: Box<Body>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// Durable votes of the sender.
+    Votes {
+        votes: Vec<(RegisterKey, Vote)>,
+        /// The receiver answers with the outcomes that it knows.
+        is_retry: bool,
+    },
+    /// Outcomes of registers on which the receiver still votes.
+    Outcomes(Vec<Entry>),
+    /// The receiver's incarnation is lower than the one in the vector.
+    Superseded,
+    PullRequest(PullRequest),
+    PullResponse(PullResponse),
+}
+
+/// Asks for the entries that the sender has not read, and during a sync for the votes too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PullRequest {
+    pub cursor: Cursor,
+    /// If the receiver's log has this digest too, it sends no entries.
+    pub log_digest: u128,
+    /// The first register whose vote is requested.
+    pub first_vote: Option<RegisterKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PullResponse {
+    pub requester: Incarnation,
+    pub request: PullRequest,
+    pub entries: Vec<Entry>,
+    pub next_cursor: Cursor,
+    pub has_more_entries: bool,
+    /// Present if it was requested and `has_more_entries` is false, so that a register that is
+    /// decided during a sync appears in one of the two lists.
+    pub vote_page: Option<VotePage>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct VotePage {
+    /// The sender has an intact disk, or has completed its own sync.
+    pub is_source: bool,
+    pub votes: Vec<(RegisterKey, Vote)>,
+    pub next_key: Option<RegisterKey>,
+}
+
+/// Takes items until their encoding reaches [`PAGE_BYTES`].
+pub(super) fn take_page<T: Serialize>(items: &mut Peekable<impl Iterator<Item = T>>) -> Vec<T> {
+    let mut page = Vec::new();
+    let mut size_bytes = 0;
+    while let Some(item) = items.next_if(|_| size_bytes < PAGE_BYTES) {
+        size_bytes += postcard::experimental::serialized_size(&item).unwrap_or(PAGE_BYTES);
+        page.push(item);
+    }
+    page
+}
+
+/// Splits `items` into pages, none of which is empty.
+pub(super) fn split_pages<T: Serialize>(items: Vec<T>) -> impl Iterator<Item = Vec<T>> {
+    let mut items = items.into_iter().peekable();
+    std::iter::from_fn(move || Some(take_page(&mut items)).filter(|page| !page.is_empty()))
+}
+
+/// The lowest key, at which a sync starts.
+pub(super) const FIRST_KEY: RegisterKey = RegisterKey {
+    group: Bytes::new(),
+    index: 0,
+};

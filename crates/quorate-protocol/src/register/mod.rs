@@ -1,0 +1,228 @@
+//! Write-once registers: leaderless single-decree Paxos with recovery from lost disks.
+//!
+//! The owner passes events to the `handle_*` methods, proposes values, and ends each of its own
+//! handlers by calling [`Registers::poll_event`] until it returns `None`. `docs/registers.md`
+//! describes the protocol and its fault limits.
+
+mod catch_up;
+mod exchange;
+mod incarnation;
+mod instance;
+mod key;
+mod log;
+mod message;
+mod quorums;
+mod records;
+mod retry;
+mod sync;
+mod vote;
+mod voting;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use self::catch_up::CatchUp;
+use self::incarnation::{Incarnation, Incarnations};
+pub use self::key::{MAX_GROUP_BYTES, MAX_VALUE_BYTES, ProposeError, RegisterKey};
+use self::log::{DecisionLog, Entry, Subject};
+pub use self::message::Message;
+use self::quorums::Quorums;
+pub use self::records::RECORD_PREFIX;
+use self::records::RecordName;
+use self::sync::SyncProgress;
+use self::vote::Proposal;
+pub use self::voting::MAX_UNDECIDED_COUNT;
+use self::voting::OpenRegister;
+use self::writer::Writer;
+use crate::context::Context;
+use crate::ids::PartyId;
+use crate::storage::{DiskCondition, StoredState};
+
+/// A change that the owner of the registers reacts to. Stored decisions cause no event at start.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RegisterEvent {
+    /// The party has caught up and votes. It repeats if a peer reveals a rollback of this party.
+    Synced,
+    /// This party votes for `value`, which is decided unless the register is contested.
+    Probable {
+        /// The register.
+        key: RegisterKey,
+        /// The value, which a later event may replace.
+        value: Bytes,
+    },
+    /// A register is decided. Decisions arrive in any order, also before `Synced`.
+    Decided {
+        /// The register.
+        key: RegisterKey,
+        /// Its final value.
+        value: Bytes,
+    },
+    /// This party or a peer deleted a group.
+    Deleted {
+        /// The group.
+        group: Bytes,
+        /// The permanent record of the group.
+        tombstone: Bytes,
+        /// The decisions that this party has removed.
+        decisions: Vec<(RegisterKey, Bytes)>,
+    },
+}
+
+/// All registers at one party.
+pub struct Registers {
+    quorums: Quorums,
+    rng: ChaCha12Rng,
+    incarnation: Incarnation,
+    incarnations: Incarnations,
+    /// The party has forgotten no vote, as far as it can tell.
+    is_source: bool,
+    /// Present until this incarnation may vote.
+    sync: Option<SyncProgress>,
+    open_registers: BTreeMap<RegisterKey, OpenRegister>,
+    /// The open registers to which the voting rules must be applied again.
+    changed_keys: BTreeSet<RegisterKey>,
+    log: DecisionLog,
+    catch_up: CatchUp,
+    writer: Writer,
+    events: VecDeque<RegisterEvent>,
+}
+
+impl Registers {
+    /// Loads the registers and starts their sync. `seed` must differ at every start.
+    pub fn new(
+        context: &mut Context,
+        threshold: usize,
+        stored: &StoredState,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut registers = Self {
+            quorums: Quorums::new(context.peers.len() + 1, threshold),
+            rng: ChaCha12Rng::from_seed(blake3::derive_key("quorate register seed", &seed)),
+            incarnation: Incarnation::default(),
+            incarnations: Incarnations::default(),
+            is_source: false,
+            sync: None,
+            open_registers: BTreeMap::new(),
+            changed_keys: BTreeSet::new(),
+            log: DecisionLog::default(),
+            catch_up: CatchUp::default(),
+            writer: Writer::default(),
+            events: VecDeque::new(),
+        };
+        registers.load_records(stored);
+        registers.log.open_segment(registers.rng.random());
+        registers.writer.is_disk_damaged = stored.condition == DiskCondition::Damaged;
+        registers.writer.mark_dirty(RecordName::Cursors);
+        registers.start_incarnation(context, stored.incarnation);
+        registers
+    }
+
+    /// Proposes `value`. One party's call suffices, and it has no effect on a decided register.
+    /// The proposal survives a crash of this party once its vote is durable.
+    pub fn propose(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
+        let is_default = false;
+        self.add_proposal(key, Proposal { value, is_default })
+    }
+
+    /// Proposes `value` because this party's clock has passed a deadline. It is decided only after
+    /// t+1 parties have made this call, and a contested ballot prefers any other proposal.
+    pub fn propose_default(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
+        let is_default = true;
+        self.add_proposal(key, Proposal { value, is_default })
+    }
+
+    /// Deletes `group` at all parties. None of its registers is decided again at a party that has
+    /// the tombstone. Each party keeps the first `tombstone` that it learns.
+    pub fn delete_group(&mut self, group: Bytes, tombstone: Bytes) -> Result<(), ProposeError> {
+        key::check_lengths(&group, &tombstone)?;
+        self.learn_entries([Entry {
+            subject: Subject::Group(group),
+            value: tombstone,
+        }]);
+        Ok(())
+    }
+
+    /// Returns whether the party has caught up since its start, so that it may answer clients.
+    pub fn is_synced(&self) -> bool {
+        self.sync.is_none()
+    }
+
+    /// Returns whether this party knows a proposal or a vote for `key`, but no decision.
+    pub fn is_pending(&self, key: &RegisterKey) -> bool {
+        self.open_registers.contains_key(key)
+    }
+
+    /// Returns the decision of `key`, if this party has learned it.
+    pub fn get_decision(&self, key: &RegisterKey) -> Option<&Bytes> {
+        self.log.get_decision(key)
+    }
+
+    /// Returns the decision of `key`, or else the value of its last `Probable` event.
+    pub fn get_probable(&self, key: &RegisterKey) -> Option<&Bytes> {
+        match self.open_registers.get(key) {
+            Some(register) => register.probable_value.as_ref(),
+            None => self.get_decision(key),
+        }
+    }
+
+    /// Returns the tombstone of `group`, if it was deleted.
+    pub fn get_tombstone(&self, group: &[u8]) -> Option<&Bytes> {
+        self.log.get_tombstone(Bytes::copy_from_slice(group))
+    }
+
+    /// Iterates over the decisions of `group`, in index order.
+    pub fn iter_group<'a>(
+        &'a self,
+        group: &'a [u8],
+    ) -> impl Iterator<Item = (&'a RegisterKey, &'a Bytes)> {
+        let decisions = self.iter_decisions(group);
+        decisions.take_while(move |(key, _)| key.group == group)
+    }
+
+    /// Iterates over the decisions of all groups that start with `prefix`, in key order.
+    pub fn iter_decisions<'a>(
+        &'a self,
+        prefix: &'a [u8],
+    ) -> impl Iterator<Item = (&'a RegisterKey, &'a Bytes)> {
+        let decisions = self.log.iter_decisions(RegisterKey::new(prefix, 0));
+        decisions.take_while(|(key, _)| key.group.starts_with(prefix))
+    }
+
+    /// Iterates over the deleted groups that start with `prefix`, with their tombstones.
+    pub fn iter_tombstones<'a>(
+        &'a self,
+        prefix: &'a [u8],
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> {
+        let tombstones = self.log.iter_tombstones(Bytes::copy_from_slice(prefix));
+        tombstones.take_while(|(group, _)| group.starts_with(prefix))
+    }
+
+    /// Runs the timers.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.poll_sync_timer(context);
+        self.poll_voting_timers(context);
+        self.poll_pull_timer(context);
+    }
+
+    /// Repeats the exchanges with `peer`, because messages to or from it may have been lost.
+    pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+        self.resend_votes(context, peer);
+        self.send_pull_request(context, peer);
+    }
+
+    /// Returns the next event. When none is left, it starts one write for all changes so far.
+    pub fn poll_event(&mut self, context: &mut Context) -> Option<RegisterEvent> {
+        if self.events.is_empty() {
+            self.advance_registers(context);
+        }
+        if self.events.is_empty() {
+            self.start_write(context);
+            self.answer_pull_requests(context);
+        }
+        self.events.pop_front()
+    }
+}

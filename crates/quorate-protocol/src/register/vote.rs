@@ -1,0 +1,123 @@
+//! The state of one acceptor for one register. It is stored and broadcast as a whole.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A Paxos ballot. The default is the shared ballot 0, which has no owner.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(super) struct Ballot {
+    pub round: u32,
+    /// The nonce of the incarnation that may choose this ballot's value.
+    pub owner: u64,
+}
+
+/// A value that may be decided.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Proposal {
+    pub value: Bytes,
+    /// The value follows from a party's clock, so it spreads only after t+1 endorsements.
+    pub is_default: bool,
+}
+
+/// An incarnation moves through these states in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) enum EndorsementState {
+    /// An earlier incarnation may have endorsed the value, so no other one may be endorsed.
+    Reserved,
+    /// The endorsement counts.
+    Cast,
+    /// An earlier incarnation may have endorsed any of several values, so none may be endorsed.
+    Void,
+}
+
+/// The value that an acceptor supports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Choice {
+    #[default]
+    Empty,
+    /// The acceptor's only candidate for the value of ballot 0.
+    Endorsed(Proposal, EndorsementState),
+    /// The highest known ballot that has a value, and that value.
+    Accepted(Ballot, Bytes),
+}
+
+/// The state of an acceptor.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Vote {
+    /// The highest known ballot.
+    pub promised: Ballot,
+    pub choice: Choice,
+}
+
+impl Vote {
+    /// Returns the endorsed or accepted value.
+    pub fn get_value(&self) -> Option<&Bytes> {
+        match &self.choice {
+            Choice::Empty => None,
+            Choice::Endorsed(Proposal { value, .. }, _) | Choice::Accepted(_, value) => Some(value),
+        }
+    }
+
+    /// Returns the endorsement, unless a value was accepted.
+    pub fn get_endorsement(&self) -> Option<(&Proposal, EndorsementState)> {
+        match &self.choice {
+            Choice::Endorsed(proposal, state) => Some((proposal, *state)),
+            _ => None,
+        }
+    }
+
+    /// Returns the ballot of the accepted value.
+    pub fn get_accepted_ballot(&self) -> Option<Ballot> {
+        match self.choice {
+            Choice::Accepted(ballot, _) => Some(ballot),
+            _ => None,
+        }
+    }
+
+    /// Returns the acceptance that counts toward a decision. A value that was adopted after a
+    /// higher promise is only reported to that ballot's owner.
+    pub fn get_acceptance(&self) -> Option<(Ballot, &Bytes)> {
+        match &self.choice {
+            Choice::Accepted(ballot, value) if *ballot == self.promised => Some((*ballot, value)),
+            _ => None,
+        }
+    }
+
+    /// Compares two votes of one incarnation.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        let get_progress = |vote: &Self| {
+            let state = vote.get_endorsement().map(|(_, state)| state);
+            (vote.promised, vote.get_accepted_ballot(), state)
+        };
+        get_progress(self) > get_progress(other)
+    }
+
+    /// Promises and accepts what `other` did, where its ballot is higher.
+    pub fn adopt_ballots(&mut self, other: &Self) {
+        self.promised = self.promised.max(other.promised);
+        if other.get_accepted_ballot() > self.get_accepted_ballot() {
+            self.choice = other.choice.clone();
+        }
+    }
+
+    /// Assumes that an earlier incarnation of this party voted like `source`.
+    pub fn recover_from(&mut self, source: &Self) {
+        self.adopt_ballots(source);
+        let Some((proposal, source_state)) = source.get_endorsement() else {
+            return;
+        };
+        if self.choice == Choice::Empty {
+            self.choice = Choice::Endorsed(proposal.clone(), EndorsementState::Reserved);
+        }
+        if let Choice::Endorsed(own, state) = &mut self.choice {
+            if own.value != proposal.value || source_state == EndorsementState::Void {
+                *state = EndorsementState::Void;
+            }
+            if own.is_default && !proposal.is_default {
+                *own = proposal.clone();
+            }
+        }
+    }
+}

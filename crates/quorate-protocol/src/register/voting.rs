@@ -1,0 +1,274 @@
+//! Drives the undecided registers: votes in, votes out, timers and decisions.
+
+use std::collections::btree_map;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+
+use super::instance::Instance;
+use super::key::{ProposeError, RegisterKey, check_lengths};
+use super::log::{Entry, Subject};
+use super::message::{Body, split_pages};
+use super::records::RecordName;
+use super::retry::RetryTimer;
+use super::vote::{Proposal, Vote};
+use super::{RegisterEvent, Registers};
+use crate::action::Delivery;
+use crate::context::Context;
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// Above this number of undecided registers, the caller cannot open another.
+pub const MAX_UNDECIDED_COUNT: usize = 1 << 16;
+
+/// Peers' votes have a higher limit, so that registers opened elsewhere can still be decided.
+const MAX_UNDECIDED_COUNT_FOR_PEERS: usize = 4 * MAX_UNDECIDED_COUNT;
+
+/// A register without a new vote for one to two times this long starts a classic ballot.
+const BALLOT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The timeout grows linearly with the round, up to this factor.
+const MAX_BALLOT_TIMEOUT_FACTOR: u32 = 5;
+
+/// An undecided register and its timers.
+#[derive(Default)]
+pub(super) struct OpenRegister {
+    pub instance: Instance,
+    /// The value of the last `Probable` event.
+    pub probable_value: Option<Bytes>,
+    /// Cleared by every new vote, and started by the next tick.
+    timers: Option<Timers>,
+}
+
+struct Timers {
+    retry: RetryTimer,
+    ballot_at: Timestamp,
+}
+
+impl Registers {
+    pub(super) fn add_proposal(
+        &mut self,
+        key: RegisterKey,
+        proposal: Proposal,
+    ) -> Result<(), ProposeError> {
+        check_lengths(&key.group, &proposal.value)?;
+        match self.log.find_outcome(&key).map(|entry| entry.subject) {
+            Some(Subject::Group(_)) => return Err(ProposeError::Deleted),
+            Some(Subject::Register(_)) => return Ok(()),
+            None => {}
+        }
+        let register = self.open_register(key.clone(), MAX_UNDECIDED_COUNT);
+        let register = register.ok_or(ProposeError::TooManyUndecided(MAX_UNDECIDED_COUNT))?;
+        register.instance.add_proposal(proposal);
+        self.changed_keys.insert(key);
+        Ok(())
+    }
+
+    pub(super) fn handle_votes(
+        &mut self,
+        context: &mut Context,
+        from: PartyId,
+        votes: Vec<(RegisterKey, Vote)>,
+        is_retry: bool,
+    ) {
+        let mut outcomes = Vec::new();
+        for (key, vote) in votes {
+            let outcome = if self.is_pending(&key) {
+                None
+            } else {
+                self.log.find_outcome(&key)
+            };
+            match outcome {
+                Some(outcome) => outcomes.extend(is_retry.then_some(outcome)),
+                None => self.record_vote(key, from, vote),
+            }
+        }
+        for page in split_pages(outcomes) {
+            let receivers = PartySet::from_iter([from]);
+            self.send_body(context, receivers, Body::Outcomes(page), Delivery::Control);
+        }
+    }
+
+    /// Counts a durable vote on a register that has no outcome.
+    pub(super) fn record_vote(&mut self, key: RegisterKey, party: PartyId, vote: Vote) {
+        if let Some(register) = self.open_register(key.clone(), MAX_UNDECIDED_COUNT_FOR_PEERS)
+            && register.instance.record_vote(party, vote)
+        {
+            register.timers = None;
+            self.changed_keys.insert(key);
+        }
+    }
+
+    /// Stops counting the votes of `party`, which has a new incarnation.
+    pub(super) fn forget_votes(&mut self, party: PartyId) {
+        for register in self.open_registers.values_mut() {
+            register.instance.durable_votes.remove(&party);
+        }
+    }
+
+    /// Applies the voting rules to every register that has changed.
+    pub(super) fn advance_registers(&mut self, context: &Context) {
+        let is_synced = self.is_synced();
+        let voters = self.get_responsive_quorum(context);
+        for key in std::mem::take(&mut self.changed_keys) {
+            let Some(register) = self.open_registers.get_mut(&key) else {
+                continue;
+            };
+            let instance = &mut register.instance;
+            if let Some(value) = instance.find_decision(&self.quorums).cloned() {
+                let subject = Subject::Register(key);
+                self.learn_entries([Entry { subject, value }]);
+            } else if is_synced {
+                let previous_vote = instance.vote.clone();
+                instance.advance_vote(&self.quorums, self.incarnation.nonce);
+                if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters)) {
+                    instance.start_ballot(&self.quorums, self.incarnation.nonce);
+                }
+                if instance.vote != previous_vote {
+                    self.writer.mark_vote_dirty(key.clone());
+                }
+                if let Some(value) = instance.vote.get_value().cloned()
+                    && register.probable_value.as_ref() != Some(&value)
+                {
+                    register.probable_value = Some(value.clone());
+                    self.events
+                        .push_back(RegisterEvent::Probable { key, value });
+                }
+            }
+        }
+    }
+
+    /// Retransmits votes and starts ballots on the registers that make no progress.
+    pub(super) fn poll_voting_timers(&mut self, context: &mut Context) {
+        if !self.is_synced() {
+            return;
+        }
+        let has_quorum = self.get_responsive_quorum(context).is_some();
+        let mut retries = Vec::new();
+        for (
+            key,
+            OpenRegister {
+                instance, timers, ..
+            },
+        ) in &mut self.open_registers
+        {
+            let factor = instance
+                .vote
+                .promised
+                .round
+                .clamp(1, MAX_BALLOT_TIMEOUT_FACTOR);
+            let timeout = BALLOT_TIMEOUT * factor;
+            let mut draw_ballot_time = || context.now + self.rng.random_range(timeout..timeout * 2);
+            let timers = timers.get_or_insert_with(|| Timers {
+                retry: RetryTimer::new(context.now),
+                ballot_at: draw_ballot_time(),
+            });
+            let durable_vote = instance.durable_votes.get(&context.party);
+            if timers.retry.poll_expiry(context.now) {
+                // An empty vote asks for the outcome.
+                retries.push((key.clone(), durable_vote.cloned().unwrap_or_default()));
+            }
+            if context.now >= timers.ballot_at {
+                timers.ballot_at = draw_ballot_time();
+                if has_quorum && durable_vote == Some(&instance.vote) {
+                    instance.start_ballot(&self.quorums, self.incarnation.nonce);
+                    if instance.durable_votes.get(&context.party) != Some(&instance.vote) {
+                        self.writer.mark_vote_dirty(key.clone());
+                    }
+                }
+            }
+        }
+        self.send_votes(context, context.responsive_peers, retries, true);
+    }
+
+    /// Sends all durable votes of this incarnation to `peer`.
+    pub(super) fn resend_votes(&self, context: &mut Context, peer: PartyId) {
+        let votes = self.open_registers.iter().filter_map(|(key, register)| {
+            let vote = register.instance.durable_votes.get(&context.party)?;
+            Some((key.clone(), vote.clone()))
+        });
+        let votes = votes.collect();
+        self.send_votes(context, PartySet::from_iter([peer]), votes, true);
+    }
+
+    pub(super) fn send_votes(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        votes: Vec<(RegisterKey, Vote)>,
+        is_retry: bool,
+    ) {
+        for votes in split_pages(votes) {
+            let body = Body::Votes { votes, is_retry };
+            self.send_body(context, receivers, body, Delivery::Control);
+        }
+    }
+
+    /// Adds the new ones among `entries` to the log, and discards the state that they supersede.
+    pub(super) fn learn_entries(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            let value = entry.value.clone();
+            match entry.subject.clone() {
+                Subject::Register(key) if self.log.find_outcome(&key).is_none() => {
+                    self.append_entry(entry);
+                    self.open_registers.remove(&key);
+                    self.events.push_back(RegisterEvent::Decided { key, value });
+                }
+                Subject::Register(key) => {
+                    if self.get_decision(&key).is_some_and(|known| *known != value) {
+                        tracing::error!(?key, "a peer reports a different decision");
+                    }
+                }
+                Subject::Group(group) if self.get_tombstone(&group).is_none() => {
+                    self.append_entry(entry);
+                    let decisions = self.remove_group(&group);
+                    self.events.push_back(RegisterEvent::Deleted {
+                        group,
+                        tombstone: value,
+                        decisions,
+                    });
+                }
+                Subject::Group(_) => {}
+            }
+        }
+    }
+
+    /// Removes the registers of `group` from memory and disk, and returns their decisions.
+    pub(super) fn remove_group(&mut self, group: &[u8]) -> Vec<(RegisterKey, Bytes)> {
+        let decisions: Vec<_> = self
+            .iter_group(group)
+            .map(|(key, value)| (key.clone(), value.clone()))
+            .collect();
+        let undecided = self
+            .open_registers
+            .extract_if(RegisterKey::get_group_range(group), |_, _| true)
+            .map(|(key, _)| key);
+        for key in undecided.chain(decisions.iter().map(|(key, _)| key.clone())) {
+            let subject = Subject::Register(key);
+            self.log.remove_entry(&subject);
+            self.writer.mark_dirty(RecordName::Subject(subject));
+        }
+        decisions
+    }
+
+    fn append_entry(&mut self, entry: Entry) {
+        let name = RecordName::Subject(entry.subject.clone());
+        self.writer.mark_dirty(name);
+        self.log.insert_entry(self.log.get_end().sequence, entry);
+    }
+
+    fn open_register(&mut self, key: RegisterKey, max_count: usize) -> Option<&mut OpenRegister> {
+        let has_capacity = self.open_registers.len() < max_count;
+        match self.open_registers.entry(key) {
+            btree_map::Entry::Vacant(_) if !has_capacity => None,
+            entry => Some(entry.or_default()),
+        }
+    }
+
+    /// Returns this party and its responsive peers, if they are a quorum.
+    fn get_responsive_quorum(&self, context: &Context) -> Option<PartySet> {
+        let parties = context.responsive_peers | PartySet::from_iter([context.party]);
+        (parties.len() >= self.quorums.vote_count).then_some(parties)
+    }
+}

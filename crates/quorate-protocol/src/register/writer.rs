@@ -1,0 +1,135 @@
+//! Group commit. One write is in flight, it holds every changed record, and a vote counts and is
+//! sent only after its write has succeeded.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Registers;
+use super::incarnation::{Incarnation, IncarnationVector};
+use super::key::RegisterKey;
+use super::log::Subject;
+use super::records::RecordName;
+use super::vote::Vote;
+use crate::action::Action;
+use crate::context::Context;
+use crate::ids::PartyId;
+use crate::storage::{WriteError, WriteId};
+use crate::time::Timestamp;
+
+/// The pause after a failed write.
+const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Writer {
+    dirty_records: BTreeSet<RecordName>,
+    /// Some dirty record is not deferred.
+    is_write_needed: bool,
+    pending_write: Option<PendingWrite>,
+    retry_at: Timestamp,
+    durable_vector: IncarnationVector,
+    /// `Action::MarkDiskIntact` is due once a completed sync is durable.
+    pub is_disk_damaged: bool,
+}
+
+struct PendingWrite {
+    id: WriteId,
+    names: BTreeSet<RecordName>,
+    votes: Vec<(RegisterKey, Vote)>,
+    vector: Option<IncarnationVector>,
+    follows_sync: bool,
+}
+
+impl Writer {
+    pub fn mark_dirty(&mut self, name: RecordName) {
+        self.dirty_records.insert(name);
+        self.is_write_needed = true;
+    }
+
+    pub fn mark_vote_dirty(&mut self, key: RegisterKey) {
+        self.mark_dirty(RecordName::Subject(Subject::Register(key)));
+    }
+
+    /// Adds `name` to the next write without causing one.
+    pub fn defer_write(&mut self, name: RecordName) {
+        self.dirty_records.insert(name);
+    }
+
+    /// Keeps the votes of the write in flight from being sent under a later incarnation.
+    pub fn discard_unsent_votes(&mut self) {
+        if let Some(write) = &mut self.pending_write {
+            write.votes.clear();
+        }
+    }
+
+    /// Returns whether the disk holds `incarnation` of `party`.
+    pub fn is_recorded(&self, party: PartyId, incarnation: Incarnation) -> bool {
+        self.durable_vector.get(&party) == Some(&incarnation)
+    }
+}
+
+impl Registers {
+    /// Handles the outcome of a write, and returns whether `id` belongs to the registers.
+    pub fn handle_written(
+        &mut self,
+        context: &mut Context,
+        id: WriteId,
+        result: &Result<(), WriteError>,
+    ) -> bool {
+        let Some(mut write) = self.writer.pending_write.take_if(|write| write.id == id) else {
+            return false;
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "this party cannot vote until a register write succeeds");
+            self.writer.dirty_records.append(&mut write.names);
+            self.writer.is_write_needed = true;
+            self.writer.retry_at = context.now + WRITE_RETRY_DELAY;
+            return true;
+        }
+        if let Some(vector) = write.vector {
+            self.writer.durable_vector = vector;
+        }
+        if write.follows_sync && std::mem::take(&mut self.writer.is_disk_damaged) {
+            context.outbox.push_action(Action::MarkDiskIntact);
+        }
+        for (key, vote) in &write.votes {
+            if self.is_pending(key) {
+                self.record_vote(key.clone(), context.party, vote.clone());
+            }
+        }
+        self.send_votes(context, context.peers, write.votes, false);
+        true
+    }
+
+    pub(super) fn start_write(&mut self, context: &mut Context) {
+        let writer = &mut self.writer;
+        if !writer.is_write_needed
+            || writer.pending_write.is_some()
+            || context.now < writer.retry_at
+        {
+            return;
+        }
+        writer.is_write_needed = false;
+        let names = std::mem::take(&mut writer.dirty_records);
+        let records = names.iter().map(|name| self.encode_record(name)).collect();
+        let votes = names.iter().filter_map(|name| self.get_own_vote(name));
+        let is_cast = |vote: &Vote| self.is_synced() && *vote != Vote::default();
+        self.writer.pending_write = Some(PendingWrite {
+            id: context.outbox.write_records(records),
+            votes: votes.filter(|(_, vote)| is_cast(vote)).collect(),
+            vector: names
+                .contains(&RecordName::Incarnations)
+                .then(|| self.incarnations.get_vector().clone()),
+            follows_sync: self.is_synced(),
+            names,
+        });
+    }
+
+    /// Returns this party's vote if `name` is the record of an undecided register.
+    pub(super) fn get_own_vote(&self, name: &RecordName) -> Option<(RegisterKey, Vote)> {
+        let RecordName::Subject(Subject::Register(key)) = name else {
+            return None;
+        };
+        let register = self.open_registers.get(key)?;
+        Some((key.clone(), register.instance.vote.clone()))
+    }
+}
