@@ -1,0 +1,231 @@
+//! A bank's input in a form of which any one copy serves every party.
+//!
+//! The bank draws a fresh seed per t-subset and seals each party's seeds to it. The seeds define a
+//! PRSS sharing `[r]`, and the bank publishes `x - r`. A party's share of `x` is `(x - r) + [r]`.
+//! Any t parties lack one seed, so `x - r` is pseudorandom to them.
+//!
+//! The signed header names each masked part by digest, so parts are stored and read separately.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::InputPart;
+use quorate_math::{PrssDealer, PrssError, PrssKeys, list_subsets};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::evaluation::{InputShares, mask_input};
+use crate::identity::Identity;
+use crate::ids::{Digest, PartyId, encode_value};
+use crate::roster::{Roster, SignatureError};
+use crate::sealed_seeds::{SealedSeeds, SeedError};
+use crate::signed::{Signable, Signed};
+
+/// An input as the bank's client uploads it.
+#[derive(Clone, Debug)]
+pub struct Bundle {
+    /// Signed by the bank.
+    pub header: Signed<BundleHeader>,
+    /// The masked parts, in the order of [`BundleHeader::parts`].
+    pub parts: Vec<Bytes>,
+}
+
+/// Everything in a bundle except the masked data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BundleHeader {
+    /// The digest of the specification or series policy under which the input may be used.
+    pub binding: Digest,
+    /// The masked parts.
+    pub parts: Vec<PartDescriptor>,
+    masks: Masks,
+}
+
+impl Signable for BundleHeader {
+    const CONTEXT: &'static str = "quorate v1 bundle header";
+}
+
+/// How the parties obtain their shares of the masks. The variant index is the format version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Masks {
+    /// Part `i` is masked with PRSS stream `i` of these seeds.
+    Prss(SealedSeeds),
+}
+
+/// Names one masked part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartDescriptor {
+    /// [`Digest::from_bytes`] of the masked part.
+    pub digest: Digest,
+    /// Its element type and length.
+    pub layout: InputPart,
+}
+
+/// Why a bundle cannot be created or used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BundleError {
+    /// The header cannot be decoded.
+    #[error("the input header is malformed")]
+    Malformed,
+    /// Another member signed the header.
+    #[error("the input is not signed by {0}")]
+    WrongSigner(PartyId),
+    /// The header was altered.
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    /// The input was made for another specification.
+    #[error("the input is bound to another specification")]
+    WrongBinding,
+    /// The number, types or sizes of the parts differ from the program's.
+    #[error("the input does not have the layout that the program expects")]
+    WrongLayout,
+    /// This party's seeds are unusable.
+    #[error("the seeds of the input are unusable: {0}")]
+    Seeds(#[from] SeedError),
+    /// The cluster cannot use PRSS.
+    #[error(transparent)]
+    Prss(#[from] PrssError),
+}
+
+impl Bundle {
+    /// Masks `values`, which has the packed cleartext of each part of `layout`.
+    pub fn create(
+        roster: &Roster,
+        identity: &Identity,
+        bank: PartyId,
+        binding: Digest,
+        layout: &[InputPart],
+        values: &[impl AsRef<[u8]>],
+        random: &mut impl CryptoRng,
+    ) -> Result<Self, BundleError> {
+        let sizes = values.iter().map(|part| part.as_ref().len());
+        if !sizes.eq(layout.iter().map(InputPart::get_size_bytes)) {
+            return Err(BundleError::WrongLayout);
+        }
+        let parameters = roster.get_parameters();
+        if !parameters.supports_prss() {
+            return Err(PrssError::TooManyParties(parameters.party_count).into());
+        }
+        let context = compute_seed_context(roster, bank, binding);
+        let (sealed, seeds) = SealedSeeds::generate(roster, &list_subsets(parameters), context, random)?;
+        let dealer = PrssDealer::new(parameters, &seeds)?;
+        let parts: Vec<Bytes> = (layout.iter().zip(values).zip(0..))
+            .map(|((part, values), stream)| mask_input(part.kind, values.as_ref(), &dealer, stream).into())
+            .collect();
+        let descriptors = layout.iter().zip(&parts).map(|(&layout, part)| PartDescriptor {
+            digest: Digest::from_bytes(part),
+            layout,
+        });
+        let header = BundleHeader {
+            binding,
+            parts: descriptors.collect(),
+            masks: Masks::Prss(sealed),
+        };
+        Ok(Self {
+            header: Signed::new(identity, bank.into(), header),
+            parts,
+        })
+    }
+
+    /// Returns the header in the form that [`VerifiedHeader::decode`] reads.
+    pub fn encode_header(&self) -> Bytes {
+        encode_value(&self.header).into()
+    }
+}
+
+/// A header that the right bank signed for the right specification.
+#[derive(Clone, Debug)]
+pub struct VerifiedHeader {
+    bank: PartyId,
+    header: BundleHeader,
+}
+
+impl VerifiedHeader {
+    /// Verifies that `bank` signed an input with this `binding` and `layout`.
+    pub fn new(
+        signed: Signed<BundleHeader>,
+        roster: &Roster,
+        bank: PartyId,
+        binding: Digest,
+        layout: &[InputPart],
+    ) -> Result<Self, BundleError> {
+        if signed.signer != bank.into() {
+            return Err(BundleError::WrongSigner(bank));
+        }
+        let header = signed.verify(roster)?;
+        if header.binding != binding {
+            return Err(BundleError::WrongBinding);
+        }
+        if !header.parts.iter().map(|part| &part.layout).eq(layout) {
+            return Err(BundleError::WrongLayout);
+        }
+        Ok(Self {
+            bank,
+            header: signed.value,
+        })
+    }
+
+    /// Like [`Self::new`], for the output of [`Bundle::encode_header`].
+    pub fn decode(
+        encoded: &[u8],
+        roster: &Roster,
+        bank: PartyId,
+        binding: Digest,
+        layout: &[InputPart],
+    ) -> Result<Self, BundleError> {
+        let signed = postcard::from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
+        Self::new(signed, roster, bank, binding, layout)
+    }
+
+    /// Returns the masked parts that belong to the header.
+    pub fn get_parts(&self) -> &[PartDescriptor] {
+        &self.header.parts
+    }
+
+    /// Decrypts and checks the seeds of `party`.
+    pub fn open(
+        &self,
+        roster: &Roster,
+        identity: &Identity,
+        party: PartyId,
+    ) -> Result<OpenedBundle, BundleError> {
+        let parameters = roster.get_parameters();
+        let context = compute_seed_context(roster, self.bank, self.header.binding);
+        let Masks::Prss(sealed) = &self.header.masks;
+        let seeds = sealed.open(identity, party, &list_subsets(parameters), context)?;
+        Ok(OpenedBundle {
+            parts: self.header.parts.clone(),
+            keys: Arc::new(PrssKeys::new(parameters, party.to_index(), &seeds)?),
+        })
+    }
+}
+
+/// One party's keys for the parts of one bundle.
+#[derive(Clone, Debug)]
+pub struct OpenedBundle {
+    parts: Vec<PartDescriptor>,
+    keys: Arc<PrssKeys>,
+}
+
+impl OpenedBundle {
+    /// Returns the masked parts that belong to the bundle.
+    pub fn get_parts(&self) -> &[PartDescriptor] {
+        &self.parts
+    }
+
+    /// Returns this party's shares of the part at `index`.
+    ///
+    /// `masked` is the content that the part's digest names; it is not hashed again here.
+    pub fn open_part(&self, index: usize, masked: Bytes) -> Result<InputShares, BundleError> {
+        let layout = self.parts.get(index).ok_or(BundleError::WrongLayout)?.layout;
+        if masked.len() != layout.get_size_bytes() {
+            return Err(BundleError::WrongLayout);
+        }
+        let keys = PrssKeys::clone(&self.keys);
+Ok(InputShares::new(layout.kind, masked, keys, index as u64))
+    }
+}
+
+fn compute_seed_context(roster: &Roster, bank: PartyId, binding: Digest) -> Digest {
+    let content = (roster.get_fingerprint(), bank, binding);
+    Digest::from_value("quorate v1 bundle seeds", &content)
+}
