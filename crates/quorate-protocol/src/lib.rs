@@ -11,6 +11,7 @@ pub mod key_setup;
 pub mod message;
 pub mod register;
 pub mod roster;
+pub mod routing;
 pub mod sealed_seeds;
 pub mod sealing;
 pub mod signed;

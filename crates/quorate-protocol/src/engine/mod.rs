@@ -1,10 +1,327 @@
 //! Job execution: openings, checkpoints, commit and handoff.
+//!
+//! This file dispatches events to jobs. `scheduling` holds what concerns all jobs together.
 
-use serde::{Deserialize, Serialize};
+mod api;
+mod catch_up;
+mod certificate;
+mod config;
+mod early;
+mod error;
+mod health;
+mod job;
+mod message;
+mod opening;
+mod progress;
+mod round;
+mod scheduling;
+mod shared;
+mod snapshot;
+mod task;
 
-/// An engine message between parties.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {}
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-/// The output of an engine task.
-pub enum TaskOutput {}
+use bytes::Bytes;
+use quorate_circuit::stage::InputId;
+
+pub use self::api::{Assignment, EngineEvent, EngineStatistics, RunState, RunStatus};
+use self::catch_up::CatchUpBudget;
+pub use self::config::EngineConfig;
+use self::early::EarlyMessages;
+use self::health::PeerHealth;
+use self::job::{Job, Summary, get_summary_key};
+pub use self::message::{Body, LayerHeader, Message, PieceKind};
+use self::progress::Progress;
+use self::shared::Shared;
+use self::task::SnapshotSource;
+pub use self::task::TaskOutput;
+use crate::action::Action;
+use crate::context::Context;
+use crate::evaluation::InputShares;
+use crate::identity::Identity;
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::roster::Roster;
+use crate::storage::{BlobName, StoredState, WriteError, WriteId};
+use crate::time::Timestamp;
+
+/// Runs the due jobs of one party.
+pub struct Engine {
+    shared: Shared,
+    jobs: BTreeMap<Digest, Job>,
+    /// The jobs that are not idle, by rank.
+    active_jobs: BTreeSet<(u64, Digest)>,
+    /// The snapshots found at start whose jobs have not been assigned yet.
+    stored_jobs: BTreeMap<Digest, Option<Summary>>,
+    early_messages: EarlyMessages,
+    announced_suspects: PartySet,
+    next_full_announcement_at: Timestamp,
+}
+
+impl Engine {
+    /// Creates an engine without jobs.
+    pub fn new(
+        config: EngineConfig,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        stored: &StoredState,
+    ) -> Self {
+        let parameters = roster.get_parameters();
+        let party_count = parameters.party_count;
+        let stored_jobs = stored.blobs.iter().filter_map(|name| {
+            let BlobName::Checkpoint(plan) = *name else {
+                return None;
+            };
+            let record = stored.records.get(&get_summary_key(plan));
+            Some((
+                plan,
+                record.and_then(|record| postcard::from_bytes(record).ok()),
+            ))
+        });
+        Self {
+            shared: Shared {
+                committee_size: config
+                    .committee_size
+                    .unwrap_or(party_count)
+                    .clamp(parameters.get_quorum_size(), party_count),
+                events: VecDeque::new(),
+                health: PeerHealth::new(party_count, parameters.threshold),
+                catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
+                statistics: EngineStatistics::default(),
+                execution_count: 0,
+                config,
+                roster,
+                identity,
+                parameters,
+            },
+            jobs: BTreeMap::new(),
+            active_jobs: BTreeSet::new(),
+            stored_jobs: stored_jobs.collect(),
+            early_messages: EarlyMessages::default(),
+            announced_suspects: PartySet::default(),
+            next_full_announcement_at: Timestamp::default(),
+        }
+    }
+
+    /// Starts a job, or resumes it from the disk. A repeated call can only make the plan final.
+    pub fn start_job(&mut self, context: &mut Context, assignment: Assignment) {
+        let plan = assignment.plan;
+        if self.jobs.contains_key(&plan) {
+            self.update_job(context, plan, |job, _, _| {
+                job.assignment.is_final |= assignment.is_final
+            });
+            return;
+        }
+        let mut job = Job::new(context, &mut self.shared, assignment);
+        match self.stored_jobs.remove(&plan) {
+            Some(Some(summary)) => job.restore_summary(summary),
+            Some(None) => job.read_snapshot(context),
+            None => {}
+        }
+        self.jobs.insert(plan, job);
+        for (sender, message) in self.early_messages.take_messages(plan) {
+            self.dispatch_message(context, sender, message);
+        }
+        let healthy_parties = self.shared.health.get_healthy_parties(context);
+        self.update_job(context, plan, |job, context, shared| {
+            job.update_committee(context, shared, healthy_parties, false)
+        });
+    }
+
+    /// Stops a job and deletes what is stored of it, also if it was never started.
+    pub fn remove_job(&mut self, context: &mut Context, plan: Digest) {
+        if let Some(mut job) = self.jobs.remove(&plan) {
+            job.stop_run(context, &mut self.shared);
+            self.active_jobs.remove(&(job.get_rank(), plan));
+        }
+        self.stored_jobs.remove(&plan);
+        context
+            .outbox
+            .write_records(vec![(get_summary_key(plan), None)]);
+        context
+            .outbox
+            .push_action(Action::DeleteBlob(BlobName::Checkpoint(plan)));
+    }
+
+    /// Answers an [`EngineEvent::InputNeeded`].
+    pub fn provide_input(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        input: InputId,
+        shares: Arc<InputShares>,
+    ) {
+        self.update_job(context, plan, |job, _, _| job.provide_input(input, shares));
+    }
+
+    /// Asks for an [`EngineEvent::ReleaseReady`] as soon as the result is durable at this party.
+    pub fn request_release(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        view: usize,
+        token: u64,
+    ) {
+        self.update_job(context, plan, |job, _, _| job.request_release(view, token));
+    }
+
+    /// Returns this party's view of a job that has been started.
+    pub fn get_status(&self, context: &Context, plan: Digest) -> Option<RunStatus> {
+        Some(self.jobs.get(&plan)?.get_status(context, &self.shared))
+    }
+
+    /// Returns the figures for monitoring.
+    pub fn get_statistics(&self) -> EngineStatistics {
+        let running_jobs = self
+            .active_jobs
+            .iter()
+            .filter(|(_, plan)| self.jobs[plan].is_running());
+        EngineStatistics {
+            running_job_count: running_jobs.count(),
+            ..self.shared.statistics.clone()
+        }
+    }
+
+    /// Returns the next event for the directory.
+    pub fn poll_event(&mut self) -> Option<EngineEvent> {
+        self.shared.events.pop_front()
+    }
+
+    /// Applies a peer's message.
+    pub fn handle_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
+        if let Message::Progress { suspects, .. } = &message {
+            self.shared
+                .health
+                .record_report(context.now, sender, *suspects);
+        }
+        self.dispatch_message(context, sender, message);
+    }
+
+    /// Handles that messages to and from `peer` may have been lost.
+    pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
+        self.shared.catch_up.cancel_source(peer);
+        let plans = self.get_active_plans();
+        self.send_progress(context, PartySet::from_iter([peer]), &plans);
+        for plan in plans {
+            self.update_job(context, plan, |job, context, _| {
+                job.handle_link_reset(context, peer)
+            });
+        }
+    }
+
+    /// Applies the outcome of a write. Returns whether it was a checkpoint's.
+    pub fn handle_written(
+        &mut self,
+        context: &mut Context,
+        id: WriteId,
+        outcome: &Result<(), WriteError>,
+    ) -> bool {
+        let mut plans = self.active_jobs.iter().map(|&(_, plan)| plan);
+        let Some(plan) = plans.find(|plan| self.jobs[plan].is_writing(id)) else {
+            return false;
+        };
+        self.update_job(context, plan, |job, context, shared| {
+            job.handle_written(context, shared, outcome)
+        });
+        true
+    }
+
+    /// Applies the content of a checkpoint blob, which is `None` if it is missing or corrupted.
+    pub fn handle_read(&mut self, context: &mut Context, plan: Digest, data: Option<Bytes>) {
+        self.update_job(context, plan, |job, context, shared| {
+            job.verify_snapshot(
+                context,
+                shared,
+                SnapshotSource::Disk,
+                data.unwrap_or_default(),
+            );
+        });
+    }
+
+    /// Applies the output of a task.
+    pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
+        self.update_job(context, output.plan, |job, context, shared| {
+            job.handle_output(context, shared, output.attempt, output.output);
+        });
+    }
+
+    fn dispatch_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
+        match message {
+            Message::Progress { jobs, .. } => self.handle_progress(context, sender, jobs),
+            Message::Job { plan, .. } if !self.jobs.contains_key(&plan) => {
+                self.early_messages
+                    .add_message(context.now, plan, sender, message);
+            }
+            Message::Job {
+                plan,
+                attempt,
+                body,
+                payload,
+            } => {
+                if let Body::Piece(header, _) = &body {
+                    let is_over_budget = self.shared.statistics.buffered_bytes
+                        > self.shared.config.buffer_budget_bytes;
+                    if is_over_budget && !self.jobs[&plan].is_waiting_for(header.layer) {
+                        return;
+                    }
+                    self.shared.statistics.buffered_bytes += payload.len();
+                }
+                self.update_job(context, plan, |job, context, shared| {
+                    job.handle_message(context, shared, sender, attempt, body, payload);
+                });
+            }
+        }
+    }
+
+    fn handle_progress(
+        &mut self,
+        context: &mut Context,
+        sender: PartyId,
+        jobs: Vec<(Digest, Progress)>,
+    ) {
+        let mut answered_plans = Vec::new();
+        for (plan, progress) in jobs {
+            if !self.jobs.contains_key(&plan) {
+                let message = Message::Progress {
+                    suspects: PartySet::default(),
+                    jobs: vec![(plan, progress)],
+                };
+                self.early_messages
+                    .add_message(context.now, plan, sender, message);
+            }
+            self.update_job(context, plan, |job, context, shared| {
+                if job.handle_progress(context, shared, sender, progress) {
+                    answered_plans.push(plan);
+                }
+            });
+        }
+        if !answered_plans.is_empty() {
+            self.send_progress(context, PartySet::from_iter([sender]), &answered_plans);
+        }
+    }
+
+    /// Applies `change` to a job, if it exists, and starts what has become possible.
+    fn update_job(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        change: impl FnOnce(&mut Job, &mut Context, &mut Shared),
+    ) {
+        let Some(job) = self.jobs.get_mut(&plan) else {
+            return;
+        };
+        let memory_demand_bytes = job.get_memory_demand_bytes(context);
+        change(job, context, &mut self.shared);
+        job.advance(context, &mut self.shared);
+        if !job.is_idle(context) {
+            self.active_jobs.insert((job.get_rank(), plan));
+        }
+        if job.get_memory_demand_bytes(context) != memory_demand_bytes {
+            self.update_admission(context);
+        }
+    }
+
+    fn get_active_plans(&self) -> Vec<Digest> {
+        self.active_jobs.iter().map(|&(_, plan)| plan).collect()
+    }
+}

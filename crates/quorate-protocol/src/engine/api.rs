@@ -1,0 +1,111 @@
+//! The types that the engine exchanges with the job directory.
+
+use std::sync::Arc;
+
+use quorate_circuit::stage::InputId;
+use quorate_circuit::{Program, ProgramContext};
+use quorate_math::Field;
+use quorate_math::PrssKeys;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Digest, PartySet};
+use crate::time::Timestamp;
+
+/// A job that is due.
+#[derive(Clone)]
+pub struct Assignment {
+    /// The digest of the plan, which determines all other fields except `is_final`.
+    pub plan: Digest,
+    /// The position of the job in the order that all parties share.
+    pub due_at: Timestamp,
+    /// What is computed.
+    pub program: Arc<Program>,
+    /// Whose inputs it is computed on.
+    pub program_context: ProgramContext,
+    /// The PRSS keys of the plan's key epoch.
+    pub keys: Arc<PrssKeys>,
+    /// Whether the plan is decided. Until it is, only masked values are opened, and nothing is
+    /// certified or stored.
+    pub is_final: bool,
+}
+
+/// What the engine tells the directory.
+pub enum EngineEvent {
+    /// A stage waits for `Engine::provide_input`. The event may repeat.
+    InputNeeded {
+        /// The job.
+        plan: Digest,
+        /// The part of a bundle.
+        input: InputId,
+        /// The lowest value is the most urgent.
+        priority: u64,
+    },
+    /// The answer to `Engine::request_release`.
+    ReleaseReady {
+        /// The job.
+        plan: Digest,
+        /// The token of the request.
+        token: u64,
+        /// Shares of different attempts lie on different polynomials.
+        attempt: u32,
+        /// The field of the shares.
+        field: Field,
+        /// This party's degree-t shares of the requested view.
+        shares: Vec<u8>,
+    },
+    /// The result is durable at this party, or the job has failed. The event repeats if the party
+    /// adopts the result of an earlier attempt.
+    Ended {
+        /// The job.
+        plan: Digest,
+    },
+}
+
+/// The state of a due job at one party.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunState {
+    /// The job is computing or waits for its turn.
+    Running,
+    /// Fewer than 2t+1 parties are responsive.
+    Paused,
+    /// The result is durable at this party.
+    Finished,
+    /// Every attempt has failed, for the given cause.
+    Failed(String),
+}
+
+/// One party's view of a due job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunStatus {
+    /// The state.
+    pub state: RunState,
+    /// Number of layers that some party has opened.
+    pub layer: u32,
+    /// Number of layers before the last checkpoint that 2t+1 parties have stored.
+    pub committed_layer: u32,
+    /// The healthy parties that hold the live state.
+    pub committee: PartySet,
+    /// For each party, how often it took over the job's state from a checkpoint.
+    pub handoff_counts: Vec<u32>,
+    /// When the result became durable at this party.
+    pub finished_at: Option<Timestamp>,
+}
+
+/// Figures of job execution, for monitoring.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct EngineStatistics {
+    /// Due jobs that have no result yet.
+    pub running_job_count: usize,
+    /// Those of them that fit the memory budget.
+    pub admitted_job_count: usize,
+    /// The size of the retained pieces and opened values.
+    pub buffered_bytes: usize,
+    /// Results that became durable at this party since it started.
+    pub finished_job_count: u64,
+    /// Times that this party took over a job's state from a checkpoint since it started.
+    pub handoff_count: u64,
+    /// Attempts that were stopped because of corrupted data since the party started.
+    pub stopped_attempt_count: u64,
+    /// Bytes of opened values and snapshots that this party sent to lagging peers.
+    pub catch_up_sent_bytes: u64,
+}

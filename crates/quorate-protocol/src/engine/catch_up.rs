@@ -1,0 +1,166 @@
+//! One budget for the catch-up requests of all jobs.
+//!
+//! The window of requested bytes halves when requests time out and grows as they are answered, so
+//! a party on a slow link asks for no more than it can receive.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::time::Timestamp;
+
+const MIN_WINDOW_BYTES: usize = 256 << 10;
+/// Each request counts as at least this size, which bounds their number.
+const MIN_REQUEST_BYTES: usize = 16 << 10;
+const MIN_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// What a lagging party asks a peer for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CatchUpItem {
+    /// The peer's latest certified snapshot.
+    Snapshot,
+    /// The opened value of this layer.
+    Value(u32),
+}
+
+struct Request {
+    source: PartyId,
+    size_bytes: usize,
+    sent_at: Timestamp,
+}
+
+/// The outstanding requests.
+pub struct CatchUpBudget {
+    requests: BTreeMap<(Digest, CatchUpItem), Request>,
+    max_window_bytes: usize,
+    window_bytes: usize,
+    timeout: Duration,
+    /// The smoothed time that each party took to answer.
+    response_times: Vec<Duration>,
+}
+
+impl CatchUpBudget {
+    /// Creates a budget with the full window.
+    pub fn new(party_count: usize, max_window_bytes: usize) -> Self {
+        Self {
+            requests: BTreeMap::new(),
+            max_window_bytes,
+            window_bytes: max_window_bytes,
+            timeout: MIN_TIMEOUT,
+            response_times: vec![Duration::from_millis(200); party_count],
+        }
+    }
+
+    /// Registers a request and returns the source to ask, unless the item is already requested from
+    /// one of `sources` or the window is full. Requests are striped over the fastest sources.
+    pub fn start_request(
+        &mut self,
+        now: Timestamp,
+        key: (Digest, CatchUpItem),
+        size_bytes: usize,
+        sources: PartySet,
+    ) -> Option<PartyId> {
+        if self
+            .requests
+            .get(&key)
+            .is_some_and(|request| sources.contains(request.source))
+        {
+            return None;
+        }
+        self.requests.remove(&key);
+        let mut loads_bytes = vec![0; self.response_times.len()];
+        for request in self.requests.values() {
+            loads_bytes[request.source.to_index()] += request.size_bytes;
+        }
+        if loads_bytes.iter().sum::<usize>() >= self.window_bytes.max(1) {
+            return None;
+        }
+        let source = sources.iter().min_by_key(|source| {
+            let queue_length = loads_bytes[source.to_index()] + self.window_bytes / 8;
+            self.response_times[source.to_index()].as_micros() * queue_length as u128
+        })?;
+        let size_bytes = size_bytes.max(MIN_REQUEST_BYTES);
+        self.requests.insert(
+            key,
+            Request {
+                source,
+                size_bytes,
+                sent_at: now,
+            },
+        );
+        Some(source)
+    }
+
+    /// Records the answer of `sender`.
+    pub fn finish_request(&mut self, now: Timestamp, key: (Digest, CatchUpItem), sender: PartyId) {
+        let Some(request) = self.requests.remove(&key) else {
+            return;
+        };
+        if request.source == sender {
+            let response_time = &mut self.response_times[sender.to_index()];
+            *response_time = (*response_time + (now - request.sent_at)) / 2;
+            self.timeout = (*response_time * 3).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+            self.window_bytes = (self.window_bytes + request.size_bytes).min(self.max_window_bytes);
+        }
+    }
+
+    /// Forgets the requests of `plan` for which `is_obsolete`.
+    pub fn cancel_requests(&mut self, plan: Digest, is_obsolete: impl Fn(CatchUpItem) -> bool) {
+        self.requests
+            .retain(|&(request_plan, item), _| request_plan != plan || !is_obsolete(item));
+    }
+
+    /// Forgets the requests to `source`, whose connection has lost messages.
+    pub fn cancel_source(&mut self, source: PartyId) {
+        self.requests.retain(|_, request| request.source != source);
+    }
+
+    /// Drops the requests that have timed out, so that they go to other sources.
+    pub fn expire_requests(&mut self, now: Timestamp) {
+        let request_count = self.requests.len();
+        self.requests.retain(|_, request| {
+            let is_expired = now - request.sent_at > self.timeout;
+            if is_expired {
+                self.response_times[request.source.to_index()] = self.timeout;
+            }
+            !is_expired
+        });
+        if self.requests.len() < request_count {
+            self.window_bytes = (self.window_bytes / 2)
+                .max(MIN_WINDOW_BYTES)
+                .min(self.max_window_bytes);
+            self.timeout = (self.timeout * 2).min(MAX_TIMEOUT);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn request_all(budget: &mut CatchUpBudget, now: Timestamp) -> Vec<PartyId> {
+        let keys = (0..30).map(|job| (Digest([job; 32]), CatchUpItem::Snapshot));
+        keys.filter_map(|key| budget.start_request(now, key, MIB, PartySet::with_all(4)))
+            .collect()
+    }
+
+    #[test]
+    fn window_is_shared_by_all_jobs_and_striped_over_sources() {
+        let mut budget = CatchUpBudget::new(4, 8 * MIB);
+        let sources = request_all(&mut budget, Timestamp(0));
+        assert_eq!(sources, [0, 1, 2, 3, 0, 1, 2, 3].map(PartyId));
+        assert!(request_all(&mut budget, Timestamp(1)).is_empty());
+    }
+
+    #[test]
+    fn timeout_halves_the_window() {
+        let mut budget = CatchUpBudget::new(4, 8 * MIB);
+        request_all(&mut budget, Timestamp(0));
+        let now = Timestamp(0) + MIN_TIMEOUT * 2;
+        budget.expire_requests(now);
+        assert_eq!(request_all(&mut budget, now).len(), 4);
+    }
+}

@@ -1,0 +1,88 @@
+//! Signed shares of a stage's integrity check. Any 2t+1 that pass the check are a certificate,
+//! which every party can verify without having run the stage.
+
+use std::collections::BTreeMap;
+
+use quorate_math::{Field, SharingParameters};
+use serde::{Deserialize, Serialize};
+
+use super::error::AttemptError;
+use crate::evaluation::{CheckShare, verify_check};
+use crate::identity::{Identity, Signature};
+use crate::ids::{Digest, MemberId, PartyId};
+use crate::roster::Roster;
+
+const SIGNATURE_CONTEXT: &str = "quorate v1 check vote";
+
+/// The statement that a stage ends in a given snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckClaim {
+    /// The first layer after the stage.
+    pub layer: u32,
+    /// The digest of the snapshot.
+    pub digest: Digest,
+    /// The field of the check shares.
+    pub field: Field,
+}
+
+/// One party's share of a check. A party sends it only once the previous stage is certified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckVote {
+    share: CheckShare,
+    signature: Signature,
+}
+
+impl CheckVote {
+    /// Signs `share` for `claim`.
+    pub fn new(
+        identity: &Identity,
+        plan: Digest,
+        attempt: u32,
+        claim: CheckClaim,
+        share: CheckShare,
+    ) -> Self {
+        let signature = identity.sign_value(SIGNATURE_CONTEXT, &(plan, attempt, claim, &share));
+        Self { share, signature }
+    }
+}
+
+/// The votes for one claim. It proves the claim once it has 2t+1 votes that pass the check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The claim.
+    pub claim: CheckClaim,
+    /// The votes.
+    pub votes: BTreeMap<PartyId, CheckVote>,
+}
+
+impl Certificate {
+    /// Opens the check from exactly 2t+1 votes.
+    pub fn run_check(&self, parameters: SharingParameters) -> Result<(), AttemptError> {
+        let shares: Vec<_> = self
+            .votes
+            .iter()
+            .map(|(party, vote)| (party.to_index(), vote.share))
+            .collect();
+        verify_check(self.claim.field, parameters.threshold, &shares).map_err(|error| {
+            AttemptError::CheckFailed {
+                layer: self.claim.layer,
+                cause: error.to_string(),
+            }
+        })
+    }
+
+    /// Verifies a certificate that was assembled elsewhere.
+    pub fn is_valid(&self, plan: Digest, attempt: u32, roster: &Roster) -> bool {
+        let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
+            let value = (plan, attempt, self.claim, &vote.share);
+            let signer = MemberId(party.0.into());
+            roster.get_parties().contains(party)
+                && roster
+                    .verify_value(signer, SIGNATURE_CONTEXT, &value, &vote.signature)
+                    .is_ok()
+        };
+        self.votes.len() == roster.get_parameters().get_quorum_size()
+            && self.votes.iter().all(is_signed)
+            && self.run_check(roster.get_parameters()).is_ok()
+    }
+}

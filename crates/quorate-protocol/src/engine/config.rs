@@ -1,0 +1,34 @@
+//! Settings of the engine. Parties may use different values; none affects safety.
+
+use serde::{Deserialize, Serialize};
+
+const MIB: usize = 1 << 20;
+
+/// The `[engine]` table of a party's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EngineConfig {
+    /// Number of parties that hold a job's live state, from 2t+1 to n. The default is n.
+    pub committee_size: Option<usize>,
+    /// Memory for the live state of running jobs. The first job in the order always runs.
+    pub memory_budget_bytes: usize,
+    /// Memory for received shares and retained opened values, across all jobs.
+    pub buffer_budget_bytes: usize,
+    /// Catch-up data that may be requested and not yet received, across all jobs.
+    pub catch_up_window_bytes: usize,
+    /// A layer takes the two-hop coded form if that saves more than this many sent bytes,
+    /// counted once for each running job.
+    pub coding_threshold_bytes: usize,
+}
+
+impl Default for EngineConfig {
+    fn default() -> Self {
+        Self {
+            committee_size: None,
+            memory_budget_bytes: 600 * MIB,
+            buffer_budget_bytes: 1024 * MIB,
+            catch_up_window_bytes: 16 * MIB,
+            coding_threshold_bytes: 2 * MIB,
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Why an attempt stops.
+
+/// An inconsistency that ends an attempt. Nothing is released, and the next attempt starts from the
+/// inputs with fresh randomness.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AttemptError {
+    /// Two parties opened different values before this layer.
+    #[error("the parties' transcripts differ at layer {layer}")]
+    TranscriptMismatch {
+        /// The layer whose pieces or checkpoint differ.
+        layer: u32,
+    },
+    /// The integrity check of a stage failed.
+    #[error("the integrity check before layer {layer} failed: {cause}")]
+    CheckFailed {
+        /// The first layer after the stage.
+        layer: u32,
+        /// The part of the check that failed.
+        cause: String,
+    },
+    /// The program cannot continue from the checkpoint.
+    #[error("the program cannot be evaluated: {0}")]
+    Evaluation(String),
+    /// A peer has started a later attempt.
+    #[error("another party detected corrupted shares")]
+    StoppedByPeer,
+}
+
+impl AttemptError {
+    /// Wraps an error of the program or its evaluator.
+    pub fn from_evaluation(error: impl std::fmt::Display) -> Self {
+        Self::Evaluation(error.to_string())
+    }
+}

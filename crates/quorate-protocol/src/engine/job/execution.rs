@@ -1,0 +1,313 @@
+//! Drives the evaluator through the stages of a program.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quorate_circuit::stage::{InputId, Stage};
+
+use super::Job;
+use crate::context::Context;
+use crate::engine::EngineEvent;
+use crate::engine::error::AttemptError;
+use crate::engine::message::LayerHeader;
+use crate::engine::opening::OwnShares;
+use crate::engine::round::{RoundTask, build_stage};
+use crate::engine::shared::Shared;
+use crate::engine::snapshot::Snapshot;
+use crate::engine::task::{Evaluated, JobOutput};
+use crate::evaluation::{InputShares, StageEvaluator};
+
+/// The evaluation of the stage that follows `base`.
+pub struct Execution {
+    /// Distinguishes the outputs of tasks that were started before a preemption or a handoff.
+    id: u64,
+    base: Arc<Snapshot>,
+    stage: Option<Arc<Stage>>,
+    memory_bytes: usize,
+    phase: Phase,
+}
+
+enum Phase {
+    /// Nothing of the stage is in memory.
+    Idle,
+    /// The inputs that have been requested, with those that have arrived.
+    Loading(BTreeMap<InputId, Option<Arc<InputShares>>>),
+    /// A task is running.
+    Computing,
+    /// The evaluator waits for the value of `header`.
+    Waiting {
+        evaluator: Box<StageEvaluator>,
+        header: LayerHeader,
+        unsent_shares: Option<OwnShares>,
+        has_deferred_work: bool,
+    },
+}
+
+impl Execution {
+    pub fn new(shared: &mut Shared, base: Arc<Snapshot>) -> Self {
+        shared.execution_count += 1;
+        Self {
+            id: shared.execution_count,
+            base,
+            stage: None,
+            memory_bytes: 0,
+            phase: Phase::Idle,
+        }
+    }
+
+    pub fn get_base_layer(&self) -> u32 {
+        self.base.mark.layer
+    }
+
+    /// Returns whether the evaluator of the stage exists or is being created.
+    pub fn is_evaluating(&self) -> bool {
+        self.stage.is_some() && matches!(self.phase, Phase::Computing | Phase::Waiting { .. })
+    }
+
+    /// Returns the size of the value of `layer`, if it belongs to the current stage.
+    pub fn get_value_size_bytes(&self, layer: u32) -> Option<usize> {
+        let stage = self.stage.as_ref()?;
+        let round = layer.checked_sub(self.get_base_layer())? as usize;
+        (round < stage.get_round_count()).then(|| stage.get_round_size_bytes(round))
+    }
+
+    fn set_stage(&mut self, stage: Arc<Stage>) {
+        self.memory_bytes = stage.estimate_memory_bytes();
+        self.stage = Some(stage);
+        self.phase = Phase::Idle;
+    }
+}
+
+impl Job {
+    /// Returns the memory that the job needs to compute, or `None` if it has nothing to compute.
+    pub fn get_memory_demand_bytes(&self, context: &Context) -> Option<usize> {
+        let execution = &self.run.as_ref()?.execution;
+        let is_ready = self.committee.is_member() && !self.commit.is_reading();
+        let is_superseded =
+            !execution.is_evaluating() && !self.find_snapshot_sources(context).is_empty();
+        (is_ready && !is_superseded && execution.memory_bytes > 0).then_some(execution.memory_bytes)
+    }
+
+    /// Returns whether a preemption would discard work.
+    pub fn is_evaluating(&self) -> bool {
+        self.run
+            .as_ref()
+            .is_some_and(|run| run.execution.is_evaluating())
+    }
+
+    /// Admits or preempts the job. A preempted job keeps its opened values and replays them later.
+    pub fn set_admitted(&mut self, shared: &mut Shared, is_admitted: bool) {
+        if std::mem::replace(&mut self.is_admitted, is_admitted)
+            && !is_admitted
+            && let Some(run) = &mut self.run
+            && run.execution.stage.is_some()
+        {
+            shared.execution_count += 1;
+            run.execution.id = shared.execution_count;
+            run.execution.phase = Phase::Idle;
+        }
+    }
+
+    /// Accepts an input that an [`EngineEvent::InputNeeded`] asked for.
+    pub fn provide_input(&mut self, input: InputId, shares: Arc<InputShares>) {
+        if let Some(run) = &mut self.run
+            && let Phase::Loading(inputs) = &mut run.execution.phase
+            && let Some(slot) = inputs.get_mut(&input)
+        {
+            *slot = Some(shares);
+        }
+    }
+
+    pub(super) fn advance_execution(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+    ) -> Result<(), AttemptError> {
+        let priority = self.get_rank();
+        let Some(run) = &mut self.run else {
+            return Ok(());
+        };
+        let execution = &mut run.execution;
+        if execution.base.mark.is_result || !self.committee.is_member() {
+            return Ok(());
+        }
+        let Some(stage) = execution.stage.clone() else {
+            if matches!(
+                std::mem::replace(&mut execution.phase, Phase::Computing),
+                Phase::Idle
+            ) {
+                let (assignment, base) = (self.assignment.clone(), execution.base.clone());
+                self.spawn_evaluation(context, move || {
+                    let stage = build_stage(&assignment, &base.checkpoint)?;
+                    stage
+                        .map(Evaluated::Stage)
+                        .ok_or_else(|| AttemptError::from_evaluation("it has no stage"))
+                });
+            }
+            return Ok(());
+        };
+        if self.is_admitted && matches!(execution.phase, Phase::Idle) {
+            let (plan, inputs) = (self.assignment.plan, stage.get_inputs());
+            shared
+                .events
+                .extend(inputs.iter().map(|&input| EngineEvent::InputNeeded {
+                    plan,
+                    input,
+                    priority,
+                }));
+            execution.phase =
+                Phase::Loading(inputs.into_iter().map(|input| (input, None)).collect());
+        }
+        match std::mem::replace(&mut execution.phase, Phase::Computing) {
+            Phase::Loading(inputs) if inputs.values().all(Option::is_some) => {
+                let inputs = inputs
+                    .into_iter()
+                    .filter_map(|(input, shares)| Some((input, shares?)))
+                    .collect();
+                let (randomness, checkpoint) =
+                    (run.randomness.clone(), execution.base.checkpoint.clone());
+                let task_stage = stage.clone();
+                self.spawn_round(context, shared, stage, None, move || {
+                    let evaluator = StageEvaluator::new(task_stage, randomness, checkpoint, inputs);
+                    evaluator
+                        .map(Box::new)
+                        .map_err(AttemptError::from_evaluation)
+                });
+            }
+            Phase::Waiting {
+                evaluator, header, ..
+            } if run.layers.get_value(header.layer).is_some() => {
+                self.spawn_round(context, shared, stage, Some(header), move || Ok(evaluator));
+            }
+            Phase::Waiting {
+                mut evaluator,
+                header,
+                mut unsent_shares,
+                has_deferred_work,
+            } => {
+                // Unmasked values are opened only from a state that has passed the check.
+                let base_layer = execution.get_base_layer();
+                let may_send = !stage.has_reveal((header.layer - base_layer) as usize)
+                    || (self.assignment.is_final && run.checks.get_certified_layer() >= base_layer);
+                let shares = unsent_shares.take_if(|_| may_send);
+                if has_deferred_work && unsent_shares.is_none() {
+                    self.spawn_evaluation(context, move || {
+                        evaluator.run_deferred_work();
+                        Ok(Evaluated::Round {
+                            evaluator,
+                            header,
+                            shares: None,
+                        })
+                    });
+                } else {
+                    execution.phase = Phase::Waiting {
+                        evaluator,
+                        header,
+                        unsent_shares,
+                        has_deferred_work,
+                    };
+                }
+                if let Some(shares) = shares {
+                    self.send_shares(context, shared, header, shares)?;
+                }
+            }
+            phase => execution.phase = phase,
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_evaluation(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        execution_id: u64,
+        outcome: Result<Evaluated, AttemptError>,
+    ) -> Result<(), AttemptError> {
+        let Some(run) = self
+            .run
+            .as_mut()
+            .filter(|run| run.execution.id == execution_id)
+        else {
+            return Ok(());
+        };
+        let execution = &mut run.execution;
+        match outcome? {
+            Evaluated::Stage(stage) => execution.set_stage(stage),
+            Evaluated::Round {
+                evaluator,
+                header,
+                shares,
+            } => {
+                let has_deferred_work = shares.is_some();
+                execution.phase = Phase::Waiting {
+                    evaluator,
+                    header,
+                    unsent_shares: shares,
+                    has_deferred_work,
+                };
+            }
+            Evaluated::Checkpoint {
+                evaluator,
+                snapshot,
+                next_stage,
+            } => {
+                let finished =
+                    std::mem::replace(execution, Execution::new(shared, snapshot.clone()));
+                if let Some(stage) = next_stage {
+                    execution.set_stage(stage);
+                }
+                if let Some(stage) = &finished.stage {
+                    self.start_check(
+                        context,
+                        shared,
+                        finished.get_base_layer(),
+                        stage.field,
+                        snapshot,
+                        evaluator,
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the known values from `header` on, or from the start of the stage.
+    fn spawn_round(
+        &self,
+        context: &mut Context,
+        shared: &Shared,
+        stage: Arc<Stage>,
+        header: Option<LayerHeader>,
+        get_evaluator: impl FnOnce() -> Result<Box<StageEvaluator>, AttemptError> + Send + 'static,
+    ) {
+        let Some(run) = &self.run else { return };
+        let base = run.execution.base.clone();
+        let first_layer = header.map_or(base.mark.layer, |header| header.layer);
+        let layers = first_layer..base.mark.layer + stage.get_round_count() as u32;
+        let task = RoundTask {
+            assignment: self.assignment.clone(),
+            parameters: shared.parameters,
+            direct_limit_bytes: shared.get_direct_limit_bytes(),
+            values: layers
+                .map_while(|layer| run.layers.get_value(layer))
+                .collect(),
+            base,
+            stage,
+            header,
+        };
+        self.spawn_evaluation(context, move || task.run(get_evaluator()?));
+    }
+
+    fn spawn_evaluation(
+        &self,
+        context: &mut Context,
+        evaluate: impl FnOnce() -> Result<Evaluated, AttemptError> + Send + 'static,
+    ) {
+        if let Some(execution_id) = self.run.as_ref().map(|run| run.execution.id) {
+            self.spawn_task(context, move || JobOutput::Evaluation {
+                execution_id,
+                outcome: evaluate(),
+            });
+        }
+    }
+}

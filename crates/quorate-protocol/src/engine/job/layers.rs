@@ -1,0 +1,355 @@
+//! Sending, receiving and retaining the openings of a job's layers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::Job;
+use crate::action::{Action, Delivery, SendTag, TrafficClass};
+use crate::context::Context;
+use crate::engine::catch_up::CatchUpItem;
+use crate::engine::error::AttemptError;
+use crate::engine::message::{Body, LayerHeader, PieceKind};
+use crate::engine::opening::{Opening, OwnShares};
+use crate::engine::progress::Progress;
+use crate::engine::shared::Shared;
+use crate::engine::task::JobOutput;
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// The openings since the last certified snapshot.
+pub struct Layers {
+    openings: BTreeMap<u32, Opening>,
+    first_layer: u32,
+    /// The first layer whose value is unknown.
+    opened_count: u32,
+    /// The last layer for which this party sent its shares, and when.
+    last_sent: Option<(u32, Timestamp)>,
+}
+
+impl Layers {
+    pub fn new(first_layer: u32) -> Self {
+        Self {
+            openings: BTreeMap::new(),
+            first_layer,
+            opened_count: first_layer,
+            last_sent: None,
+        }
+    }
+
+    pub fn get_opened_count(&self) -> u32 {
+        self.opened_count
+    }
+
+    pub fn get_opening(&self, layer: u32) -> Option<&Opening> {
+        self.openings.get(&layer)
+    }
+
+    pub fn get_value(&self, layer: u32) -> Option<(LayerHeader, Bytes)> {
+        let opening = self.openings.get(&layer)?;
+        Some((opening.header, opening.get_value()?.clone()))
+    }
+
+    /// Returns whether a value is known after the first unknown one, which proves a gap.
+    pub fn has_gap(&self) -> bool {
+        self.openings
+            .range(self.opened_count..)
+            .any(|(_, opening)| opening.get_value().is_some())
+    }
+
+    /// Drops the layers that a snapshot at `layer` supersedes.
+    pub fn discard_before(&mut self, layer: u32) {
+        self.openings = self.openings.split_off(&layer);
+        self.first_layer = self.first_layer.max(layer);
+        self.opened_count = self.opened_count.max(layer);
+        self.update_opened_count();
+    }
+
+    fn update_opened_count(&mut self) {
+        while self
+            .get_opening(self.opened_count)
+            .is_some_and(|opening| opening.get_value().is_some())
+        {
+            self.opened_count += 1;
+        }
+    }
+}
+
+impl Job {
+    /// Returns the size of the retained pieces and values.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.run
+            .iter()
+            .flat_map(|run| run.layers.openings.values())
+            .map(Opening::get_size_bytes)
+            .sum()
+    }
+
+    /// Returns whether the job waits for `layer` now, so that its pieces are worth memory.
+    pub fn is_waiting_for(&self, layer: u32) -> bool {
+        self.is_admitted
+            && self
+                .run
+                .as_ref()
+                .is_some_and(|run| run.layers.opened_count == layer)
+    }
+
+    /// Adds a piece of `sender`, which may be this party, and starts the work that it allows.
+    pub(super) fn add_piece(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        sender: PartyId,
+        header: LayerHeader,
+        kind: PieceKind,
+        payload: Bytes,
+    ) -> Result<(), AttemptError> {
+        let Some(run) = &mut self.run else {
+            return Ok(());
+        };
+        let layers = &mut run.layers;
+        if header.layer < layers.first_layer {
+            return Ok(());
+        }
+        let opening = layers
+            .openings
+            .entry(header.layer)
+            .or_insert_with(|| Opening::new(header, shared.parameters));
+        opening.add_piece(context.now, sender, &header, kind, payload)?;
+        let majority_time = opening.get_first_majority_time();
+        let works: Vec<_> = std::iter::from_fn(|| opening.poll_work(context.party)).collect();
+        if kind == PieceKind::Value {
+            if let Some(((_, sent_at), majority_time)) = layers
+                .last_sent
+                .take_if(|(layer, _)| *layer == header.layer)
+                .zip(majority_time)
+            {
+                shared.health.record_hop_time(majority_time - sent_at);
+            }
+            let key = (self.assignment.plan, CatchUpItem::Value(header.layer));
+            shared.catch_up.finish_request(context.now, key, sender);
+            layers.update_opened_count();
+            // A peer that is two layers behind pulls the value, which is smaller than the pieces.
+            let last_opened = layers.opened_count.saturating_sub(1);
+            self.cancel_pieces(context, context.peers, 0..self.get_sequence(last_opened));
+        }
+        for (kind, work) in works {
+            self.spawn_task(context, move || JobOutput::Piece {
+                header,
+                kind,
+                payload: work(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Adds a symbol or a value that this party has opened, and broadcasts a symbol.
+    pub(super) fn add_own_piece(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        header: LayerHeader,
+        kind: PieceKind,
+        payload: Bytes,
+    ) -> Result<(), AttemptError> {
+        if kind == PieceKind::Symbol && self.run.is_some() {
+            self.send_piece(
+                context,
+                self.committee.get_receivers(),
+                header,
+                kind,
+                payload.clone(),
+            );
+        }
+        self.add_piece(context, shared, context.party, header, kind, payload)
+    }
+
+    /// Sends this party's shares of a layer to the committee.
+    pub(super) fn send_shares(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        header: LayerHeader,
+        shares: OwnShares,
+    ) -> Result<(), AttemptError> {
+        let (kind, payload) = shares.get_piece(context.party);
+        self.add_piece(context, shared, context.party, header, kind, payload)?;
+        self.send_own_shares(context, self.committee.get_receivers(), header, &shares);
+        if let Some(run) = &mut self.run
+            && let Some(opening) = run.layers.openings.get_mut(&header.layer)
+        {
+            opening.own_shares = Some(shares);
+            run.layers.last_sent = Some((header.layer, context.now));
+        }
+        Ok(())
+    }
+
+    /// Sends this party's pieces of the unopened layers among `layers` again, in place of any that
+    /// are still queued.
+    pub(super) fn resend_pieces(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        layers: Range<u32>,
+    ) {
+        let Some(run) = &self.run else { return };
+        for (&layer, opening) in run.layers.openings.range(layers) {
+            let symbol = opening.get_symbol(context.party);
+            if opening.own_shares.is_some() || symbol.is_some() {
+                self.cancel_pieces(
+                    context,
+                    receivers,
+                    self.get_sequence(layer)..self.get_sequence(layer) + 1,
+                );
+            }
+            if let Some(shares) = &opening.own_shares {
+                self.send_own_shares(context, receivers, opening.header, shares);
+            }
+            if let Some(symbol) = symbol {
+                self.send_piece(
+                    context,
+                    receivers,
+                    opening.header,
+                    PieceKind::Symbol,
+                    symbol.clone(),
+                );
+            }
+        }
+    }
+
+    pub(super) fn serve_value(
+        &self,
+        context: &mut Context,
+        shared: &mut Shared,
+        receiver: PartyId,
+        layer: u32,
+    ) {
+        if let Some((header, value)) = self
+            .run
+            .as_ref()
+            .and_then(|run| run.layers.get_value(layer))
+        {
+            self.send_catch_up(
+                context,
+                shared,
+                receiver,
+                Body::Piece(header, PieceKind::Value),
+                value,
+            );
+        }
+    }
+
+    pub(super) fn send_catch_up(
+        &self,
+        context: &mut Context,
+        shared: &mut Shared,
+        receiver: PartyId,
+        body: Body,
+        payload: Bytes,
+    ) {
+        shared.statistics.catch_up_sent_bytes += payload.len() as u64;
+        let delivery = Delivery::Bulk {
+            class: TrafficClass::CatchUp,
+            priority: self.get_rank(),
+            tag: None,
+        };
+        self.send_body(
+            context,
+            PartySet::from_iter([receiver]),
+            body,
+            payload,
+            delivery,
+        );
+    }
+
+    /// Drops the queued pieces of the layers that `peer` has opened without them.
+    pub(super) fn cancel_delivered_pieces(
+        &self,
+        context: &mut Context,
+        peer: PartyId,
+        previous: Option<Progress>,
+        progress: Progress,
+    ) {
+        let has_advanced = previous.is_none_or(|previous| previous.layer < progress.layer);
+        if has_advanced && progress.attempt == self.attempt && self.run.is_some() {
+            self.cancel_pieces(
+                context,
+                PartySet::from_iter([peer]),
+                0..self.get_sequence(progress.layer),
+            );
+        }
+    }
+
+    pub(super) fn cancel_pieces(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        sequences: Range<u64>,
+    ) {
+        let group = self.assignment.plan.to_prefix();
+        context.outbox.push_action(Action::CancelSends {
+            receivers,
+            group,
+            sequences,
+        });
+    }
+
+    fn get_sequence(&self, layer: u32) -> u64 {
+        u64::from(self.attempt) << 32 | u64::from(layer)
+    }
+
+    fn send_own_shares(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        header: LayerHeader,
+        shares: &OwnShares,
+    ) {
+        if let OwnShares::Direct(payload) = shares {
+            return self.send_piece(
+                context,
+                receivers,
+                header,
+                PieceKind::Shares,
+                payload.clone(),
+            );
+        }
+        for receiver in receivers.iter() {
+            let (kind, payload) = shares.get_piece(receiver);
+            self.send_piece(
+                context,
+                PartySet::from_iter([receiver]),
+                header,
+                kind,
+                payload,
+            );
+        }
+    }
+
+    fn send_piece(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        header: LayerHeader,
+        kind: PieceKind,
+        payload: Bytes,
+    ) {
+        let tag = SendTag {
+            group: self.assignment.plan.to_prefix(),
+            sequence: self.get_sequence(header.layer),
+        };
+        let delivery = Delivery::Bulk {
+            class: TrafficClass::Live,
+            priority: self.get_rank(),
+            tag: Some(tag),
+        };
+        self.send_body(
+            context,
+            receivers,
+            Body::Piece(header, kind),
+            payload,
+            delivery,
+        );
+    }
+}

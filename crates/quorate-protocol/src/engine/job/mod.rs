@@ -1,0 +1,370 @@
+//! One job at one party. Each submodule holds one concern of [`Job`].
+
+mod checks;
+mod commit;
+mod committee;
+mod execution;
+mod layers;
+mod recovery;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use self::checks::Checks;
+use self::commit::Commit;
+pub use self::commit::{Summary, get_summary_key};
+use self::committee::Committee;
+use self::execution::Execution;
+use self::layers::Layers;
+use self::recovery::Recovery;
+use super::error::AttemptError;
+use super::message::{Body, Message};
+use super::progress::Progress;
+use super::shared::Shared;
+use super::snapshot::Snapshot;
+use super::task::{JobOutput, SnapshotSource, TaskOutput};
+use super::{Assignment, EngineEvent, RunState, RunStatus};
+use crate::action::{self, Delivery};
+use crate::context::Context;
+use crate::evaluation::JobRandomness;
+use crate::ids::{PartyId, PartySet};
+
+/// A job fails after this many attempts have found corrupted data.
+pub const MAX_ATTEMPT_COUNT: u32 = 8;
+
+/// The state of one job.
+pub struct Job {
+    pub assignment: Assignment,
+    /// Whether the job fits the memory budget and may compute.
+    pub is_admitted: bool,
+    /// The progress that the peers were last told.
+    pub announced: Option<Progress>,
+    attempt: u32,
+    /// The volatile state of `attempt`, until the job has a result or has failed.
+    run: Option<Box<Run>>,
+    failure: Option<AttemptError>,
+    commit: Commit,
+    committee: Committee,
+    /// The last progress of each peer.
+    peers: Vec<Option<Progress>>,
+}
+
+struct Run {
+    randomness: Arc<JobRandomness>,
+    execution: Execution,
+    layers: Layers,
+    checks: Checks,
+    recovery: Recovery,
+}
+
+impl Job {
+    /// Creates a job that starts from its inputs.
+    pub fn new(context: &Context, shared: &mut Shared, assignment: Assignment) -> Self {
+        let mut job = Self {
+            is_admitted: false,
+            announced: None,
+            attempt: 0,
+            run: None,
+            failure: None,
+            commit: Commit::default(),
+            committee: Committee::new(context, shared, &assignment),
+            peers: vec![None; shared.parameters.party_count],
+            assignment,
+        };
+        job.start_run(shared, Arc::new(Snapshot::with_no_layers(0)));
+        job
+    }
+
+    /// Returns the position of the job in the order that all parties share.
+    pub fn get_rank(&self) -> u64 {
+        self.assignment.due_at.0
+    }
+
+    /// Returns what the peers are told about this job.
+    pub fn get_progress(&self) -> Progress {
+        let certified = self.commit.get_certified();
+        Progress {
+            attempt: self.attempt,
+            layer: match &self.run {
+                Some(run) => run.layers.get_opened_count(),
+                None => certified.map_or(0, |mark| mark.layer),
+            },
+            certified,
+            stored: self.commit.get_stored(),
+            is_result_committed: self.commit.is_result_committed(),
+            is_member: self.committee.is_member(),
+            handoff_count: self.committee.get_own_handoff_count(),
+        }
+    }
+
+    /// Returns this party's view of the job.
+    pub fn get_status(&self, context: &Context, shared: &Shared) -> RunStatus {
+        let finished_at = self.commit.get_finished_at();
+        let state = match &self.failure {
+            _ if finished_at.is_some() => RunState::Finished,
+            Some(cause) => RunState::Failed(format!(
+                "{MAX_ATTEMPT_COUNT} attempts failed; the last because {cause}"
+            )),
+            None if context.responsive_peers.len() + 1 < shared.parameters.get_quorum_size() => {
+                RunState::Paused
+            }
+            None => RunState::Running,
+        };
+        RunStatus {
+            state,
+            layer: self.get_front_layer(context.peers),
+            committed_layer: self.commit.get_committed_layer(),
+            committee: self.committee.get_serving_members(),
+            handoff_counts: self.committee.get_handoff_counts(),
+            finished_at,
+        }
+    }
+
+    /// Returns whether the job needs neither ticks nor periodic announcements.
+    pub fn is_idle(&self, context: &Context) -> bool {
+        let has_failed = self.failure.is_some() && !self.commit.has_pending_write();
+        (has_failed || self.commit.is_settled()) && self.find_snapshot_sources(context).is_empty()
+    }
+
+    /// Applies the progress of `sender`. Returns whether the sender needs this party's progress,
+    /// which an idle job does not announce by itself.
+    pub fn handle_progress(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        sender: PartyId,
+        progress: Progress,
+    ) -> bool {
+        let previous = self.peers[sender.to_index()].replace(progress);
+        self.committee
+            .record_progress(context.now, sender, &progress);
+        self.follow_attempt(context, shared, progress.attempt);
+        self.cancel_delivered_pieces(context, sender, previous, progress);
+        self.update_committed_layer(context, shared);
+        let is_unsettled = !progress.is_result_committed && progress.attempt < MAX_ATTEMPT_COUNT;
+        self.is_idle(context) && (is_unsettled || progress.certified < self.commit.get_certified())
+    }
+
+    /// Applies a message about this job.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        sender: PartyId,
+        attempt: u32,
+        body: Body,
+        payload: Bytes,
+    ) {
+        self.follow_attempt(context, shared, attempt);
+        let outcome = match body {
+            Body::Snapshot => {
+                return self.verify_snapshot(context, shared, SnapshotSource::Peer(sender), payload);
+            }
+            Body::RequestSnapshot => return self.serve_snapshot(sender),
+            _ if attempt != self.attempt => return,
+            Body::Piece(header, kind) => {
+                self.add_piece(context, shared, sender, header, kind, payload)
+            }
+            Body::Check(claim, vote) => self.add_vote(shared, sender, claim, vote),
+            Body::Certificate(certificate) => return self.add_certificate(shared, certificate),
+            Body::RequestPieces(layer) => {
+                return self.resend_pieces(
+                    context,
+                    PartySet::from_iter([sender]),
+                    layer..layer.saturating_add(1),
+                );
+            }
+            Body::RequestValue(layer) => return self.serve_value(context, shared, sender, layer),
+            Body::RequestCertificate(layer) => {
+                return self.serve_certificate(context, sender, layer);
+            }
+        };
+        self.handle_outcome(context, shared, outcome);
+    }
+
+    /// Applies the output of a task that was started in `attempt`.
+    pub fn handle_output(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        attempt: u32,
+        output: JobOutput,
+    ) {
+        let outcome = match output {
+            JobOutput::Snapshot { source, snapshot } => {
+                return self.handle_snapshot(context, shared, source, snapshot);
+            }
+            JobOutput::Release {
+                token,
+                attempt,
+                shares,
+            } => return self.handle_release(shared, token, attempt, shares),
+            _ if attempt != self.attempt => return,
+            JobOutput::Piece {
+                header,
+                kind,
+                payload,
+            } => self.add_own_piece(context, shared, header, kind, payload),
+            JobOutput::Evaluation {
+                execution_id,
+                outcome,
+            } => self.handle_evaluation(context, shared, execution_id, outcome),
+            JobOutput::Vote { claim, vote } => return self.handle_own_vote(claim, vote),
+        };
+        self.handle_outcome(context, shared, outcome);
+    }
+
+    /// Starts everything that the last event has made possible.
+    pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) {
+        let outcome = self
+            .advance_checks(context, shared)
+            .and_then(|()| self.advance_execution(context, shared));
+        self.handle_outcome(context, shared, outcome);
+        self.advance_commit(context, shared);
+    }
+
+    /// Runs the timers. `is_first` tells whether no running job ranks before this one.
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        healthy_parties: PartySet,
+        is_first: bool,
+    ) {
+        self.update_committee(context, shared, healthy_parties, is_first);
+        self.detect_slow_disk(context, shared);
+        self.request_missing_data(context, shared);
+        self.advance(context, shared);
+    }
+
+    /// Returns whether the job has neither a result nor a failure.
+    pub fn is_running(&self) -> bool {
+        self.run.is_some()
+    }
+
+    /// Releases the job's share of the queues and budgets.
+    pub fn stop_run(&mut self, context: &mut Context, shared: &mut Shared) {
+        self.run = None;
+        self.cancel_pieces(context, context.peers, 0..u64::MAX);
+        shared
+            .catch_up
+            .cancel_requests(self.assignment.plan, |_| true);
+    }
+
+    fn start_run(&mut self, shared: &mut Shared, base: Arc<Snapshot>) {
+        self.attempt = base.mark.attempt;
+        self.run = Some(Box::new(Run {
+            randomness: Arc::new(JobRandomness::new(
+                &self.assignment.keys,
+                self.assignment.plan,
+                self.attempt,
+            )),
+            layers: Layers::new(base.mark.layer),
+            execution: Execution::new(shared, base),
+            checks: Checks::default(),
+            recovery: Recovery::default(),
+        }));
+    }
+
+    fn follow_attempt(&mut self, context: &mut Context, shared: &mut Shared, attempt: u32) {
+        if attempt > self.attempt {
+            self.start_attempt(context, shared, attempt, AttemptError::StoppedByPeer);
+        }
+    }
+
+    fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        outcome: Result<(), AttemptError>,
+    ) {
+        if let Err(cause) = outcome {
+            self.start_attempt(context, shared, self.attempt + 1, cause);
+        }
+    }
+
+    fn start_attempt(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        attempt: u32,
+        cause: AttemptError,
+    ) {
+        if self.run.is_none() {
+            return;
+        }
+        let plan = self.assignment.plan;
+        tracing::warn!(?plan, attempt = self.attempt, %cause, "attempt stopped");
+        shared.statistics.stopped_attempt_count += 1;
+        self.stop_run(context, shared);
+        self.commit.discard_checkpoint();
+        if attempt < MAX_ATTEMPT_COUNT {
+            self.start_run(shared, Arc::new(Snapshot::with_no_layers(attempt)));
+        } else {
+            self.attempt = MAX_ATTEMPT_COUNT;
+            self.failure = Some(cause);
+            shared.events.push_back(EngineEvent::Ended { plan });
+        }
+    }
+
+    /// Returns the greatest layer that this party or one of `peers` has reached in this attempt.
+    fn get_front_layer(&self, peers: PartySet) -> u32 {
+        let layers = self
+            .iterate_peers(peers)
+            .filter(|(_, progress)| progress.attempt == self.attempt);
+        layers
+            .map(|(_, progress)| progress.layer)
+            .fold(self.get_progress().layer, u32::max)
+    }
+
+    fn iterate_peers(&self, peers: PartySet) -> impl Iterator<Item = (PartyId, Progress)> {
+        peers
+            .iter()
+            .filter_map(|peer| Some((peer, self.peers[peer.to_index()]?)))
+    }
+
+    fn find_peers(&self, peers: PartySet, predicate: impl Fn(&Progress) -> bool) -> PartySet {
+        self.iterate_peers(peers)
+            .filter(|(_, progress)| predicate(progress))
+            .map(|(peer, _)| peer)
+            .collect()
+    }
+
+    fn send_body(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        body: Body,
+        payload: Bytes,
+        delivery: Delivery,
+    ) {
+        let message = Message::Job {
+            plan: self.assignment.plan,
+            attempt: self.attempt,
+            body,
+            payload,
+        };
+        context.outbox.send_message(
+            receivers,
+            crate::message::Message::Engine(message),
+            delivery,
+        );
+    }
+
+    fn send_control(&self, context: &mut Context, receivers: PartySet, body: Body) {
+        self.send_body(context, receivers, body, Bytes::new(), Delivery::Control);
+    }
+
+    /// Runs a computation at the job's rank.
+    fn spawn_task(&self, context: &mut Context, run: impl FnOnce() -> JobOutput + Send + 'static) {
+        let (plan, attempt) = (self.assignment.plan, self.attempt);
+        context.outbox.spawn_task(self.get_rank(), move || {
+            action::TaskOutput::Engine(TaskOutput {
+                plan,
+                attempt,
+                output: run(),
+            })
+        });
+    }
+}

@@ -1,0 +1,255 @@
+//! How a blocked or lagging party gets what it lacks. The receiver pulls, within one budget.
+
+use std::time::Duration;
+
+use super::Job;
+use crate::context::Context;
+use crate::engine::catch_up::CatchUpItem;
+use crate::engine::message::Body;
+use crate::engine::progress::Progress;
+use crate::engine::shared::Shared;
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// After pieces are known to have been missed, values are pulled without delay for this long.
+const GAP_DURATION: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(12);
+/// The size that a request counts as when the program does not tell it yet.
+const ASSUMED_SIZE_BYTES: usize = 384 << 10;
+/// The most values of one job that are requested at a time.
+const MAX_REQUESTED_LAYER_COUNT: usize = 64;
+
+/// The timers of one attempt.
+#[derive(Default)]
+pub struct Recovery {
+    gap_until: Timestamp,
+    /// Runs while a peer has the value that this party needs next.
+    lag: Wait,
+    /// Runs while no peer has it.
+    pieces: Wait,
+    certificate: Wait,
+}
+
+impl Recovery {
+    /// Records that the pieces of recent layers were not sent to this party or were lost.
+    pub fn expect_gap(&mut self, now: Timestamp) {
+        self.gap_until = now + GAP_DURATION;
+    }
+}
+
+/// The time spent waiting for one layer.
+#[derive(Default)]
+struct Wait {
+    layer: Option<u32>,
+    since: Timestamp,
+    retry_count: u32,
+}
+
+impl Wait {
+    fn measure_duration(&mut self, now: Timestamp, layer: Option<u32>) -> Duration {
+        if self.layer != layer || layer.is_none() {
+            *self = Self {
+                layer,
+                since: now,
+                retry_count: 0,
+            };
+        }
+        now - self.since
+    }
+
+    /// Returns `layer` after `timeout`, and again at doubling intervals.
+    fn poll_retry(&mut self, now: Timestamp, layer: Option<u32>, timeout: Duration) -> Option<u32> {
+        let duration = self.measure_duration(now, layer);
+        if duration < (timeout * (1 << self.retry_count.min(8))).min(MAX_RETRY_INTERVAL) {
+            return None;
+        }
+        (self.since, self.retry_count) = (now, self.retry_count + 1);
+        layer
+    }
+}
+
+impl Job {
+    /// Repeats what `peer` may have lost, and prepares for what this party may have lost.
+    pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
+        let Some(run) = &mut self.run else { return };
+        run.recovery.expect_gap(context.now);
+        if let Some(layer) = run.checks.get_pending_layer() {
+            self.serve_certificate(context, peer, layer);
+        }
+        self.resend_pieces(
+            context,
+            self.committee.get_receivers() & PartySet::from_iter([peer]),
+            0..u32::MAX,
+        );
+    }
+
+    /// Returns the peers whose snapshot is the fastest way forward.
+    pub(super) fn find_snapshot_sources(&self, context: &Context) -> PartySet {
+        let marks = self
+            .iterate_peers(context.responsive_peers)
+            .filter_map(|(_, peer)| peer.certified);
+        let Some(mark) = marks
+            .max()
+            .filter(|&mark| Some(mark) > self.commit.get_certified())
+        else {
+            return PartySet::default();
+        };
+        let is_needed = match &self.run {
+            Some(run) if mark.attempt == self.attempt => {
+                let base_layer = run.execution.get_base_layer();
+                let can_replay =
+                    run.layers.get_opened_count() >= mark.layer && run.execution.is_evaluating();
+                let is_certified = run.checks.get_certified_layer() >= mark.layer;
+                let is_behind = if base_layer < mark.layer {
+                    !can_replay
+                } else {
+                    mark.is_result && !is_certified
+                };
+                is_behind && (mark.is_result || self.committee.is_member())
+            }
+            _ => mark.is_result,
+        };
+        self.find_peers(context.responsive_peers, |peer| {
+            is_needed && peer.certified == Some(mark)
+        })
+    }
+
+    pub(super) fn request_missing_data(&mut self, context: &mut Context, shared: &mut Shared) {
+        if self.commit.is_reading() {
+            return;
+        }
+        let sources = self.find_snapshot_sources(context);
+        let mut first_layer = 0;
+        if sources.is_empty() {
+            shared
+                .catch_up
+                .cancel_requests(self.assignment.plan, |item| item == CatchUpItem::Snapshot);
+        } else {
+            self.request_item(
+                context,
+                shared,
+                CatchUpItem::Snapshot,
+                ASSUMED_SIZE_BYTES,
+                sources,
+            );
+            // The values after the snapshot are fetched at the same time.
+            let marks = self
+                .iterate_peers(sources)
+                .filter_map(|(_, peer)| peer.certified);
+            first_layer = marks
+                .map(|mark| if mark.is_result { u32::MAX } else { mark.layer })
+                .max()
+                .unwrap_or(0);
+        }
+        if self.committee.is_member() {
+            self.request_values(context, shared, first_layer);
+            self.request_certificate(context, shared);
+        }
+    }
+
+    fn request_values(&mut self, context: &mut Context, shared: &mut Shared, first_layer: u32) {
+        let front_layer = self.get_front_layer(context.responsive_peers);
+        let Some(run) = &mut self.run else { return };
+        let next_layer = run.layers.get_opened_count();
+        let lag_count = front_layer - next_layer;
+        let lag_duration = run
+            .recovery
+            .lag
+            .measure_duration(context.now, (lag_count > 0).then_some(next_layer));
+        let is_blocked = lag_count == 0 && run.layers.get_opening(next_layer).is_some();
+        let timeout = shared.health.get_timeout(1000, 6);
+        if let Some(layer) =
+            run.recovery
+                .pieces
+                .poll_retry(context.now, is_blocked.then_some(next_layer), timeout)
+        {
+            let senders = run
+                .layers
+                .get_opening(layer)
+                .map(|opening| opening.get_pending_hop().0);
+            let missing_parties = context.responsive_peers - senders.unwrap_or_default();
+            return self.send_control(context, missing_parties, Body::RequestPieces(layer));
+        }
+
+        // The pieces of the layer just behind the front are usually in flight. Senders drop older ones.
+        let has_gap = context.now < run.recovery.gap_until || run.layers.has_gap() || lag_count > 2;
+        let is_overdue = lag_duration > shared.health.get_timeout(300, 3);
+        let end_layer = if is_overdue || context.now < run.recovery.gap_until {
+            front_layer
+        } else if has_gap || lag_duration > shared.health.get_timeout(100, 1) {
+            front_layer.saturating_sub(1)
+        } else {
+            return;
+        };
+        let missing_layers: Vec<_> = (next_layer.max(first_layer)..end_layer)
+            .filter(|&layer| run.layers.get_value(layer).is_none())
+            .take(MAX_REQUESTED_LAYER_COUNT)
+            .map(|layer| {
+                (
+                    layer,
+                    run.execution
+                        .get_value_size_bytes(layer)
+                        .unwrap_or(ASSUMED_SIZE_BYTES),
+                )
+            })
+            .collect();
+        for (layer, size_bytes) in missing_layers {
+            let sources = self.find_peers(context.responsive_peers, |peer| {
+                peer.has_value(self.attempt, layer)
+            });
+            self.request_item(
+                context,
+                shared,
+                CatchUpItem::Value(layer),
+                size_bytes,
+                sources,
+            );
+        }
+    }
+
+    fn request_certificate(&mut self, context: &mut Context, shared: &Shared) {
+        let Some(run) = &mut self.run else { return };
+        let pending_layer = run.checks.get_pending_layer();
+        let attempt = self.attempt;
+        let is_certified = |peer: &Progress| {
+            peer.certified
+                .is_some_and(|mark| mark.attempt == attempt && Some(mark.layer) >= pending_layer)
+        };
+        let is_certified_elsewhere = self.peers.iter().flatten().any(is_certified);
+        let timeout = shared
+            .health
+            .get_timeout(if is_certified_elsewhere { 100 } else { 1000 }, 2);
+        if let Some(layer) =
+            run.recovery
+                .certificate
+                .poll_retry(context.now, pending_layer, timeout)
+        {
+            self.send_control(
+                context,
+                context.responsive_peers,
+                Body::RequestCertificate(layer),
+            );
+        }
+    }
+
+    fn request_item(
+        &self,
+        context: &mut Context,
+        shared: &mut Shared,
+        item: CatchUpItem,
+        size_bytes: usize,
+        sources: PartySet,
+    ) {
+        let key = (self.assignment.plan, item);
+        if let Some(source) = shared
+            .catch_up
+            .start_request(context.now, key, size_bytes, sources)
+        {
+            let body = match item {
+                CatchUpItem::Snapshot => Body::RequestSnapshot,
+                CatchUpItem::Value(layer) => Body::RequestValue(layer),
+            };
+            self.send_control(context, PartySet::from_iter([source]), body);
+        }
+    }
+}

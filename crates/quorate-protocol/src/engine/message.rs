@@ -1,0 +1,80 @@
+//! Engine messages between parties.
+
+use bytes::Bytes;
+use quorate_math::Field;
+use serde::{Deserialize, Serialize};
+
+use super::certificate::{Certificate, CheckClaim, CheckVote};
+use super::progress::Progress;
+use crate::ids::{Digest, PartySet};
+
+/// An engine message between parties.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Where the sender stands in its jobs.
+    Progress {
+        /// The parties that the sender finds unresponsive or slow, which may include itself.
+        suspects: PartySet,
+        /// The jobs that changed since the last message, and periodically all active jobs.
+        jobs: Vec<(Digest, Progress)>,
+    },
+    /// A message about one job.
+    Job {
+        /// The digest of the job's plan.
+        plan: Digest,
+        /// The attempt that `body` belongs to.
+        attempt: u32,
+        /// The content.
+        body: Body,
+        /// The bulk data of `body`, which follows the encoded message in its frame.
+        #[serde(skip)]
+        payload: Bytes,
+    },
+}
+
+/// The content of a [`Message::Job`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// The payload is a piece of the opening of a layer.
+    Piece(LayerHeader, PieceKind),
+    /// The sender's share of the integrity check of a stage.
+    Check(CheckClaim, CheckVote),
+    /// Proof that a check passed.
+    Certificate(Certificate),
+    /// The payload is the sender's latest certified snapshot.
+    Snapshot,
+    /// Asks the receiver to send its own pieces of this layer again.
+    RequestPieces(u32),
+    /// Asks for the opened value of this layer.
+    RequestValue(u32),
+    /// Asks for a certificate of this layer or a later one, or else for the receiver's check share.
+    RequestCertificate(u32),
+    /// Asks for the receiver's latest certified snapshot.
+    RequestSnapshot,
+}
+
+/// Identifies an opening. Pieces are combined only if their headers are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerHeader {
+    /// Number of openings of the job before this one.
+    pub layer: u32,
+    /// Hash of the last checkpoint and of every value opened since.
+    pub transcript: Digest,
+    /// The field of the shares.
+    pub field: Field,
+    /// The size of the opened value.
+    pub size_bytes: usize,
+}
+
+/// What the payload of a [`Body::Piece`] holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PieceKind {
+    /// Direct form: the sender's shares of the whole value.
+    Shares,
+    /// Coded form, first hop: the sender's shares of the receiver's symbol.
+    SymbolShares,
+    /// Coded form, second hop: the sender's opened symbol.
+    Symbol,
+    /// The opened value, in answer to [`Body::RequestValue`].
+    Value,
+}

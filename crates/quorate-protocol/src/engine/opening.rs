@@ -1,0 +1,394 @@
+//! The opening of one layer, in the direct form, the coded form, or any mix of the two.
+//!
+//! Direct: every party sends its degree-2t shares to all, and any 2t+1 of them interpolate to the
+//! value. Coded: every party Reed-Solomon encodes its shares and sends symbol j to party j, which
+//! interpolates symbol j of the value and broadcasts it; any 2t+1 symbols decode. Both maps are
+//! linear, so a receiver of direct shares can derive the sender's shares of its own symbol. One
+//! coded piece therefore switches a party to broadcasting its symbol, and every mix completes.
+//!
+//! An opening needs no state of the job, so a party that is catching up takes part in it.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_math::{ReedSolomon, SharingParameters, reconstruct_vector};
+
+use super::error::AttemptError;
+use super::message::{LayerHeader, PieceKind};
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+type Pieces = BTreeMap<PartyId, Bytes>;
+
+/// This party's shares of a layer, in the form that it sends.
+#[derive(Clone)]
+pub enum OwnShares {
+    /// The same bytes for every receiver.
+    Direct(Bytes),
+    /// One symbol per party.
+    Coded(Vec<Bytes>),
+}
+
+impl OwnShares {
+    /// Encodes `shares` if `is_coded`.
+    pub fn new(
+        header: &LayerHeader,
+        parameters: SharingParameters,
+        shares: Bytes,
+        is_coded: bool,
+    ) -> Self {
+        if !is_coded {
+            return Self::Direct(shares);
+        }
+        let symbols = ReedSolomon::new(header.field, parameters).encode_symbols(&shares);
+        Self::Coded(
+            symbols
+                .into_iter()
+                .map(|symbol| convert_symbol(&shares, symbol))
+                .collect(),
+        )
+    }
+
+    /// Returns the piece for `receiver`.
+    pub fn get_piece(&self, receiver: PartyId) -> (PieceKind, Bytes) {
+        match self {
+            Self::Direct(shares) => (PieceKind::Shares, shares.clone()),
+            Self::Coded(symbols) => (
+                PieceKind::SymbolShares,
+                symbols[receiver.to_index()].clone(),
+            ),
+        }
+    }
+}
+
+/// An interpolation or decoding that runs off the event loop. If it fails, its output is empty, which
+/// [`Opening::add_piece`] rejects.
+pub type OpeningWork = Box<dyn FnOnce() -> Bytes + Send>;
+
+/// The pieces of one layer that have arrived, and what has been computed from them.
+pub struct Opening {
+    /// The header that all pieces carry.
+    pub header: LayerHeader,
+    /// This party's shares, from the time they are sent until the value is known.
+    pub own_shares: Option<OwnShares>,
+    parameters: SharingParameters,
+    code: Arc<ReedSolomon>,
+    shares: Pieces,
+    symbol_shares: Pieces,
+    symbols: Pieces,
+    value: Option<Bytes>,
+    is_coded: bool,
+    /// Whether the parties that use the coded form may still depend on this party's symbol.
+    is_symbol_owed: bool,
+    is_value_started: bool,
+    /// When the pieces of t+1 parties had arrived, for the first hop and for the second.
+    majority_times: [Option<Timestamp>; 2],
+}
+
+impl Opening {
+    /// Creates an opening without pieces.
+    pub fn new(header: LayerHeader, parameters: SharingParameters) -> Self {
+        Self {
+            header,
+            own_shares: None,
+            parameters,
+            code: Arc::new(ReedSolomon::new(header.field, parameters)),
+            shares: Pieces::new(),
+            symbol_shares: Pieces::new(),
+            symbols: Pieces::new(),
+            value: None,
+            is_coded: false,
+            is_symbol_owed: true,
+            is_value_started: false,
+            majority_times: [None; 2],
+        }
+    }
+
+    /// Returns the opened value, once it is known.
+    pub fn get_value(&self) -> Option<&Bytes> {
+        self.value.as_ref()
+    }
+
+    /// Returns the symbol that `party` opened, while the value is unknown.
+    pub fn get_symbol(&self, party: PartyId) -> Option<&Bytes> {
+        self.symbols.get(&party)
+    }
+
+    /// Returns the size of the retained pieces.
+    pub fn get_size_bytes(&self) -> usize {
+        let pieces = [&self.shares, &self.symbol_shares, &self.symbols];
+        pieces
+            .into_iter()
+            .flat_map(Pieces::values)
+            .chain(&self.value)
+            .map(Bytes::len)
+            .sum()
+    }
+
+    /// Returns when the pieces of t+1 parties had arrived for the first hop.
+    pub fn get_first_majority_time(&self) -> Option<Timestamp> {
+        self.majority_times[0]
+    }
+
+    /// Returns the parties whose pieces have arrived for the hop that is incomplete, and the time
+    /// at which t+1 of them had.
+    pub fn get_pending_hop(&self) -> (PartySet, Option<Timestamp>) {
+        let senders = self.get_share_senders();
+        if senders.len() < self.parameters.get_quorum_size() {
+            (senders, self.majority_times[0])
+        } else {
+            (
+                self.symbols.keys().copied().collect(),
+                self.majority_times[1],
+            )
+        }
+    }
+
+    /// Adds a piece of `sender`, which may be this party.
+    pub fn add_piece(
+        &mut self,
+        now: Timestamp,
+        sender: PartyId,
+        header: &LayerHeader,
+        kind: PieceKind,
+        payload: Bytes,
+    ) -> Result<(), AttemptError> {
+        let is_symbol_sized = matches!(kind, PieceKind::SymbolShares | PieceKind::Symbol);
+        let expected_size_bytes = if is_symbol_sized {
+            self.code.get_symbol_size_bytes(header.size_bytes)
+        } else {
+            header.size_bytes
+        };
+        if *header != self.header || payload.len() != expected_size_bytes {
+            return Err(AttemptError::TranscriptMismatch {
+                layer: header.layer,
+            });
+        }
+        self.is_coded |= is_symbol_sized;
+        if self.value.is_some() {
+            return Ok(());
+        }
+        match kind {
+            PieceKind::Shares => drop(self.shares.insert(sender, payload)),
+            PieceKind::SymbolShares if !self.is_symbol_owed => {
+                drop(self.symbol_shares.insert(sender, Bytes::new()))
+            }
+            PieceKind::SymbolShares => drop(self.symbol_shares.insert(sender, payload)),
+            PieceKind::Symbol => drop(self.symbols.insert(sender, payload)),
+            PieceKind::Value => {
+                self.is_symbol_owed &= self.shares.len() >= self.parameters.get_quorum_size();
+                self.value = Some(payload);
+                self.own_shares = None;
+                (self.shares, self.symbol_shares, self.symbols) = Default::default();
+            }
+        }
+        let counts = [self.get_share_senders().len(), self.symbols.len()];
+        for (time, count) in self.majority_times.iter_mut().zip(counts) {
+            if count > self.parameters.threshold {
+                time.get_or_insert(now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next computation that has become possible, and the kind of piece that it yields.
+    pub fn poll_work(&mut self, party: PartyId) -> Option<(PieceKind, OpeningWork)> {
+        if let Some(work) = self.poll_value_work() {
+            self.is_value_started = true;
+            return Some((PieceKind::Value, work));
+        }
+        let work = self.poll_symbol_work(party)?;
+        self.is_symbol_owed = false;
+        Some((PieceKind::Symbol, work))
+    }
+
+    fn poll_value_work(&self) -> Option<OpeningWork> {
+        let (header, parameters) = (self.header, self.parameters);
+        if self.is_value_started {
+            return None;
+        }
+        if let Some(shares) = select_quorum(&self.shares, parameters) {
+            return Some(Box::new(move || {
+                interpolate_shares(&header, parameters, &shares)
+            }));
+        }
+        let symbols = select_quorum(&self.symbols, parameters)?;
+        let code = self.code.clone();
+        Some(Box::new(move || {
+            code.decode_symbols(&borrow_pieces(&symbols), header.size_bytes)
+                .unwrap_or_default()
+                .into()
+        }))
+    }
+
+    fn poll_symbol_work(&mut self, party: PartyId) -> Option<OpeningWork> {
+        let (header, parameters) = (self.header, self.parameters);
+        if !self.is_coded || !self.is_symbol_owed {
+            return None;
+        }
+        let code = self.code.clone();
+        let encode_symbol =
+            move |data: &Bytes| convert_symbol(data, code.encode_symbol(data, party.to_index()));
+        if let Some(value) = self.value.clone() {
+            return Some(Box::new(move || encode_symbol(&value)));
+        }
+        if self.get_share_senders().len() < parameters.get_quorum_size() {
+            return None;
+        }
+        // The keys remain, as the record of who has sent.
+        let mut symbol_shares: Pieces = self
+            .symbol_shares
+            .iter_mut()
+            .map(|(&sender, piece)| (sender, std::mem::take(piece)))
+            .collect();
+        let shares = self.shares.clone();
+        Some(Box::new(move || {
+            for (sender, shares) in &shares {
+                if symbol_shares.len() < parameters.get_quorum_size() {
+                    symbol_shares.insert(*sender, encode_symbol(shares));
+                }
+            }
+            interpolate_shares(&header, parameters, &symbol_shares)
+        }))
+    }
+
+    fn get_share_senders(&self) -> PartySet {
+        self.shares
+            .keys()
+            .chain(self.symbol_shares.keys())
+            .copied()
+            .collect()
+    }
+}
+
+fn select_quorum(pieces: &Pieces, parameters: SharingParameters) -> Option<Pieces> {
+    (pieces.len() >= parameters.get_quorum_size()).then(|| pieces.clone())
+}
+
+fn borrow_pieces(pieces: &Pieces) -> Vec<(usize, &[u8])> {
+    pieces
+        .iter()
+        .map(|(party, piece)| (party.to_index(), &piece[..]))
+        .collect()
+}
+
+fn interpolate_shares(
+    header: &LayerHeader,
+    parameters: SharingParameters,
+    shares: &Pieces,
+) -> Bytes {
+    reconstruct_vector(
+        header.field,
+        2 * parameters.threshold,
+        &borrow_pieces(shares),
+    )
+    .unwrap_or_default()
+    .into()
+}
+
+/// Converts a symbol of `data` without copying it.
+fn convert_symbol(data: &Bytes, symbol: Cow<[u8]>) -> Bytes {
+    match symbol {
+        Cow::Borrowed(stripe) => data.slice_ref(stripe),
+        Cow::Owned(symbol) => symbol.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::{Field, share_vector};
+    use rand::SeedableRng;
+    use rand::seq::SliceRandom;
+
+    use super::*;
+    use crate::ids::Digest;
+
+    fn get_parameters() -> SharingParameters {
+        SharingParameters::new(11, 3).unwrap()
+    }
+
+    fn build_header(field: Field, size_bytes: usize) -> LayerHeader {
+        LayerHeader {
+            layer: 5,
+            transcript: Digest([1; 32]),
+            field,
+            size_bytes,
+        }
+    }
+
+    /// Seven parties open a value, in random delivery order. Bit `i` of `forms` makes the `i`th of
+    /// them use the coded form.
+    fn open_among_quorum(field: Field, forms: u64) {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(forms);
+        let secret: Vec<u8> = (0..25u64).flat_map(u64::to_le_bytes).collect();
+        let header = build_header(field, secret.len());
+        let shares = share_vector(field, &secret, 6, 11, &mut random);
+        let mut parties: Vec<_> = PartySet::with_all(11).iter().collect();
+        parties.shuffle(&mut random);
+        parties.truncate(7);
+        let mut openings: BTreeMap<_, _> = parties
+            .iter()
+            .map(|&party| (party, Opening::new(header, get_parameters())))
+            .collect();
+        let mut queue = Vec::new();
+        for (index, &sender) in parties.iter().enumerate() {
+            let own_shares = OwnShares::new(
+                &header,
+                get_parameters(),
+                shares[sender.to_index()].clone().into(),
+                forms >> index & 1 == 1,
+            );
+            queue.extend(
+                parties
+                    .iter()
+                    .map(|&receiver| (sender, receiver, own_shares.get_piece(receiver))),
+            );
+        }
+        while let Some((sender, receiver, (kind, payload))) = {
+            queue.shuffle(&mut random);
+            queue.pop()
+        } {
+            let opening = openings.get_mut(&receiver).unwrap();
+            opening
+                .add_piece(Timestamp(0), sender, &header, kind, payload)
+                .unwrap();
+            while let Some((kind, work)) = opening.poll_work(receiver) {
+                let payload = work();
+                let targets = parties
+                    .iter()
+                    .filter(|&&target| kind == PieceKind::Symbol || target == receiver);
+                queue.extend(targets.map(|&target| (receiver, target, (kind, payload.clone()))));
+            }
+        }
+        for opening in openings.values() {
+            assert_eq!(opening.get_value().unwrap(), &secret, "forms {forms:07b}");
+        }
+    }
+
+    #[test]
+    fn every_mix_of_forms_opens_among_exactly_a_quorum() {
+        for forms in 0..128 {
+            open_among_quorum(Field::Binary, forms);
+            open_among_quorum(Field::Prime, forms);
+        }
+    }
+
+    #[test]
+    fn piece_with_another_transcript_is_not_combined() {
+        let header = build_header(Field::Binary, 1);
+        let other = LayerHeader {
+            transcript: Digest([2; 32]),
+            ..header
+        };
+        let outcome = Opening::new(header, get_parameters()).add_piece(
+            Timestamp(0),
+            PartyId(0),
+            &other,
+            PieceKind::Shares,
+            vec![0].into(),
+        );
+        assert_eq!(outcome, Err(AttemptError::TranscriptMismatch { layer: 5 }));
+    }
+}

@@ -1,0 +1,95 @@
+//! What a party tells its peers about each job.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+/// The position of a snapshot. A greater mark supersedes a smaller one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The attempt that produced the snapshot.
+    pub attempt: u32,
+    /// Number of layers before the snapshot.
+    pub layer: u32,
+    /// Whether the snapshot is the masked result.
+    pub is_result: bool,
+}
+
+impl Ord for Mark {
+    /// A recipient needs 2t+1 shares of one attempt, so parties that finished in different attempts
+    /// converge on the earliest of them.
+    fn cmp(&self, other: &Self) -> Ordering {
+        let by_attempt = self.attempt.cmp(&other.attempt);
+        self.is_result
+            .cmp(&other.is_result)
+            .then(if self.is_result {
+                by_attempt.reverse()
+            } else {
+                by_attempt
+            })
+            .then(self.layer.cmp(&other.layer))
+    }
+}
+
+impl PartialOrd for Mark {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// Where one party stands in one job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The party's current attempt.
+    pub attempt: u32,
+    /// The party can serve the opened values from its certified snapshot up to this layer.
+    pub layer: u32,
+    /// The certified snapshot that the party can serve.
+    pub certified: Option<Mark>,
+    /// The snapshot on the party's disk.
+    pub stored: Option<Mark>,
+    /// Whether `stored` is a result that the party knows to be durable at 2t+1 parties.
+    pub is_result_committed: bool,
+    /// Whether the party is in the job's committee.
+    pub is_member: bool,
+    /// How often the party took over the job's state from a checkpoint.
+    pub handoff_count: u32,
+}
+
+impl Progress {
+    /// Returns the mark of the party's result, if it has one.
+    pub fn get_result(&self) -> Option<Mark> {
+        self.certified.filter(|mark| mark.is_result)
+    }
+
+    /// Returns whether the party retains the opened value of `layer` in `attempt`.
+    pub fn has_value(&self, attempt: u32, layer: u32) -> bool {
+        let certified = self
+            .certified
+            .filter(|mark| mark.attempt == attempt || mark.is_result);
+        self.attempt == attempt
+            && (certified.map_or(0, |mark| mark.layer)..self.layer).contains(&layer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_checkpoints_and_earlier_results_supersede() {
+        let marks = [
+            (0, 6, false),
+            (0, 12, false),
+            (1, 6, false),
+            (1, 28, true),
+            (0, 28, true),
+        ]
+        .map(|(attempt, layer, is_result)| Mark {
+            attempt,
+            layer,
+            is_result,
+        });
+        assert!(marks.is_sorted());
+    }
+}

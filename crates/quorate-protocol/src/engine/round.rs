@@ -1,0 +1,137 @@
+//! The computations of a job that run off the event loop.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::stage::{Stage, Step};
+use quorate_math::{Field, SharingParameters};
+
+use super::Assignment;
+use super::error::AttemptError;
+use super::message::LayerHeader;
+use super::opening::OwnShares;
+use super::progress::Mark;
+use super::snapshot::Snapshot;
+use super::task::Evaluated;
+use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
+use crate::ids::Digest;
+
+/// Applies opened values, and computes the shares of the next layer or the next checkpoint.
+pub struct RoundTask {
+    pub assignment: Assignment,
+    pub parameters: SharingParameters,
+    pub direct_limit_bytes: usize,
+    /// The snapshot before `stage`.
+    pub base: Arc<Snapshot>,
+    pub stage: Arc<Stage>,
+    /// The layer that the evaluator waits for, or `None` for a new evaluator.
+    pub header: Option<LayerHeader>,
+    /// The values of consecutive layers from there on, each with the header of its pieces.
+    pub values: Vec<(LayerHeader, Bytes)>,
+}
+
+impl RoundTask {
+    pub fn run(mut self, mut evaluator: Box<StageEvaluator>) -> Result<Evaluated, AttemptError> {
+        let first_layer = self.base.mark.layer;
+        let end_layer = first_layer + self.stage.get_round_count() as u32;
+        let mut header = self.header.unwrap_or_else(|| {
+            self.build_header(first_layer, self.base.get_digest(self.assignment.plan))
+        });
+        for (value_header, value) in std::mem::take(&mut self.values) {
+            if value_header != header {
+                return Err(AttemptError::TranscriptMismatch {
+                    layer: header.layer,
+                });
+            }
+            evaluator.apply_opened(value.clone());
+            if header.layer + 1 == end_layer {
+                return self.finish_stage(evaluator, end_layer);
+            }
+            let transcript = Digest::from_value(
+                "quorate v1 transcript",
+                &(header.transcript, Digest::from_bytes(&value)),
+            );
+            header = self.build_header(header.layer + 1, transcript);
+        }
+        let is_coded = header.size_bytes > self.direct_limit_bytes;
+        let shares = OwnShares::new(
+            &header,
+            self.parameters,
+            evaluator.compute_shares().into(),
+            is_coded,
+        );
+        Ok(Evaluated::Round {
+            evaluator,
+            header,
+            shares: Some(shares),
+        })
+    }
+
+    fn build_header(&self, layer: u32, transcript: Digest) -> LayerHeader {
+        let size_bytes = self
+            .stage
+            .get_round_size_bytes((layer - self.base.mark.layer) as usize);
+        LayerHeader {
+            layer,
+            transcript,
+            field: self.stage.field,
+            size_bytes,
+        }
+    }
+
+    fn finish_stage(
+        &self,
+        evaluator: Box<StageEvaluator>,
+        layer: u32,
+    ) -> Result<Evaluated, AttemptError> {
+        let checkpoint = evaluator.get_checkpoint();
+        let next_stage = build_stage(&self.assignment, &checkpoint)?;
+        let mark = Mark {
+            attempt: self.base.mark.attempt,
+            layer,
+            is_result: next_stage.is_none(),
+        };
+        Ok(Evaluated::Checkpoint {
+            evaluator,
+            snapshot: Arc::new(Snapshot { mark, checkpoint }),
+            next_stage,
+        })
+    }
+}
+
+/// Returns the stage after `checkpoint`, or `None` if the checkpoint is the result.
+pub fn build_stage(
+    assignment: &Assignment,
+    checkpoint: &Checkpoint,
+) -> Result<Option<Arc<Stage>>, AttemptError> {
+    Ok(match build_step(assignment, checkpoint)? {
+        Step::Stage(stage) => Some(Arc::new(stage)),
+        Step::Release(_) => None,
+    })
+}
+
+/// Returns this party's degree-t shares of one view of `result`.
+pub fn compute_result_shares(
+    assignment: &Assignment,
+    result: &Snapshot,
+    view: usize,
+) -> Result<(Field, Vec<u8>), AttemptError> {
+    let Step::Release(release) = build_step(assignment, &result.checkpoint)? else {
+        return Err(AttemptError::from_evaluation(
+            "the checkpoint is not a result",
+        ));
+    };
+    let randomness = JobRandomness::new(&assignment.keys, assignment.plan, result.mark.attempt);
+    let shares = compute_release(&release, view, &randomness, &result.checkpoint);
+    Ok((
+        release.field,
+        shares.map_err(AttemptError::from_evaluation)?,
+    ))
+}
+
+fn build_step(assignment: &Assignment, checkpoint: &Checkpoint) -> Result<Step, AttemptError> {
+    let step = assignment
+        .program
+        .build_step(&assignment.program_context, &checkpoint.revealed);
+    step.map_err(AttemptError::from_evaluation)
+}

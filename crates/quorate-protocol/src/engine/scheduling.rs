@@ -1,0 +1,107 @@
+//! What concerns all jobs together: admission, timers and progress announcements.
+
+use std::time::Duration;
+
+use super::Engine;
+use super::message::Message;
+use crate::action::Delivery;
+use crate::context::Context;
+use crate::ids::{Digest, PartySet};
+
+/// Changes are announced on the next tick; everything is repeated at this interval.
+const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The most jobs in one progress message.
+const MAX_ANNOUNCED_JOB_COUNT: usize = 512;
+
+impl Engine {
+    /// Runs the timers of the active jobs, in rank order, so that earlier jobs catch up first.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.early_messages.expire_messages(context.now);
+        self.shared.catch_up.expire_requests(context.now);
+        if self.active_jobs.is_empty() {
+            return;
+        }
+        let healthy_parties = self.shared.health.get_healthy_parties(context);
+        let mut is_first = true;
+        self.shared.statistics.buffered_bytes = 0;
+        for (_, plan) in &self.active_jobs {
+            let Some(job) = self.jobs.get_mut(plan) else {
+                continue;
+            };
+            job.handle_tick(context, &mut self.shared, healthy_parties, is_first);
+            is_first &= !job.is_running();
+            self.shared.statistics.buffered_bytes += job.get_buffered_bytes();
+        }
+        self.update_admission(context);
+        self.announce_progress(context);
+        self.active_jobs
+            .retain(|(_, plan)| !self.jobs[plan].is_idle(context));
+    }
+
+    /// Admits jobs in rank order while they fit the memory budget. The first job is admitted at
+    /// every party, so it always has a quorum. A running job is preempted only at one and a half
+    /// times the budget, which avoids repeating work when the order changes slightly.
+    pub(super) fn update_admission(&mut self, context: &mut Context) {
+        let budget_bytes = self.shared.config.memory_budget_bytes;
+        let mut total_bytes = 0;
+        let mut running_count = 0;
+        for (_, plan) in &self.active_jobs {
+            let Some(job) = self.jobs.get_mut(plan) else {
+                continue;
+            };
+            let limit_bytes = if job.is_evaluating() {
+                budget_bytes.saturating_add(budget_bytes / 2)
+            } else {
+                budget_bytes
+            };
+            let is_admitted = job
+                .get_memory_demand_bytes(context)
+                .is_some_and(|demand_bytes| {
+                    total_bytes += demand_bytes;
+                    running_count == 0 || total_bytes <= limit_bytes
+                });
+            running_count += usize::from(is_admitted);
+            if is_admitted != job.is_admitted {
+                job.set_admitted(&mut self.shared, is_admitted);
+                job.advance(context, &mut self.shared);
+            }
+        }
+        self.shared.statistics.admitted_job_count = running_count;
+    }
+
+    pub(super) fn send_progress(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        plans: &[Digest],
+    ) {
+        let suspects = self.shared.health.get_own_suspects(context);
+        for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
+            let jobs = plans
+                .iter()
+                .map(|plan| (*plan, self.jobs[plan].get_progress()))
+                .collect();
+            let message = crate::message::Message::Engine(Message::Progress { suspects, jobs });
+            context
+                .outbox
+                .send_message(receivers, message, Delivery::Control);
+        }
+    }
+
+    fn announce_progress(&mut self, context: &mut Context) {
+        let suspects = self.shared.health.get_own_suspects(context);
+        let is_full = context.now >= self.next_full_announcement_at
+            || std::mem::replace(&mut self.announced_suspects, suspects) != suspects;
+        if is_full {
+            self.next_full_announcement_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
+        }
+        let mut plans = self.get_active_plans();
+        plans.retain(|plan| {
+            self.jobs.get_mut(plan).is_some_and(|job| {
+                let progress = job.get_progress();
+                job.announced.replace(progress) != Some(progress) || is_full
+            })
+        });
+        self.send_progress(context, context.peers, &plans);
+    }
+}

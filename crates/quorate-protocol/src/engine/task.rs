@@ -1,0 +1,71 @@
+//! The outputs of the engine's compute tasks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::stage::Stage;
+use quorate_math::Field;
+
+use super::certificate::{CheckClaim, CheckVote};
+use super::error::AttemptError;
+use super::message::{LayerHeader, PieceKind};
+use super::opening::OwnShares;
+use super::snapshot::{CertifiedSnapshot, Snapshot};
+use crate::evaluation::StageEvaluator;
+use crate::ids::{Digest, PartyId};
+
+/// The output of an engine task.
+pub struct TaskOutput {
+    pub(super) plan: Digest,
+    pub(super) attempt: u32,
+    pub(super) output: JobOutput,
+}
+
+pub enum JobOutput {
+    /// A symbol or a value that this party has opened.
+    Piece {
+        header: LayerHeader,
+        kind: PieceKind,
+        payload: Bytes,
+    },
+    Evaluation {
+        execution_id: u64,
+        outcome: Result<Evaluated, AttemptError>,
+    },
+    /// This party's share of a check.
+    Vote { claim: CheckClaim, vote: CheckVote },
+    /// A snapshot with its certificate, or `None` if the data of `source` was invalid.
+    Snapshot {
+        source: SnapshotSource,
+        snapshot: Option<CertifiedSnapshot>,
+    },
+    Release {
+        token: u64,
+        attempt: u32,
+        shares: Result<(Field, Vec<u8>), AttemptError>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SnapshotSource {
+    OwnExecution,
+    Disk,
+    Peer(PartyId),
+}
+
+pub enum Evaluated {
+    /// The stage after the execution's base snapshot.
+    Stage(Arc<Stage>),
+    /// The evaluator waits for the value of `header`.
+    Round {
+        evaluator: Box<StageEvaluator>,
+        header: LayerHeader,
+        shares: Option<OwnShares>,
+    },
+    /// The stage is complete. `next_stage` is `None` if the snapshot is the result.
+    Checkpoint {
+        evaluator: Box<StageEvaluator>,
+        snapshot: Arc<Snapshot>,
+        next_stage: Option<Arc<Stage>>,
+    },
+}

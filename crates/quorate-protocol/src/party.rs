@@ -1,0 +1,257 @@
+//! One party: the job directory, the execution engine and the routing between them and the peers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use crate::action::{Action, Delivery, Outbox, TaskOutput};
+use crate::context::Context;
+use crate::directory::{Directory, DirectoryConfig, Request};
+use crate::engine::{Engine, EngineConfig, EngineStatistics};
+use crate::identity::Identity;
+use crate::ids::{ClientId, PartyId, PartySet};
+use crate::message::{Forward, Message};
+use crate::roster::Roster;
+use crate::routing::Router;
+use crate::storage::{BlobName, StoredState, WriteError, WriteId};
+use crate::time::Timestamp;
+
+/// Who a party is and how it is tuned.
+#[derive(Clone)]
+pub struct PartyConfig {
+    /// The party's index in the roster.
+    pub party: PartyId,
+    /// The members of the cluster.
+    pub roster: Arc<Roster>,
+    /// The party's keys.
+    pub identity: Arc<Identity>,
+    /// Settings of job execution.
+    pub engine: EngineConfig,
+    /// Settings of the job directory.
+    pub directory: DirectoryConfig,
+}
+
+/// Figures for monitoring. None depends on a secret.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct PartyStatistics {
+    /// Whether the party has synced its registers and has its keys.
+    pub is_ready: bool,
+    /// Number of other parties that respond.
+    pub responsive_peer_count: usize,
+    /// The figures of job execution.
+    #[serde(flatten)]
+    pub engine: EngineStatistics,
+}
+
+/// The state machine of one party. Events enter through `handle_*`, and actions leave through
+/// [`Party::poll_action`].
+pub struct Party {
+    party: PartyId,
+    peers: PartySet,
+    router: Router,
+    directory: Directory,
+    engine: Engine,
+    outbox: Outbox,
+    /// The copies of a message for receivers that need a relay.
+    forwarded_actions: VecDeque<Action>,
+}
+
+impl Party {
+    /// Starts a party from what its disk holds. `seed` must be secret and new at every start.
+    pub fn new(config: PartyConfig, stored: StoredState, now: Timestamp, seed: [u8; 32]) -> Self {
+        let PartyConfig { party, roster, identity, engine, directory } = config;
+        let peers = roster.get_parties().without(party);
+        let mut outbox = Outbox::default();
+        let mut context = Context { now, party, peers, responsive_peers: PartySet::default(), outbox: &mut outbox };
+        Self {
+            party,
+            peers,
+            router: Router::new(party, peers.len() + 1, now),
+            engine: Engine::new(engine, roster.clone(), identity.clone(), &stored),
+            directory: Directory::new(&mut context, directory, roster, identity, &stored, seed),
+            outbox,
+            forwarded_actions: VecDeque::new(),
+        }
+    }
+
+    /// Applies a message from the authenticated party `sender`.
+    pub fn handle_message(&mut self, now: Timestamp, sender: PartyId, message: Message) {
+        if !self.peers.contains(sender) {
+            return;
+        }
+        self.router.advance_time(now);
+        let is_new_link = self.router.record_message(now, sender);
+        match message {
+            Message::Heartbeat(reports) => self.router.handle_heartbeat(now, sender, &reports),
+            Message::Forward(forward) => self.handle_forward(now, forward),
+            message => self.deliver_message(now, sender, message),
+        }
+        if is_new_link {
+            self.send_heartbeat(now, sender);
+        }
+    }
+
+    /// Applies a request from an authenticated client.
+    pub fn handle_request(&mut self, now: Timestamp, client: ClientId, request: Request) {
+        self.run_handler(now, |context, directory, engine| directory.handle_request(context, engine, client, request));
+    }
+
+    /// Forgets the pending requests of a connection.
+    pub fn handle_client_closed(&mut self, now: Timestamp, client: ClientId) {
+        self.run_handler(now, |context, directory, engine| directory.handle_client_closed(context, engine, client));
+    }
+
+    /// Handles that the connections to `peer` were established or lost.
+    pub fn handle_connection_change(&mut self, now: Timestamp, peer: PartyId, is_connected: bool) {
+        if is_connected {
+            self.send_heartbeat(now, peer);
+            self.reset_link(now, peer);
+        } else {
+            self.router.record_disconnect(peer);
+        }
+    }
+
+    /// Runs the timers. Call it every [`crate::time::TICK_INTERVAL`].
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        self.router.advance_time(now);
+        let changes = self.router.update_routes(now);
+        for peer in self.router.poll_heartbeat_receivers(now).iter() {
+            self.send_heartbeat(now, peer);
+        }
+        for peer in changes.rerouted_peers.iter() {
+            self.reset_link(now, peer);
+        }
+        self.run_handler(now, |context, directory, engine| {
+            for peer in (changes.returned_peers - changes.rerouted_peers).iter() {
+                directory.handle_peer_returned(context, engine, peer);
+            }
+            directory.handle_tick(context, engine);
+            engine.handle_tick(context);
+        });
+    }
+
+    /// Applies the outcome of a write.
+    pub fn handle_written(&mut self, now: Timestamp, id: WriteId, outcome: Result<(), WriteError>) {
+        self.run_handler(now, |context, directory, engine| {
+            if !engine.handle_written(context, id, &outcome) {
+                directory.handle_written(context, engine, id, &outcome);
+            }
+        });
+    }
+
+    /// Applies the content of a blob, which is `None` if it is missing or corrupted.
+    pub fn handle_read(&mut self, now: Timestamp, name: BlobName, data: Option<Bytes>) {
+        self.run_handler(now, |context, directory, engine| match name {
+            BlobName::Content(digest) => directory.handle_read(context, engine, digest, data),
+            BlobName::Checkpoint(plan) => engine.handle_read(context, plan, data),
+        });
+    }
+
+    /// Applies the output of a task.
+    pub fn handle_computed(&mut self, now: Timestamp, output: TaskOutput) {
+        self.run_handler(now, |context, directory, engine| match output {
+            TaskOutput::Directory(output) => directory.handle_computed(context, engine, output),
+            TaskOutput::Engine(output) => engine.handle_computed(context, output),
+        });
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        loop {
+            if let Some(action) = self.forwarded_actions.pop_front() {
+                return Some(action);
+            }
+            let mut action = self.outbox.poll_action()?;
+            if let Action::Send { receivers, message, delivery } = &mut action {
+                *receivers = self.forward_copies(*receivers, message, *delivery);
+                if receivers.is_empty() {
+                    continue;
+                }
+            }
+            return Some(action);
+        }
+    }
+
+    /// Returns the figures for monitoring.
+    pub fn get_statistics(&self) -> PartyStatistics {
+        PartyStatistics {
+            is_ready: self.directory.is_ready(),
+            responsive_peer_count: self.router.get_responsive_peers().len(),
+            engine: self.engine.get_statistics(),
+        }
+    }
+
+    fn run_handler(&mut self, now: Timestamp, handle: impl FnOnce(&mut Context, &mut Directory, &mut Engine)) {
+        let responsive_peers = self.router.get_responsive_peers();
+        let mut context = Context { now, party: self.party, peers: self.peers, responsive_peers, outbox: &mut self.outbox };
+        handle(&mut context, &mut self.directory, &mut self.engine);
+        while let Some(event) = self.engine.poll_event() {
+            self.directory.handle_engine_event(&mut context, &mut self.engine, event);
+        }
+    }
+
+    fn deliver_message(&mut self, now: Timestamp, sender: PartyId, message: Message) {
+        self.run_handler(now, |context, directory, engine| match message {
+            Message::Directory(message) => directory.handle_message(context, engine, sender, message),
+            Message::Register(message) => directory.handle_register_message(context, engine, sender, message),
+            Message::Engine(message) => engine.handle_message(context, sender, message),
+            Message::Heartbeat(_) | Message::Forward(_) => {}
+        });
+    }
+
+    /// Lets the modules repeat what `peer` may have lost.
+    fn reset_link(&mut self, now: Timestamp, peer: PartyId) {
+        self.run_handler(now, |context, directory, engine| {
+            directory.handle_peer_returned(context, engine, peer);
+            engine.handle_link_reset(context, peer);
+        });
+    }
+
+    fn send_heartbeat(&mut self, now: Timestamp, peer: PartyId) {
+        self.outbox.send_control(peer, Message::Heartbeat(self.router.build_heartbeat(now, peer)));
+    }
+
+    fn handle_forward(&mut self, now: Timestamp, mut forward: Forward) {
+        if forward.target == self.party {
+            if let Ok(message) = Message::from_frame(forward.frame)
+                && self.peers.contains(forward.source)
+            {
+                self.deliver_message(now, forward.source, message);
+            }
+        } else if self.peers.contains(forward.target) && forward.hop_limit > 0 {
+            forward.hop_limit -= 1;
+            self.send_forward(self.router.get_relay(forward.target).unwrap_or(forward.target), forward);
+        }
+    }
+
+    /// Queues `message` for the relays of the receivers that need one, and returns the others.
+    fn forward_copies(&mut self, receivers: PartySet, message: &Message, mut delivery: Delivery) -> PartySet {
+        if matches!(message, Message::Heartbeat(_)) {
+            return receivers;
+        }
+        // A tag would expose the copy to cancellations that are meant for the relay.
+        if let Delivery::Bulk { tag, .. } = &mut delivery {
+            *tag = None;
+        }
+        let mut direct_receivers = receivers;
+        let mut shared_frame = None;
+        for target in receivers.iter() {
+            let Some(relay) = self.router.get_relay(target) else { continue };
+            let frame = shared_frame.get_or_insert_with(|| Bytes::from(message.to_frame().concat())).clone();
+            let hop_limit = self.peers.len() as u8;
+            self.send_forward(relay, Forward { source: self.party, target, hop_limit, delivery, frame });
+            direct_receivers = direct_receivers.without(target);
+        }
+        direct_receivers
+    }
+
+    fn send_forward(&mut self, receiver: PartyId, forward: Forward) {
+        self.forwarded_actions.push_back(Action::Send {
+            receivers: PartySet::from_iter([receiver]),
+            delivery: forward.delivery,
+            message: Message::Forward(forward),
+        });
+    }
+}

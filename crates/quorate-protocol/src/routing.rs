@@ -1,0 +1,290 @@
+//! Pairwise reachability, and routes around cut links.
+//!
+//! Every party announces in its heartbeats which parties it hears, and passes on the announcements
+//! that the receiver does not get directly. The result is a directed graph, in which a message
+//! follows a shortest path. Routes affect only progress, never safety.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps the heartbeat rate of a party constant in large clusters.
+const HEARTBEAT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(6);
+const SILENT_INTERVAL_COUNT: u32 = 4;
+/// A longer gap between two events means that this process was frozen.
+const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
+
+/// The parties that `party` heard from shortly before `time`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LinkReport {
+    party: PartyId,
+    time: Timestamp,
+    heard_parties: PartySet,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    last_message_at: Option<Timestamp>,
+    /// The latest report and the local time of its arrival.
+    report: Option<(LinkReport, Timestamp)>,
+    /// The first party on the path to the peer, if there is a path.
+    next_hop: Option<PartyId>,
+    /// The first party on the path that the latest messages took.
+    used_hop: Option<PartyId>,
+}
+
+/// One party's view of the links.
+pub struct Router {
+    party: PartyId,
+    peers: Vec<Peer>,
+    responsive_peers: PartySet,
+    heartbeat_interval: Duration,
+    next_heartbeat_at: Timestamp,
+    last_event_at: Timestamp,
+}
+
+/// The outcome of [`Router::update_routes`].
+#[derive(Default)]
+pub struct RouteChanges {
+    /// Peers that became responsive.
+    pub returned_peers: PartySet,
+    /// Peers whose messages take another path from now on, so that earlier ones may be lost.
+    pub rerouted_peers: PartySet,
+}
+
+impl Router {
+    /// Creates a router that has heard from no peer.
+    pub fn new(party: PartyId, party_count: usize, now: Timestamp) -> Self {
+        Self {
+            party,
+            peers: vec![Peer::default(); party_count],
+            responsive_peers: PartySet::default(),
+            heartbeat_interval: MIN_HEARTBEAT_INTERVAL
+                .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
+            next_heartbeat_at: now,
+            last_event_at: now,
+        }
+    }
+
+    /// Returns the peers that report their links and that a path leads to.
+    pub fn get_responsive_peers(&self) -> PartySet {
+        self.responsive_peers
+    }
+
+    /// Returns the party that must forward messages to `target`, unless they go directly.
+    pub fn get_relay(&self, target: PartyId) -> Option<PartyId> {
+        self.peers
+            .get(target.to_index())?
+            .next_hop
+            .filter(|&hop| hop != target)
+    }
+
+    /// Records the time of an event. A freeze of this process does not count as silence of a peer.
+    pub fn advance_time(&mut self, now: Timestamp) {
+        let gap = now - std::mem::replace(&mut self.last_event_at, now);
+        if gap > FREEZE_THRESHOLD {
+            for peer in &mut self.peers {
+                peer.last_message_at = peer.last_message_at.map(|time| time + gap);
+                peer.report = peer.report.map(|(report, time)| (report, time + gap));
+            }
+        }
+    }
+
+    /// Records that the link from `sender` works. Returns whether it was silent before.
+    pub fn record_message(&mut self, now: Timestamp, sender: PartyId) -> bool {
+        let previous_time = self.peers[sender.to_index()].last_message_at.replace(now);
+        previous_time.is_none_or(|time| !self.is_recent(now, time))
+    }
+
+    /// Records that the connection to `peer` closed, which is faster than a timeout.
+    pub fn record_disconnect(&mut self, peer: PartyId) {
+        let peer = &mut self.peers[peer.to_index()];
+        peer.last_message_at = None;
+        peer.report = peer
+            .report
+            .map(|(report, _)| (report, Timestamp::default()));
+    }
+
+    /// Applies the reports of a heartbeat.
+    pub fn handle_heartbeat(&mut self, now: Timestamp, sender: PartyId, reports: &[LinkReport]) {
+        let heard_parties = self.get_heard_parties(now);
+        for &report in reports.iter().filter(|report| report.party != self.party) {
+            let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
+                continue;
+            };
+            let is_newer = peer
+                .report
+                .is_none_or(|(known, _)| report.time > known.time);
+            if report.party == sender || (is_newer && !heard_parties.contains(report.party)) {
+                peer.report = Some((report, now));
+            }
+        }
+    }
+
+    /// Returns all peers once per heartbeat interval.
+    pub fn poll_heartbeat_receivers(&mut self, now: Timestamp) -> PartySet {
+        if now < self.next_heartbeat_at {
+            return PartySet::default();
+        }
+        self.next_heartbeat_at = now + self.heartbeat_interval;
+        PartySet::with_all(self.peers.len()).without(self.party)
+    }
+
+    /// Returns this party's report, and those that `receiver` does not get directly.
+    pub fn build_heartbeat(&self, now: Timestamp, receiver: PartyId) -> Vec<LinkReport> {
+        let heard_parties = self.get_heard_parties(now);
+        let own_report = LinkReport {
+            party: self.party,
+            time: now,
+            heard_parties,
+        };
+        let receiver_report = self.get_report(now, receiver);
+        let direct_parties = receiver_report
+            .map(|report| report.heard_parties)
+            .unwrap_or_default();
+        let other_parties = PartySet::with_all(self.peers.len()).without(receiver) - direct_parties;
+        let other_reports = other_parties
+            .iter()
+            .filter_map(|party| self.get_report(now, party));
+        std::iter::once(own_report).chain(other_reports).collect()
+    }
+
+    /// Recomputes the shortest paths from this party.
+    pub fn update_routes(&mut self, now: Timestamp) -> RouteChanges {
+        let mut unreached: Vec<_> = PartySet::with_all(self.peers.len())
+            .iter()
+            .filter_map(|party| self.get_report(now, party))
+            .collect();
+        // Parties start the search at different indices, which spreads the forwarding load.
+        let rotation = unreached.partition_point(|report| report.party < self.party);
+        unreached.rotate_left(rotation);
+        let mut next_hops = vec![None; self.peers.len()];
+        let mut queue = VecDeque::from([self.party]);
+        while let Some(sender) = queue.pop_front() {
+            unreached.retain(|report| {
+                let is_reached = report.heard_parties.contains(sender);
+                if is_reached {
+                    next_hops[report.party.to_index()] =
+                        next_hops[sender.to_index()].or(Some(report.party));
+                    queue.push_back(report.party);
+                }
+                !is_reached
+            });
+        }
+
+        let mut changes = RouteChanges::default();
+        let previous_peers = std::mem::take(&mut self.responsive_peers);
+        for party in PartySet::with_all(self.peers.len()).iter() {
+            let peer = &mut self.peers[party.to_index()];
+            peer.next_hop = next_hops[party.to_index()];
+            let hop = peer.next_hop.unwrap_or(party);
+            if peer
+                .used_hop
+                .replace(hop)
+                .is_some_and(|used_hop| used_hop != hop)
+            {
+                changes.rerouted_peers.insert(party);
+            }
+            if peer.next_hop.is_some() {
+                self.responsive_peers.insert(party);
+            }
+        }
+        changes.returned_peers = self.responsive_peers - previous_peers;
+        changes
+    }
+
+    fn get_heard_parties(&self, now: Timestamp) -> PartySet {
+        let is_heard = |party: &PartyId| {
+            self.peers[party.to_index()]
+                .last_message_at
+                .is_some_and(|time| self.is_recent(now, time))
+        };
+        PartySet::with_all(self.peers.len())
+            .iter()
+            .filter(is_heard)
+            .collect()
+    }
+
+    fn get_report(&self, now: Timestamp, party: PartyId) -> Option<LinkReport> {
+        let (report, received_at) = self.peers[party.to_index()].report?;
+        self.is_recent(now, received_at).then_some(report)
+    }
+
+    fn is_recent(&self, now: Timestamp, time: Timestamp) -> bool {
+        now - time <= self.heartbeat_interval * SILENT_INTERVAL_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::TICK_INTERVAL;
+
+    const START: Timestamp = Timestamp(1_000_000_000);
+
+    /// Runs four routers for two seconds over the links for which `is_linked(sender, receiver)`.
+    fn run_routers(is_linked: impl Fn(u8, u8) -> bool) -> (Vec<Router>, Timestamp) {
+        let mut routers: Vec<_> = (0..4)
+            .map(|index| Router::new(PartyId(index), 4, START))
+            .collect();
+        let mut now = START;
+        for _ in 0..100 {
+            now = now + TICK_INTERVAL;
+            for sender in PartySet::with_all(4).iter() {
+                routers[sender.to_index()].advance_time(now);
+                routers[sender.to_index()].update_routes(now);
+                for receiver in routers[sender.to_index()]
+                    .poll_heartbeat_receivers(now)
+                    .iter()
+                {
+                    let reports = routers[sender.to_index()].build_heartbeat(now, receiver);
+                    if is_linked(sender.0, receiver.0) {
+                        routers[receiver.to_index()].record_message(now, sender);
+                        routers[receiver.to_index()].handle_heartbeat(now, sender, &reports);
+                    }
+                }
+            }
+        }
+        (routers, now)
+    }
+
+    #[test]
+    fn one_way_cut_is_relayed_in_that_direction_only() {
+        let (routers, _) = run_routers(|sender, receiver| (sender, receiver) != (0, 3));
+        assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(1)));
+        assert_eq!(routers[3].get_relay(PartyId(0)), None);
+        assert!(
+            routers
+                .iter()
+                .all(|router| router.get_responsive_peers().len() == 3)
+        );
+    }
+
+    #[test]
+    fn chain_of_links_connects_all_parties() {
+        let (routers, _) = run_routers(|sender, receiver| sender.abs_diff(receiver) == 1);
+        assert_eq!(routers[3].get_relay(PartyId(0)), Some(PartyId(2)));
+        assert_eq!(routers[2].get_relay(PartyId(0)), Some(PartyId(1)));
+    }
+
+    #[test]
+    fn party_that_only_sends_is_unresponsive() {
+        let (routers, _) = run_routers(|_, receiver| receiver != 2);
+        assert!(!routers[0].get_responsive_peers().contains(PartyId(2)));
+        assert!(routers[2].get_responsive_peers().is_empty());
+    }
+
+    #[test]
+    fn own_freeze_does_not_mark_peers_unresponsive() {
+        let (mut routers, now) = run_routers(|_, _| true);
+        let now = now + Duration::from_secs(2);
+        routers[0].advance_time(now);
+        routers[0].update_routes(now);
+        assert_eq!(routers[0].get_responsive_peers().len(), 3);
+    }
+}
