@@ -1,1 +1,35 @@
 //! Prioritized messages over mutual TLS, with optional link emulation.
+//!
+//! A [`PartyEndpoint`] keeps a control and a bulk connection to every other party, and accepts
+//! clients. A [`ClientEndpoint`] keeps one connection to every party. Messages are opaque bytes, and
+//! are lost when a connection fails, a send queue overflows or the sender cancels them.
+//! `docs/transport.md` describes the wire format, the timeouts and the limits.
+
+mod channel;
+mod client;
+mod config;
+mod connection;
+mod connector;
+mod emulation;
+mod error;
+mod frame;
+mod inbound;
+mod party;
+mod queue;
+mod reassembly;
+mod tls;
+
+pub use channel::Traffic;
+pub use client::{ClientEndpoint, ClientEvent};
+pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};
+pub use emulation::{LinkChange, LinkSelection, Links, LinksError};
+pub use error::TransportError;
+pub use inbound::InboundFrame;
+pub use party::{PartyEndpoint, PartyEvent, PeerStatus};
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Locks `mutex`, also after a panic in another thread.
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

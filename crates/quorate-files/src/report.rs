@@ -1,0 +1,180 @@
+//! The result of a concentration report, as a table, CSV or JSON.
+
+use std::str::FromStr;
+
+use serde::{Serialize, Serializer};
+
+use crate::amount::format_amount;
+use crate::output::{escape_formula, escape_terminal_text, write_csv};
+
+const COLUMN_NAMES: [&str; 3] = ["rank", "counterparty_id", "total_exposure"];
+
+/// The form of a rendered [`Report`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OutputFormat {
+    /// Aligned columns with names, for a terminal.
+    #[default]
+    Table,
+    /// `rank,counterparty_id,total_exposure`.
+    Csv,
+    /// The rows of the CSV and the lists of banks.
+    Json,
+}
+
+/// A name that is not an [`OutputFormat`].
+#[derive(Debug, thiserror::Error)]
+#[error("unknown format {0:?}, expected table, csv or json")]
+pub struct UnknownFormatError(String);
+
+impl FromStr for OutputFormat {
+    type Err = UnknownFormatError;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name.to_ascii_lowercase().as_str() {
+            "table" => Ok(Self::Table),
+            "csv" => Ok(Self::Csv),
+            "json" => Ok(Self::Json),
+            _ => Err(UnknownFormatError(name.to_owned())),
+        }
+    }
+}
+
+/// One counterparty or group of a [`Report`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ReportRow {
+    /// The position by descending total, from 1.
+    pub rank: usize,
+    /// The ID as the counterparty list spells it.
+    pub counterparty_id: String,
+    /// The name from the counterparty list. Only the table shows it.
+    #[serde(skip)]
+    pub name: String,
+    /// The total in hundredths, or `None` for a recipient that gets ranks only.
+    #[serde(serialize_with = "serialize_total")]
+    pub total_exposure: Option<i128>,
+}
+
+fn serialize_total<S: Serializer>(total: &Option<i128>, serializer: S) -> Result<S::Ok, S::Error> {
+    total.map(format_amount).serialize(serializer)
+}
+
+/// The result of a job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// The rows in rank order.
+    pub rows: Vec<ReportRow>,
+    /// The banks whose inputs are in the totals.
+    pub included_banks: Vec<String>,
+    /// The banks without an input.
+    pub absent_banks: Vec<String>,
+    /// The banks whose inputs were carried forward.
+    pub stale_banks: Vec<String>,
+}
+
+impl Report {
+    /// Returns the report in `format`, ending in a line break.
+    pub fn render(&self, format: OutputFormat) -> String {
+        match format {
+            OutputFormat::Table => self.render_table(),
+            OutputFormat::Csv => {
+                let rows = self.rows.iter().map(|row| {
+                    [
+                        row.rank.to_string().into(),
+                        escape_formula(&row.counterparty_id),
+                        format_total(row).into(),
+                    ]
+                });
+                write_csv(&COLUMN_NAMES, rows)
+            }
+            OutputFormat::Json => {
+                serde_json::to_string_pretty(self).expect("a report has no maps") + "\n"
+            }
+        }
+    }
+
+    /// The name comes last, so that wide characters in it do not shift other columns.
+    fn render_table(&self) -> String {
+        let [rank, id, total] = COLUMN_NAMES;
+        let mut rows = vec![[rank, id, total, "name"].map(str::to_owned)];
+        rows.extend(self.rows.iter().map(|row| {
+            let [id, name] =
+                [&row.counterparty_id, &row.name].map(|text| escape_terminal_text(text));
+            [row.rank.to_string(), id, format_total(row), name]
+        }));
+        let [rank_width, id_width, total_width] = [0, 1, 2].map(|column| {
+            rows.iter()
+                .map(|row| row[column].chars().count())
+                .max()
+                .unwrap_or(0)
+        });
+        let mut table = String::new();
+        for [rank, id, total, name] in rows {
+            table += format!("{rank:>rank_width$}  {id:<id_width$}  {total:>total_width$}  {name}")
+                .trim_end();
+            table.push('\n');
+        }
+        for (label, banks) in [("absent", &self.absent_banks), ("stale", &self.stale_banks)] {
+            if !banks.is_empty() {
+                table += &format!("{label} banks: {}\n", banks.join(", "));
+            }
+        }
+        table
+    }
+}
+
+fn format_total(row: &ReportRow) -> String {
+    row.total_exposure.map(format_amount).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_report() -> Report {
+        let build_row = |rank, id: &str, name: &str, total_exposure| ReportRow {
+            rank,
+            counterparty_id: id.to_owned(),
+            name: name.to_owned(),
+            total_exposure,
+        };
+        Report {
+            rows: vec![
+                build_row(1, "=1+1", "A\x1b[2J\nB", Some(-5)),
+                build_row(2, "C,2", "", None),
+            ],
+            included_banks: vec!["bank-01".to_owned()],
+            absent_banks: vec!["bank-02".to_owned()],
+            stale_banks: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn csv_escapes_formulas_and_keeps_negative_amounts() {
+        let expected = "rank,counterparty_id,total_exposure\n1,'=1+1,-0.05\n2,\"C,2\",\n";
+        assert_eq!(build_report().render(OutputFormat::Csv), expected);
+    }
+
+    #[test]
+    fn table_has_no_control_characters() {
+        let expected = concat!(
+            "rank  counterparty_id  total_exposure  name\n",
+            "   1  =1+1                      -0.05  A [2J B\n",
+            "   2  C,2\n",
+            "absent banks: bank-02\n",
+        );
+        assert_eq!(build_report().render(OutputFormat::Table), expected);
+    }
+
+    #[test]
+    fn json_has_the_csv_fields_with_amounts_as_strings() {
+        let json: serde_json::Value = build_report().render(OutputFormat::Json).parse().unwrap();
+        let expected = serde_json::json!({
+            "rows": [
+                {"rank": 1, "counterparty_id": "=1+1", "total_exposure": "-0.05"},
+                {"rank": 2, "counterparty_id": "C,2", "total_exposure": null},
+            ],
+            "included_banks": ["bank-01"], "absent_banks": ["bank-02"], "stale_banks": [],
+        });
+        assert_eq!(json, expected);
+    }
+}

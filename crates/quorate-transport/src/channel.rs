@@ -1,0 +1,178 @@
+//! A send queue and its statistics, shared by the application and the successive connections that
+//! serve it.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::action::Delivery;
+use tokio::sync::Notify;
+
+use crate::lock_mutex;
+use crate::queue::SendQueue;
+
+/// Byte counts of frames, with their headers and without the overhead of TLS and TCP.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// The bytes written to connections.
+    pub sent_bytes: u64,
+    /// The bytes read from connections.
+    pub received_bytes: u64,
+}
+
+impl std::iter::Sum for Traffic {
+    fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
+        items.fold(Self::default(), |sum, item| Self {
+            sent_bytes: sum.sent_bytes + item.sent_bytes,
+            received_bytes: sum.received_bytes + item.received_bytes,
+        })
+    }
+}
+
+/// The source of a [`Traffic`].
+#[derive(Default)]
+pub(crate) struct TrafficCounters {
+    pub(crate) sent_bytes: AtomicU64,
+    pub(crate) received_bytes: AtomicU64,
+}
+
+impl TrafficCounters {
+    pub(crate) fn get_traffic(&self) -> Traffic {
+        Traffic {
+            sent_bytes: self.sent_bytes.load(Ordering::Relaxed),
+            received_bytes: self.received_bytes.load(Ordering::Relaxed),
+        }
+    }
+}
+
+/// Identifies and wakes the writer of one connection.
+#[derive(Clone, Default)]
+pub(crate) struct WriterHandle(pub(crate) Arc<Notify>);
+
+impl PartialEq for WriterHandle {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+#[derive(Default)]
+struct ChannelState {
+    /// `None` while messages are dropped.
+    queue: Option<SendQueue>,
+    writer: Option<WriterHandle>,
+    /// Whether the writer has taken frames that it has not flushed.
+    is_writing: bool,
+    has_overflowed: bool,
+    round_trip_times: [Option<Duration>; 3],
+}
+
+/// A send queue with at most one writer. It starts closed.
+#[derive(Default)]
+pub(crate) struct Channel {
+    state: Mutex<ChannelState>,
+    drained: Notify,
+}
+
+impl Channel {
+    /// Starts to accept messages.
+    pub(crate) fn open_queue(&self) {
+        lock_mutex(&self.state).queue.get_or_insert_default();
+    }
+
+    /// Drops the queued messages and all later ones.
+    pub(crate) fn close_queue(&self) {
+        *lock_mutex(&self.state) = ChannelState::default();
+        self.drained.notify_waiters();
+    }
+
+    /// Opens the queue and gives it to a new writer. The previous writer gets no more frames.
+    pub(crate) fn attach_writer(&self) -> WriterHandle {
+        let writer = WriterHandle::default();
+        let mut state = lock_mutex(&self.state);
+        state.queue.get_or_insert_default().restart_messages();
+        if let Some(previous) = state.writer.replace(writer.clone()) {
+            previous.0.notify_one();
+        }
+        writer
+    }
+
+    /// Queues a message, unless the queue is closed.
+    pub(crate) fn push_message(&self, pieces: Vec<Bytes>, delivery: Delivery) {
+        let mut state = lock_mutex(&self.state);
+        let Some(queue) = &mut state.queue else {
+            return;
+        };
+        if queue.push_message(pieces, delivery) > 0 && !state.has_overflowed {
+            state.has_overflowed = true;
+            tracing::warn!("a send queue is full, dropping its lowest-priority messages");
+        }
+        if !state.is_writing
+            && let Some(writer) = state.writer.clone()
+        {
+            drop(state);
+            writer.0.notify_one();
+        }
+    }
+
+    /// Drops the messages whose tag matches.
+    pub(crate) fn cancel_messages(&self, group: u64, sequences: &Range<u64>) {
+        if let Some(queue) = &mut lock_mutex(&self.state).queue {
+            queue.cancel_messages(group, sequences);
+        }
+    }
+
+    /// Appends frames to `batch`. Returns false if `writer` was replaced.
+    pub(crate) fn fill_batch(
+        &self,
+        writer: &WriterHandle,
+        batch: &mut Vec<u8>,
+        limit_bytes: usize,
+    ) -> bool {
+        let mut state = lock_mutex(&self.state);
+        if state.writer.as_ref() != Some(writer) {
+            return false;
+        }
+        if let Some(queue) = &mut state.queue {
+            queue.fill_batch(batch, limit_bytes);
+        }
+        state.is_writing = !batch.is_empty();
+        if !state.is_writing {
+            state.has_overflowed = false;
+            self.drained.notify_waiters();
+        }
+        true
+    }
+
+    /// Waits until every queued message is flushed or dropped.
+    pub(crate) async fn wait_until_drained(&self) {
+        loop {
+            let drained = self.drained.notified();
+            if self.get_queued_bytes() == 0 && !lock_mutex(&self.state).is_writing {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        let state = lock_mutex(&self.state);
+        state.queue.as_ref().map_or(0, SendQueue::get_queued_bytes)
+    }
+
+    pub(crate) fn record_round_trip_time(&self, sample: Duration) {
+        let samples = &mut lock_mutex(&self.state).round_trip_times;
+        samples.rotate_right(1);
+        samples[0] = Some(sample);
+    }
+
+    /// Returns the smallest recent sample, which ignores a single stall.
+    pub(crate) fn get_round_trip_time(&self) -> Option<Duration> {
+        lock_mutex(&self.state)
+            .round_trip_times
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}

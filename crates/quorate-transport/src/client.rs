@@ -1,0 +1,168 @@
+//! The endpoint of a client: one reconnecting connection to each party.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::action::{Delivery, TrafficClass};
+use quorate_protocol::ids::PartyId;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio_util::sync::DropGuard;
+
+use crate::channel::{Channel, Traffic, TrafficCounters};
+use crate::config::TransportConfig;
+use crate::connection::Connection;
+use crate::connector::{Connector, RedialBackoff, Stream};
+use crate::error::{ConnectionError, TransportError};
+use crate::inbound::{InboundBudget, InboundFrame};
+use crate::tls::ConnectionKind;
+
+const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
+
+/// An event of a [`ClientEndpoint`].
+#[derive(Debug)]
+pub enum ClientEvent {
+    /// A new connection is ready. The party knows nothing of the requests on earlier connections.
+    Connected(PartyId),
+    /// The connection and its queued messages are lost. The endpoint redials.
+    Disconnected(PartyId),
+    /// One end rejected the other's key, roster or version. The endpoint redials.
+    Refused {
+        /// The party that was dialed.
+        party: PartyId,
+        /// The cause, for the user.
+        reason: String,
+    },
+    /// A party sent a message.
+    Response {
+        /// The sender.
+        party: PartyId,
+        /// The message.
+        frame: InboundFrame,
+    },
+}
+
+/// Connections from a client to all parties. Dropping the endpoint closes them.
+pub struct ClientEndpoint {
+    shared: Arc<ClientState>,
+    _shutdown: DropGuard,
+}
+
+struct ClientState {
+    connector: Connector,
+    channels: Vec<Channel>,
+    counters: TrafficCounters,
+    budget: InboundBudget,
+    events: UnboundedSender<ClientEvent>,
+}
+
+impl ClientEndpoint {
+    /// Starts to dial every party. Must be called inside a tokio runtime.
+    pub fn start(
+        config: TransportConfig,
+    ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
+        let (connector, shutdown) = Connector::new(config)?;
+        let (events, receiver) = unbounded_channel();
+        let shared = Arc::new(ClientState {
+            channels: connector
+                .get_parties()
+                .map(|_| Channel::default())
+                .collect(),
+            connector,
+            counters: TrafficCounters::default(),
+            budget: InboundBudget::default(),
+            events,
+        });
+        for party in shared.connector.get_parties() {
+            shared
+                .connector
+                .spawn_task(shared.clone().maintain_connection(party));
+        }
+        Ok((
+            Self {
+                shared,
+                _shutdown: shutdown,
+            },
+            receiver,
+        ))
+    }
+
+    /// Queues a message after earlier requests and ahead of uploads, if `party` is connected.
+    pub fn send_request(&self, party: PartyId, pieces: Vec<Bytes>) {
+        self.queue_message(party, pieces, Delivery::Control);
+    }
+
+    /// Queues a large message after earlier uploads, if `party` is connected.
+    pub fn send_upload(&self, party: PartyId, pieces: Vec<Bytes>) {
+        let delivery = Delivery::Bulk {
+            class: TrafficClass::Live,
+            priority: 0,
+            tag: None,
+        };
+        self.queue_message(party, pieces, delivery);
+    }
+
+    /// Waits until every queued message is handed to the operating system, or lost with its connection.
+    pub async fn wait_until_drained(&self) {
+        for channel in &self.shared.channels {
+            channel.wait_until_drained().await;
+        }
+    }
+
+    /// Returns the traffic with all parties.
+    pub fn get_traffic(&self) -> Traffic {
+        self.shared.counters.get_traffic()
+    }
+
+    fn queue_message(&self, party: PartyId, pieces: Vec<Bytes>, delivery: Delivery) {
+        if let Some(channel) = self.shared.channels.get(party.to_index()) {
+            channel.push_message(pieces, delivery);
+        }
+    }
+}
+
+impl ClientState {
+    async fn maintain_connection(self: Arc<Self>, party: PartyId) {
+        let mut backoff = RedialBackoff::new(MAX_REDIAL_DELAY);
+        loop {
+            backoff.wait_for_dial().await;
+            let error = match self
+                .connector
+                .dial_party(party, ConnectionKind::Client)
+                .await
+            {
+                Ok(stream) => self.serve_connection(party, stream).await,
+                Err(error) => error,
+            };
+            tracing::debug!(%party, %error, "no connection");
+            if let Some(reason) = error.get_refusal_reason() {
+                self.emit_event(ClientEvent::Refused {
+                    party,
+                    reason: reason.to_owned(),
+                });
+            }
+        }
+    }
+
+    async fn serve_connection(&self, party: PartyId, stream: Stream) -> ConnectionError {
+        let channel = &self.channels[party.to_index()];
+        let connection = Connection {
+            channel,
+            writer: &channel.attach_writer(),
+            counters: &self.counters,
+            budget: &self.budget,
+            epoch: self.connector.epoch,
+        };
+        self.emit_event(ClientEvent::Connected(party));
+        let handle_frame = |frame| self.emit_event(ClientEvent::Response { party, frame });
+        let error = connection.exchange_messages(stream, handle_frame).await;
+        channel.close_queue();
+        self.emit_event(ClientEvent::Disconnected(party));
+        error
+    }
+
+    fn emit_event(&self, event: ClientEvent) {
+        // An application that dropped the receiver only sends.
+        let _ = self.events.send(event);
+    }
+}

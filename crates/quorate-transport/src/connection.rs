@@ -1,0 +1,194 @@
+//! Runs one established connection: its reader, its writer and its keepalives.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, MissedTickBehavior};
+
+use crate::channel::{Channel, TrafficCounters, WriterHandle};
+use crate::connector::Stream;
+use crate::error::ConnectionError;
+use crate::frame::{Header, Keepalive};
+use crate::inbound::{InboundBudget, InboundFrame};
+use crate::lock_mutex;
+use crate::reassembly::{Reassembler, Received};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(800);
+
+/// Ends a connection 4.0 to 4.8 s after its last frame; a freeze of 3 s leaves a gap of at most 3.8 s.
+/// Missed ticks do not count, so a process that was frozen itself keeps its connections.
+const MAX_SILENT_TICKS: u32 = 5;
+
+/// A replaced connection stays open this long, so that the remote end switches before it closes.
+const REPLACED_LINGER: Duration = Duration::from_secs(1);
+
+/// Frames in a batch cannot be overtaken or cancelled, so a batch is sized to take this long.
+const BATCH_DURATION: Duration = Duration::from_millis(20);
+const MIN_BATCH_BYTES: usize = 4 << 10;
+const MAX_BATCH_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+struct Liveness {
+    silent_tick_count: u32,
+    /// Silence does not count while the reader waits for the inbound budget.
+    is_reader_blocked: bool,
+    is_keepalive_due: bool,
+    /// The remote clock minus the local clock at the arrival of the last keepalive.
+    clock_offset_us: Option<u32>,
+}
+
+/// What a connection shares with its endpoint.
+pub(crate) struct Connection<'a> {
+    pub(crate) channel: &'a Channel,
+    pub(crate) writer: &'a WriterHandle,
+    pub(crate) counters: &'a TrafficCounters,
+    pub(crate) budget: &'a InboundBudget,
+    /// The origin of timestamps and ticks. It is common to an endpoint, which thus wakes once per tick.
+    pub(crate) epoch: Instant,
+}
+
+impl Connection<'_> {
+    /// Exchanges messages over `stream`, and returns the cause of its end.
+    pub(crate) async fn exchange_messages(
+        &self,
+        stream: Stream,
+        handle_frame: impl Fn(InboundFrame),
+    ) -> ConnectionError {
+        let liveness = Mutex::new(Liveness {
+            is_keepalive_due: true,
+            ..Liveness::default()
+        });
+        let (input, output) = tokio::io::split(stream);
+        // After the writer ends, the reader still delivers what the remote end has sent.
+        let write = async {
+            if let Err(error) = self.write_frames(output, &liveness).await {
+                tracing::debug!(%error, "write failed");
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            Err(error) = self.read_frames(input, &liveness, handle_frame) => error,
+            error = self.detect_silence(&liveness) => error,
+            error = write => error,
+        }
+    }
+
+    async fn read_frames(
+        &self,
+        mut input: impl AsyncRead + Unpin,
+        liveness: &Mutex<Liveness>,
+        handle_frame: impl Fn(InboundFrame),
+    ) -> Result<Infallible, ConnectionError> {
+        let mut reassembler = Reassembler::default();
+        loop {
+            let (received, frame_bytes) = reassembler.read_frame(&mut input).await?;
+            self.counters
+                .received_bytes
+                .fetch_add(frame_bytes as u64, Ordering::Relaxed);
+            match received {
+                Received::Message(bytes) => {
+                    lock_mutex(liveness).is_reader_blocked = true;
+                    handle_frame(self.budget.admit_message(bytes).await);
+                }
+                Received::Keepalive(keepalive) => self.handle_keepalive(keepalive, liveness),
+                Received::Partial => {}
+            }
+            let mut liveness = lock_mutex(liveness);
+            liveness.silent_tick_count = 0;
+            liveness.is_reader_blocked = false;
+        }
+    }
+
+    fn handle_keepalive(&self, keepalive: Keepalive, liveness: &Mutex<Liveness>) {
+        let now_us = self.get_clock_us();
+        if let Some(echo_us) = keepalive.echo_us {
+            // Rounding can put the echo slightly ahead of the clock.
+            let sample_us = now_us.wrapping_sub(echo_us).cast_signed().max(0);
+            self.channel
+                .record_round_trip_time(Duration::from_micros(sample_us as u64));
+        }
+        lock_mutex(liveness).clock_offset_us = Some(keepalive.sent_at_us.wrapping_sub(now_us));
+    }
+
+    async fn write_frames(
+        &self,
+        mut output: impl AsyncWrite + Unpin,
+        liveness: &Mutex<Liveness>,
+    ) -> io::Result<()> {
+        let mut batch = Vec::new();
+        let mut limit_bytes = MAX_BATCH_BYTES;
+        loop {
+            batch.clear();
+            if let Some(keepalive) = self.take_keepalive(liveness) {
+                Header::Keepalive(keepalive).encode_into(&mut batch);
+            }
+            if !self
+                .channel
+                .fill_batch(self.writer, &mut batch, limit_bytes)
+            {
+                tokio::time::sleep(REPLACED_LINGER).await;
+                return output.shutdown().await;
+            }
+            if batch.is_empty() {
+                self.writer.0.notified().await;
+                continue;
+            }
+            let started_at = Instant::now();
+            output.write_all(&batch).await?;
+            output.flush().await?;
+            self.counters
+                .sent_bytes
+                .fetch_add(batch.len() as u64, Ordering::Relaxed);
+            limit_bytes = adjust_batch_limit(limit_bytes, batch.len(), started_at.elapsed());
+        }
+    }
+
+    fn take_keepalive(&self, liveness: &Mutex<Liveness>) -> Option<Keepalive> {
+        let mut liveness = lock_mutex(liveness);
+        std::mem::take(&mut liveness.is_keepalive_due).then(|| {
+            let sent_at_us = self.get_clock_us();
+            let echo_us = liveness
+                .clock_offset_us
+                .map(|offset| sent_at_us.wrapping_add(offset));
+            Keepalive {
+                sent_at_us,
+                echo_us,
+            }
+        })
+    }
+
+    async fn detect_silence(&self, liveness: &Mutex<Liveness>) -> ConnectionError {
+        let mut ticks = tokio::time::interval_at(self.epoch, KEEPALIVE_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        ticks.tick().await;
+        loop {
+            ticks.tick().await;
+            let mut liveness = lock_mutex(liveness);
+            liveness.silent_tick_count += u32::from(!liveness.is_reader_blocked);
+            if liveness.silent_tick_count > MAX_SILENT_TICKS {
+                return ConnectionError::Silent;
+            }
+            liveness.is_keepalive_due = true;
+            self.writer.0.notify_one();
+        }
+    }
+
+    fn get_clock_us(&self) -> u32 {
+        self.epoch.elapsed().as_micros() as u32
+    }
+}
+
+/// Halves the limit after a slow write, and doubles it after a fast write of a full batch.
+fn adjust_batch_limit(limit_bytes: usize, batch_bytes: usize, elapsed: Duration) -> usize {
+    if elapsed > BATCH_DURATION {
+        (limit_bytes / 2).max(MIN_BATCH_BYTES)
+    } else if elapsed < BATCH_DURATION / 2 && batch_bytes > limit_bytes / 2 {
+        (limit_bytes * 2).min(MAX_BATCH_BYTES)
+    } else {
+        limit_bytes
+    }
+}

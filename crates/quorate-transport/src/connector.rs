@@ -1,0 +1,195 @@
+//! Establishes authenticated connections, over real or emulated links.
+
+use std::future::Future;
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_protocol::ids::{MemberId, PartyId};
+use rustls::ServerConfig;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::config::TransportConfig;
+use crate::emulation::EmulatedNetwork;
+use crate::error::{ConnectionError, TransportError};
+use crate::tls::{ConnectionKind, TlsIdentity};
+
+/// The limit on the TCP and TLS handshakes together.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
+
+/// rustls reads 4 KiB at a time, which would cost a system call each.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+
+/// The capacity of a `PartySet`.
+const MAX_PARTY_COUNT: usize = 128;
+
+/// The byte stream below TLS.
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
+/// An authenticated connection.
+pub(crate) type Stream = TlsStream<Box<dyn Socket>>;
+
+/// What both kinds of endpoint need to make connections and to run tasks.
+pub(crate) struct Connector {
+    pub(crate) member: MemberId,
+    pub(crate) epoch: Instant,
+    party_addresses: Vec<String>,
+    identity: TlsIdentity,
+    server_config: Arc<ServerConfig>,
+    network: Option<Arc<EmulatedNetwork>>,
+    shutdown: CancellationToken,
+}
+
+impl Connector {
+    /// Validates `config`. Dropping the guard ends the tasks of [`Self::spawn_task`].
+    pub(crate) fn new(config: TransportConfig) -> Result<(Self, DropGuard), TransportError> {
+        let (party_count, member_count) = (config.party_addresses.len(), config.member_keys.len());
+        if party_count > member_count.min(MAX_PARTY_COUNT) {
+            return Err(TransportError::TooManyParties {
+                party_count,
+                member_count,
+            });
+        }
+        let own_key = config.signing_key.verifying_key().to_bytes();
+        let member = (config.member_keys.iter().position(|key| *key == own_key))
+            .and_then(|index| index.try_into().ok())
+            .map(MemberId)
+            .ok_or(TransportError::UnknownKey)?;
+        let identity = TlsIdentity::new(&config)?;
+        let network = (config.links_file)
+            .map(|path| EmulatedNetwork::open_file(path, member, member_count).map(Arc::new))
+            .transpose()?;
+        let connector = Self {
+            member,
+            epoch: Instant::now(),
+            party_addresses: config.party_addresses,
+            server_config: Arc::new(identity.build_server_config()?),
+            identity,
+            network,
+            shutdown: CancellationToken::new(),
+        };
+        if let Some(network) = &connector.network {
+            connector.spawn_task(network.clone().watch_file());
+        }
+        let guard = connector.shutdown.clone().drop_guard();
+        Ok((connector, guard))
+    }
+
+    pub(crate) fn get_parties(&self) -> impl Iterator<Item = PartyId> + use<> {
+        (0..self.party_addresses.len() as u8).map(PartyId)
+    }
+
+    /// Runs `task` until it ends or the endpoint is dropped.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        // A child token has its own lock, which the task takes on every poll.
+        tokio::spawn(self.shutdown.child_token().run_until_cancelled_owned(task));
+    }
+
+    /// Connects to `party`.
+    pub(crate) async fn dial_party(
+        &self,
+        party: PartyId,
+        kind: ConnectionKind,
+    ) -> Result<Stream, ConnectionError> {
+        let member = MemberId(party.0.into());
+        let handshake = async {
+            if let Some(network) = &self.network {
+                network.delay_dial(member).await;
+            }
+            let socket = TcpStream::connect(&self.party_addresses[party.to_index()]).await?;
+            configure_socket(&socket)?;
+            let socket: Box<dyn Socket> = match &self.network {
+                Some(network) => Box::new(network.wrap_dialed_socket(socket, member).await?),
+                None => Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, socket)),
+            };
+            let config = self
+                .identity
+                .build_client_config(member, kind)
+                .map_err(io::Error::other)?;
+            // The pinned key identifies the server, so the name is not used.
+            let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+            Ok(TlsConnector::from(Arc::new(config))
+                .connect(name, socket)
+                .await?
+                .into())
+        };
+        Ok(self.complete_handshake(handshake).await?.0)
+    }
+
+    /// Authenticates an accepted socket.
+    pub(crate) async fn accept_socket(
+        &self,
+        socket: TcpStream,
+    ) -> Result<(Stream, MemberId, ConnectionKind), ConnectionError> {
+        let handshake = async {
+            configure_socket(&socket)?;
+            let socket: Box<dyn Socket> = match &self.network {
+                Some(network) => Box::new(network.wrap_accepted_socket(socket).await?),
+                None => Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, socket)),
+            };
+            Ok(TlsAcceptor::from(self.server_config.clone())
+                .accept(socket)
+                .await?
+                .into())
+        };
+        self.complete_handshake(handshake).await
+    }
+
+    async fn complete_handshake(
+        &self,
+        handshake: impl Future<Output = io::Result<Stream>>,
+    ) -> Result<(Stream, MemberId, ConnectionKind), ConnectionError> {
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
+            .await
+            .map_err(|_| ConnectionError::HandshakeTimeout)??;
+        let (member, kind) = (self.identity.identify_session(stream.get_ref().1))
+            .ok_or(ConnectionError::Violation("the handshake has no hello"))?;
+        Ok((stream, member, kind))
+    }
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    // Unsent data in the kernel can no longer be cancelled or overtaken.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(32 << 10)?;
+    socket.set_nodelay(true)
+}
+
+/// Exponential backoff between dials.
+pub(crate) struct RedialBackoff {
+    delay: Duration,
+    max_delay: Duration,
+    next_dial_at: Instant,
+}
+
+impl RedialBackoff {
+    pub(crate) fn new(max_delay: Duration) -> Self {
+        Self {
+            delay: MIN_REDIAL_DELAY,
+            max_delay,
+            next_dial_at: Instant::now(),
+        }
+    }
+
+    /// Waits until the next dial is due. The delay counts from the start of the previous dial, and
+    /// is reset by a connection that outlasts a handshake.
+    pub(crate) async fn wait_for_dial(&mut self) {
+        if self.next_dial_at.elapsed() > HANDSHAKE_TIMEOUT {
+            self.delay = MIN_REDIAL_DELAY;
+        } else if self.next_dial_at > Instant::now() {
+            tokio::time::sleep_until(self.next_dial_at).await;
+        }
+        self.next_dial_at = Instant::now() + self.delay;
+        self.delay = (self.delay * 2).min(self.max_delay);
+    }
+}

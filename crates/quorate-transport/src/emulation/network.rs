@@ -1,0 +1,136 @@
+//! One member's view of the emulated network.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use quorate_protocol::ids::MemberId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::limiter::Limiter;
+use super::links::{Links, LinksError, PathConditions, attach_path};
+use super::stream::EmulatedStream;
+use crate::lock_mutex;
+
+/// How often the links file, and a cut link, are checked for a change.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(40);
+
+/// Both directions of the link to one member.
+#[derive(Clone, Copy)]
+pub(super) struct LinkConditions {
+    pub(super) outbound: PathConditions,
+    pub(super) inbound: PathConditions,
+}
+
+/// The links of one member, kept equal to the links file.
+pub(crate) struct EmulatedNetwork {
+    path: PathBuf,
+    pub(super) member: usize,
+    pub(super) limiter: Limiter,
+    /// Indexed by remote member.
+    conditions: Vec<Mutex<LinkConditions>>,
+}
+
+impl EmulatedNetwork {
+    pub(crate) fn open_file(
+        path: PathBuf,
+        member: MemberId,
+        member_count: usize,
+    ) -> Result<Self, LinksError> {
+        let member = usize::from(member.0);
+        let conditions = read_conditions(&path, member, member_count)?;
+        let clocks_path = path.with_extension("clocks");
+        Ok(Self {
+            limiter: Limiter::open_file(&clocks_path, member_count)
+                .map_err(attach_path(&clocks_path))?,
+            path,
+            member,
+            conditions: conditions.into_iter().map(Mutex::new).collect(),
+        })
+    }
+
+    /// Applies every change of the links file.
+    pub(crate) async fn watch_file(self: Arc<Self>) {
+        let mut applied_version = None;
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let version = (std::fs::metadata(&self.path).ok()).map(|metadata| {
+                (
+                    metadata.ino(),
+                    metadata.len(),
+                    metadata.mtime(),
+                    metadata.mtime_nsec(),
+                )
+            });
+            if std::mem::replace(&mut applied_version, version) == version {
+                continue;
+            }
+            match read_conditions(&self.path, self.member, self.conditions.len()) {
+                Ok(conditions) => {
+                    for (current, changed) in self.conditions.iter().zip(conditions) {
+                        *lock_mutex(current) = changed;
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "keeping the previous link conditions"),
+            }
+        }
+    }
+
+    /// Takes as long as a TCP handshake with `remote`: one round trip after the link is whole.
+    pub(crate) async fn delay_dial(&self, remote: MemberId) {
+        loop {
+            let LinkConditions { outbound, inbound } = self.get_conditions(remote.0.into());
+            if !outbound.is_cut && !inbound.is_cut {
+                return tokio::time::sleep(outbound.latency + inbound.latency).await;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Tells the accepting end which link the socket stands for.
+    pub(crate) async fn wrap_dialed_socket(
+        self: &Arc<Self>,
+        mut socket: TcpStream,
+        remote: MemberId,
+    ) -> io::Result<EmulatedStream> {
+        socket.write_u16_le(self.member as u16).await?;
+        Ok(EmulatedStream::new(socket, self.clone(), remote.0.into()))
+    }
+
+    /// Reads the index that the dialer sent. It selects the link and authenticates nothing.
+    pub(crate) async fn wrap_accepted_socket(
+        self: &Arc<Self>,
+        mut socket: TcpStream,
+    ) -> io::Result<EmulatedStream> {
+        let remote = usize::from(socket.read_u16_le().await?);
+        if remote >= self.conditions.len() {
+            return Err(io::Error::other(
+                "the dialer does not use the same links file",
+            ));
+        }
+        Ok(EmulatedStream::new(socket, self.clone(), remote))
+    }
+
+    pub(super) fn get_conditions(&self, remote: usize) -> LinkConditions {
+        *lock_mutex(&self.conditions[remote])
+    }
+}
+
+fn read_conditions(
+    path: &Path,
+    member: usize,
+    member_count: usize,
+) -> Result<Vec<LinkConditions>, LinksError> {
+    let links = Links::read_file(path)?;
+    if links.get_member_count() != member_count {
+        return Err(LinksError::Format);
+    }
+    let conditions = (0..member_count).map(|remote| LinkConditions {
+        outbound: links.get_conditions(member, remote),
+        inbound: links.get_conditions(remote, member),
+    });
+    Ok(conditions.collect())
+}

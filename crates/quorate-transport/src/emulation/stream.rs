@@ -1,0 +1,323 @@
+//! A byte stream over an emulated link.
+//!
+//! On the socket, a segment is its arrival time (`u64`, nanoseconds), its size (`u32`) and its data.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep};
+
+use super::limiter::{compute_transmission_ns, get_clock_ns};
+use super::network::{EmulatedNetwork, POLL_INTERVAL};
+
+const SEGMENT_HEADER_BYTES: usize = 12;
+
+/// A segment holds 0.6 ms of the lowest cap on its path, and at least a packet.
+const SEGMENT_BYTES_PER_MBIT: f64 = 75.0;
+const PACKET_BYTES: usize = 1500;
+const MAX_SEGMENT_BYTES: usize = 256 << 10;
+
+/// A connection writes its next segment this long before the previous one departs, which keeps the
+/// link busy across a late wake-up.
+const SEND_AHEAD_NS: u64 = 3_000_000;
+
+/// tokio's timers are late by about this much on average, so waits are shortened by it.
+const TIMER_LATENESS_NS: u64 = 1_000_000;
+
+/// The limit on the data in flight, like a TCP window: 1 Gbit/s for 500 ms.
+const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// Waits for times of [`get_clock_ns`].
+struct Timer(Pin<Box<Sleep>>);
+
+impl Timer {
+    fn new() -> Self {
+        Self(Box::pin(tokio::time::sleep(Duration::ZERO)))
+    }
+
+    fn poll_deadline(&mut self, context: &mut Context<'_>, deadline_ns: u64) -> Poll<()> {
+        match deadline_ns.saturating_sub(get_clock_ns()) {
+            0 => Poll::Ready(()),
+            remaining_ns => self.schedule_wake(context, Duration::from_nanos(remaining_ns)),
+        }
+    }
+
+    fn schedule_wake<T>(&mut self, context: &mut Context<'_>, delay: Duration) -> Poll<T> {
+        self.0.as_mut().reset(Instant::now() + delay);
+        if self.0.as_mut().poll(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+}
+
+/// The bytes that were read from the socket and have not been delivered.
+#[derive(Default)]
+struct InFlightData {
+    buffers: VecDeque<Bytes>,
+    size_bytes: usize,
+}
+
+impl Buf for InFlightData {
+    fn remaining(&self) -> usize {
+        self.size_bytes
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.buffers.front().map_or(&[], |buffer| buffer)
+    }
+
+    fn advance(&mut self, mut count: usize) {
+        self.size_bytes -= count;
+        while let Some(buffer) = self.buffers.pop_front_if(|buffer| buffer.len() <= count) {
+            count -= buffer.len();
+        }
+        if let Some(buffer) = self.buffers.front_mut() {
+            buffer.advance(count);
+        }
+    }
+}
+
+struct Receiver {
+    read_buffer: BytesMut,
+    in_flight: InFlightData,
+    /// The undelivered size of the current segment.
+    segment_bytes: usize,
+    /// The arrival time of the current segment, or zero once it has passed.
+    arrival_ns: u64,
+    /// When the end of the socket was seen.
+    closed_at_ns: Option<u64>,
+    timer: Timer,
+}
+
+struct Sender {
+    /// The unwritten part of the current segment's header.
+    header: Vec<u8>,
+    /// The unwritten size of the current segment's data.
+    segment_bytes: usize,
+    /// When the caps have passed all earlier segments.
+    departure_ns: u64,
+    timer: Timer,
+}
+
+/// A socket with the latency, the caps and the cuts of one link.
+pub(crate) struct EmulatedStream {
+    socket: TcpStream,
+    network: Arc<EmulatedNetwork>,
+    remote: usize,
+    receiver: Receiver,
+    sender: Sender,
+}
+
+impl EmulatedStream {
+    pub(super) fn new(socket: TcpStream, network: Arc<EmulatedNetwork>, remote: usize) -> Self {
+        let receiver = Receiver {
+            read_buffer: BytesMut::new(),
+            in_flight: InFlightData::default(),
+            segment_bytes: 0,
+            arrival_ns: 0,
+            closed_at_ns: None,
+            timer: Timer::new(),
+        };
+        let sender = Sender {
+            header: Vec::new(),
+            segment_bytes: 0,
+            departure_ns: 0,
+            timer: Timer::new(),
+        };
+        Self {
+            socket,
+            network,
+            remote,
+            receiver,
+            sender,
+        }
+    }
+
+    /// Empties the socket, whose buffers are too small for the data in flight.
+    fn drain_socket(&mut self, context: &mut Context<'_>) {
+        let receiver = &mut self.receiver;
+        while receiver.closed_at_ns.is_none() && receiver.in_flight.size_bytes < MAX_IN_FLIGHT_BYTES
+        {
+            if receiver.read_buffer.capacity() < PACKET_BYTES {
+                // A connection with little traffic keeps a small buffer.
+                let is_busy = receiver.in_flight.size_bytes >= PACKET_BYTES;
+                receiver.read_buffer.reserve(if is_busy {
+                    READ_BUFFER_BYTES
+                } else {
+                    4 * PACKET_BYTES
+                });
+            }
+            match pin!(self.socket.read_buf(&mut receiver.read_buffer)).poll(context) {
+                Poll::Pending => return,
+                Poll::Ready(Ok(0) | Err(_)) => receiver.closed_at_ns = Some(get_clock_ns()),
+                Poll::Ready(Ok(read_bytes)) => {
+                    receiver.in_flight.size_bytes += read_bytes;
+                    receiver
+                        .in_flight
+                        .buffers
+                        .push_back(receiver.read_buffer.split().freeze());
+                }
+            }
+        }
+    }
+
+    /// The end of the stream is delayed like data, and does not cross a cut.
+    fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Some(closed_at_ns) = self.receiver.closed_at_ns else {
+            return Poll::Pending;
+        };
+        let inbound = self.network.get_conditions(self.remote).inbound;
+        if inbound.is_cut {
+            return self.receiver.timer.schedule_wake(context, POLL_INTERVAL);
+        }
+        self.receiver
+            .timer
+            .poll_deadline(context, closed_at_ns + inbound.latency.as_nanos() as u64)
+    }
+
+    /// Waits until a segment may start. A cut stalls the stream, as TCP does when it retransmits.
+    fn poll_send_window(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.network.get_conditions(self.remote).outbound.is_cut {
+            return self.sender.timer.schedule_wake(context, POLL_INTERVAL);
+        }
+        self.sender.timer.poll_deadline(
+            context,
+            self.sender.departure_ns.saturating_sub(SEND_AHEAD_NS),
+        )
+    }
+
+    fn start_segment(&mut self, available_bytes: usize) {
+        let path = self.network.get_conditions(self.remote).outbound;
+        let lowest_mbit = path
+            .bandwidths_mbit
+            .into_iter()
+            .flatten()
+            .fold(f64::INFINITY, f64::min);
+        let limit_bytes = ((lowest_mbit * SEGMENT_BYTES_PER_MBIT) as usize)
+            .clamp(PACKET_BYTES, MAX_SEGMENT_BYTES);
+        let segment_bytes = available_bytes.min(limit_bytes);
+        let now_ns = get_clock_ns();
+        let ends = (self.network.member, self.remote);
+        let reserved_ns =
+            self.network
+                .limiter
+                .reserve_bytes(ends, path.bandwidths_mbit, segment_bytes, now_ns);
+        let sender = &mut self.sender;
+        // As in fair queueing, a packet of an idle connection passes the backlog of the busy ones.
+        let sent_ns = if available_bytes <= PACKET_BYTES && sender.departure_ns <= now_ns {
+            now_ns + compute_transmission_ns(segment_bytes, lowest_mbit)
+        } else {
+            reserved_ns
+        };
+        sender.departure_ns = reserved_ns;
+        sender.segment_bytes = segment_bytes;
+        sender
+            .header
+            .put_u64_le(sent_ns + path.latency.as_nanos() as u64);
+        sender.header.put_u32_le(segment_bytes as u32);
+    }
+}
+
+impl AsyncRead for EmulatedStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        if this.receiver.segment_bytes == 0
+            || this.receiver.arrival_ns != 0
+            || this.receiver.in_flight.size_bytes == 0
+        {
+            this.drain_socket(context);
+        }
+        let receiver = &mut this.receiver;
+        if receiver.segment_bytes == 0 && receiver.in_flight.size_bytes >= SEGMENT_HEADER_BYTES {
+            receiver.arrival_ns = receiver.in_flight.get_u64_le();
+            receiver.segment_bytes = receiver.in_flight.get_u32_le() as usize;
+        }
+        let available_bytes = receiver.segment_bytes.min(receiver.in_flight.size_bytes);
+        if available_bytes == 0 {
+            return this.poll_end(context).map(Ok);
+        }
+        if receiver.arrival_ns != 0 {
+            ready!(receiver.timer.poll_deadline(
+                context,
+                receiver.arrival_ns.saturating_sub(TIMER_LATENESS_NS)
+            ));
+            receiver.arrival_ns = 0;
+        }
+        let delivered_bytes = available_bytes.min(output.remaining());
+        output.put((&mut receiver.in_flight).take(delivered_bytes));
+        receiver.segment_bytes -= delivered_bytes;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for EmulatedStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(data)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let this = self.get_mut();
+        let available_bytes = slices.iter().map(|slice| slice.len()).sum();
+        if available_bytes == 0 {
+            return Poll::Ready(Ok(0));
+        }
+        if this.sender.segment_bytes == 0 {
+            ready!(this.poll_send_window(context));
+            this.start_segment(available_bytes);
+        }
+        let sender = &mut this.sender;
+        loop {
+            let mut parts = vec![IoSlice::new(&sender.header)];
+            let mut remaining_bytes = sender.segment_bytes;
+            for slice in slices {
+                let part = &slice[..slice.len().min(remaining_bytes)];
+                remaining_bytes -= part.len();
+                parts.push(IoSlice::new(part));
+            }
+            let written_bytes =
+                ready!(Pin::new(&mut this.socket).poll_write_vectored(context, &parts))?;
+            let header_bytes = written_bytes.min(sender.header.len());
+            sender.header.drain(..header_bytes);
+            let data_bytes = written_bytes - header_bytes;
+            sender.segment_bytes -= data_bytes;
+            if data_bytes > 0 || written_bytes == 0 {
+                return Poll::Ready(Ok(data_bytes));
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    /// Waits for the send window, so that the caller chooses its next batch as late as possible.
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_mut().poll_send_window(context).map(Ok)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}

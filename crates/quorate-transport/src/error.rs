@@ -1,0 +1,71 @@
+//! Errors of endpoints and connections.
+
+use std::io;
+
+use crate::emulation::LinksError;
+
+/// The cause of an endpoint's failure to start.
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    /// The public half of `signing_key` is not in `member_keys`.
+    #[error("the identity key is not in the roster")]
+    UnknownKey,
+    /// A party endpoint was given the key of a member that runs no party.
+    #[error("the identity key belongs to an organization that has no party in the roster")]
+    NotParty,
+    /// `party_addresses` is longer than `member_keys`, or than a `PartySet`.
+    #[error("party_count {party_count} exceeds member_count {member_count} or the limit of 128")]
+    TooManyParties {
+        /// The length of `party_addresses`.
+        party_count: usize,
+        /// The length of `member_keys`.
+        member_count: usize,
+    },
+    /// The TLS library rejected the configuration.
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    /// The listener could not be registered with the runtime.
+    #[error("cannot use the listening socket: {0}")]
+    Listener(#[source] io::Error),
+    /// The link emulation could not start.
+    #[error(transparent)]
+    Links(#[from] LinksError),
+}
+
+/// The cause of the end of a connection or of a connection attempt.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ConnectionError {
+    /// The socket or TLS failed, or the remote end closed the connection.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The handshake took too long.
+    #[error("the handshake timed out")]
+    HandshakeTimeout,
+    /// Not even a keepalive arrived.
+    #[error("the link is silent")]
+    Silent,
+    /// The remote end broke the wire format or a limit.
+    #[error("protocol violation: {0}")]
+    Violation(&'static str),
+}
+
+impl ConnectionError {
+    /// Returns the cause if either end rejected the other's key, roster or version.
+    pub(crate) fn get_refusal_reason(&self) -> Option<&'static str> {
+        use rustls::AlertDescription::{AccessDenied, NoApplicationProtocol};
+        let Self::Io(error) = self else { return None };
+        match error.get_ref()?.downcast_ref()? {
+            rustls::Error::AlertReceived(NoApplicationProtocol)
+            | rustls::Error::NoApplicationProtocol => {
+                Some("the two ends have different roster fingerprints or transport versions")
+            }
+            rustls::Error::AlertReceived(AccessDenied) => {
+                Some("the remote end does not accept this identity key")
+            }
+            rustls::Error::InvalidCertificate(_) => {
+                Some("the key of the remote end does not match the roster")
+            }
+            _ => None,
+        }
+    }
+}

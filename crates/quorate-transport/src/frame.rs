@@ -1,0 +1,116 @@
+//! The frame header inside TLS: a kind byte and three little-endian `u32` fields.
+
+use bytes::{Buf, BufMut};
+
+use crate::config::MAX_MESSAGE_BYTES;
+use crate::error::ConnectionError;
+
+/// The size of an encoded [`Header`].
+pub(crate) const HEADER_BYTES: usize = 13;
+
+/// The largest payload of one frame.
+pub(crate) const MAX_CHUNK_BYTES: usize = 16 << 10;
+
+/// The number of messages that may be started and unfinished on one connection.
+pub(crate) const MAX_PARTIAL_MESSAGES: usize = 64;
+
+/// The limit on the summed sizes of those messages.
+pub(crate) const MAX_PARTIAL_BYTES: usize = MAX_MESSAGE_BYTES + (64 << 20);
+
+/// The start of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Header {
+    /// The next `chunk_bytes` of a message follow.
+    Chunk {
+        message_id: u32,
+        message_bytes: u32,
+        chunk_bytes: u32,
+    },
+    /// The receiver discards a partial message.
+    Abort { message_id: u32 },
+    /// Shows that the link works, and measures its round-trip time.
+    Keepalive(Keepalive),
+}
+
+/// Timestamps in wrapping microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Keepalive {
+    /// The sender's clock.
+    pub(crate) sent_at_us: u32,
+    /// The last `sent_at_us` that the sender received, plus the time since it arrived.
+    pub(crate) echo_us: Option<u32>,
+}
+
+impl Header {
+    /// Appends the encoding to `output`.
+    pub(crate) fn encode_into(self, output: &mut Vec<u8>) {
+        let (kind, fields) = match self {
+            Self::Chunk {
+                message_id,
+                message_bytes,
+                chunk_bytes,
+            } => (1, [message_id, message_bytes, chunk_bytes]),
+            Self::Abort { message_id } => (2, [message_id, 0, 0]),
+            Self::Keepalive(Keepalive {
+                sent_at_us,
+                echo_us,
+            }) => (
+                3,
+                [sent_at_us, echo_us.is_some().into(), echo_us.unwrap_or(0)],
+            ),
+        };
+        output.put_u8(kind);
+        for field in fields {
+            output.put_u32_le(field);
+        }
+    }
+
+    /// Decodes a header.
+    pub(crate) fn from_bytes(bytes: &[u8; HEADER_BYTES]) -> Result<Self, ConnectionError> {
+        let mut input = &bytes[..];
+        match (input.get_u8(), [(); 3].map(|()| input.get_u32_le())) {
+            (1, [message_id, message_bytes, chunk_bytes]) => Ok(Self::Chunk {
+                message_id,
+                message_bytes,
+                chunk_bytes,
+            }),
+            (2, [message_id, 0, 0]) => Ok(Self::Abort { message_id }),
+            (3, [sent_at_us, has_echo @ (0 | 1), echo_us]) => Ok(Self::Keepalive(Keepalive {
+                sent_at_us,
+                echo_us: (has_echo == 1).then_some(echo_us),
+            })),
+            _ => Err(ConnectionError::Violation("unknown frame header")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn headers_match_the_snapshot() {
+        let chunk = Header::Chunk {
+            message_id: 7,
+            message_bytes: 0x0102,
+            chunk_bytes: 3,
+        };
+        let keepalive = Header::Keepalive(Keepalive {
+            sent_at_us: 5,
+            echo_us: Some(9),
+        });
+        for (header, expected) in [
+            (chunk, [1, 7, 0, 0, 0, 2, 1, 0, 0, 3, 0, 0, 0]),
+            (
+                Header::Abort { message_id: 7 },
+                [2, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+            ),
+            (keepalive, [3, 5, 0, 0, 0, 1, 0, 0, 0, 9, 0, 0, 0]),
+        ] {
+            let mut encoded = Vec::new();
+            header.encode_into(&mut encoded);
+            assert_eq!(encoded, expected);
+            assert_eq!(Header::from_bytes(&expected).unwrap(), header);
+        }
+    }
+}

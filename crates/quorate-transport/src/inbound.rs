@@ -1,0 +1,54 @@
+//! Backpressure on received messages.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The size of the messages of one kind of connection that may wait for the application.
+const INBOUND_BUDGET_BYTES: usize = 128 << 20;
+
+/// The memory charged for a message beside its payload, which bounds the message count.
+const MESSAGE_OVERHEAD_BYTES: usize = 1024;
+
+/// A received message. It counts against the endpoint's inbound budget until it is unwrapped or
+/// dropped, and connections stop reading while that budget is exhausted.
+pub struct InboundFrame {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl InboundFrame {
+    /// Returns the message and releases its share of the budget.
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes
+    }
+}
+
+impl fmt::Debug for InboundFrame {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "InboundFrame({} bytes)", self.bytes.len())
+    }
+}
+
+/// The budget that the connections of one kind share.
+pub(crate) struct InboundBudget(Arc<Semaphore>);
+
+impl Default for InboundBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(INBOUND_BUDGET_BYTES)))
+    }
+}
+
+impl InboundBudget {
+    /// Waits until the budget has room for `bytes`. A larger message takes the whole budget.
+    pub(crate) async fn admit_message(&self, bytes: Bytes) -> InboundFrame {
+        let cost_bytes = (bytes.len() + MESSAGE_OVERHEAD_BYTES).min(INBOUND_BUDGET_BYTES);
+        let permit = self.0.clone().acquire_many_owned(cost_bytes as u32).await;
+        InboundFrame {
+            bytes,
+            _permit: permit.expect("the semaphore is never closed"),
+        }
+    }
+}

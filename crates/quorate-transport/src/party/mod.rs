@@ -1,0 +1,236 @@
+//! The endpoint of a party: connections to its peers, and from clients.
+
+mod clients;
+mod peer;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::action::Delivery;
+use quorate_protocol::ids::{ClientId, PartyId, PartySet};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::DropGuard;
+
+use self::clients::Clients;
+use self::peer::Peer;
+use crate::channel::Traffic;
+use crate::config::TransportConfig;
+use crate::connector::Connector;
+use crate::error::TransportError;
+use crate::inbound::{InboundBudget, InboundFrame};
+use crate::tls::{ConnectionKind, Lane};
+
+/// The number of accepted sockets that may be unauthenticated, and the length of the accept queue.
+const MAX_PENDING_HANDSHAKES: usize = 2048;
+
+/// The pause after a failed `accept`, which usually means that no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// An event of a [`PartyEndpoint`].
+#[derive(Debug)]
+pub enum PartyEvent {
+    /// A peer sent a message.
+    Message {
+        /// The sender.
+        from: PartyId,
+        /// The message.
+        frame: InboundFrame,
+    },
+    /// Both connections to a peer are ready, or one is lost. In both cases, earlier messages in either
+    /// direction may be lost. `is_connected` repeats as true when a connection is replaced.
+    ConnectionChange {
+        /// The peer.
+        peer: PartyId,
+        /// Whether both connections are ready.
+        is_connected: bool,
+    },
+    /// A client sent a message.
+    Request {
+        /// The connection.
+        client: ClientId,
+        /// The message.
+        frame: InboundFrame,
+    },
+    /// A client's connection ended. This is its last event.
+    ClientClosed(ClientId),
+}
+
+/// The state of the connections to one peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PeerStatus {
+    /// Whether both connections are ready.
+    pub is_connected: bool,
+    /// The recent round-trip time of the control connection.
+    pub round_trip_time: Option<Duration>,
+    /// The size of the messages that wait to be sent.
+    pub queued_bytes: usize,
+    /// The traffic since the endpoint started.
+    pub traffic: Traffic,
+}
+
+/// The connections of one party. Its methods never block, and may be called from any thread.
+/// Dropping the endpoint closes the connections and the listener.
+pub struct PartyEndpoint {
+    shared: Arc<PartyState>,
+    _shutdown: DropGuard,
+}
+
+struct PartyState {
+    connector: Connector,
+    /// Indexed by party. The entry of this party never connects.
+    peers: Vec<Peer>,
+    /// Indexed by lane, so that bulk messages cannot block control messages.
+    peer_budgets: [InboundBudget; 2],
+    clients: Clients,
+    handle_event: Box<dyn Fn(PartyEvent) + Send + Sync>,
+}
+
+impl PartyEndpoint {
+    /// Starts to accept on `listener` and to dial every peer. Must be called inside a tokio runtime.
+    ///
+    /// `handle_event` runs on the runtime's threads and must not block. It can push to an unbounded
+    /// channel, because [`InboundFrame`] applies backpressure.
+    pub fn start(
+        config: TransportConfig,
+        listener: std::net::TcpListener,
+        handle_event: impl Fn(PartyEvent) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        let (connector, shutdown) = Connector::new(config)?;
+        let peers: Vec<Peer> = connector.get_parties().map(Peer::new).collect();
+        let own_index = usize::from(connector.member.0);
+        if own_index >= peers.len() {
+            return Err(TransportError::NotParty);
+        }
+        let listener = register_listener(listener).map_err(TransportError::Listener)?;
+        let shared = Arc::new(PartyState {
+            connector,
+            peers,
+            peer_budgets: Default::default(),
+            clients: Clients::default(),
+            handle_event: Box::new(handle_event),
+        });
+        shared
+            .connector
+            .spawn_task(shared.clone().accept_sockets(listener));
+        for party in shared
+            .connector
+            .get_parties()
+            .filter(|party| party.to_index() != own_index)
+        {
+            for lane in [Lane::Control, Lane::Bulk] {
+                let state = shared.clone();
+                shared.connector.spawn_task(async move {
+                    state.peers[party.to_index()]
+                        .maintain_lane(&state, lane)
+                        .await;
+                });
+            }
+        }
+        Ok(Self {
+            shared,
+            _shutdown: shutdown,
+        })
+    }
+
+    /// Queues the concatenation of `pieces` for those of `receivers` that have a connection.
+    pub fn send_message(&self, receivers: PartySet, pieces: &[Bytes], delivery: Delivery) {
+        let lane = match delivery {
+            Delivery::Control => Lane::Control,
+            Delivery::Bulk { .. } => Lane::Bulk,
+        };
+        for peer in self.select_peers(receivers) {
+            peer.get_channel(lane)
+                .push_message(pieces.to_vec(), delivery);
+        }
+    }
+
+    /// Drops the queued messages, started or not, whose tag has `group` and a sequence in `sequences`.
+    pub fn cancel_sends(&self, receivers: PartySet, group: u64, sequences: Range<u64>) {
+        for peer in self.select_peers(receivers) {
+            peer.get_channel(Lane::Bulk)
+                .cancel_messages(group, &sequences);
+        }
+    }
+
+    /// Queues a message after the earlier responses to `client`, if it is still connected.
+    pub fn send_response(&self, client: ClientId, pieces: Vec<Bytes>) {
+        self.shared.clients.send_response(client, pieces);
+    }
+
+    /// Returns the state of the connections to `peer`.
+    pub fn get_peer_status(&self, peer: PartyId) -> PeerStatus {
+        self.shared
+            .peers
+            .get(peer.to_index())
+            .map(Peer::get_status)
+            .unwrap_or_default()
+    }
+
+    /// Returns the traffic with all peers and clients.
+    pub fn get_traffic(&self) -> Traffic {
+        let peer_traffic = self.shared.peers.iter().map(Peer::get_traffic);
+        peer_traffic
+            .chain([self.shared.clients.get_traffic()])
+            .sum()
+    }
+
+    fn select_peers(&self, parties: PartySet) -> impl Iterator<Item = &Peer> {
+        parties
+            .iter()
+            .filter_map(|party| self.shared.peers.get(party.to_index()))
+    }
+}
+
+fn register_listener(listener: std::net::TcpListener) -> std::io::Result<TcpListener> {
+    // The standard library's backlog of 128 overflows when 99 peers dial twice each.
+    socket2::SockRef::from(&listener).listen(MAX_PENDING_HANDSHAKES as i32)?;
+    listener.set_nonblocking(true)?;
+    TcpListener::from_std(listener)
+}
+
+impl PartyState {
+    async fn accept_sockets(self: Arc<Self>, listener: TcpListener) {
+        let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+        while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((socket, _)) => self
+                    .connector
+                    .spawn_task(self.clone().serve_socket(socket, permit)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn serve_socket(self: Arc<Self>, socket: TcpStream, permit: OwnedSemaphorePermit) {
+        let address = socket.peer_addr().ok();
+        let handshake = self.connector.accept_socket(socket).await;
+        drop(permit);
+        match handshake {
+            Ok((stream, member, ConnectionKind::Client)) => {
+                self.clients.serve_connection(&self, member, stream).await;
+            }
+            Ok((stream, member, ConnectionKind::Party(lane))) => {
+                match self.peers.get(usize::from(member.0)) {
+                    Some(peer) if member != self.connector.member => {
+                        peer.serve_connection(&self, lane, member, stream).await;
+                    }
+                    _ => tracing::warn!(
+                        ?address,
+                        member = member.0,
+                        "refused a member that is not a peer"
+                    ),
+                }
+            }
+            Err(error) => match error.get_refusal_reason() {
+                Some(reason) => tracing::warn!(?address, reason, "refused a connection"),
+                None => tracing::debug!(?address, %error, "handshake failed"),
+            },
+        }
+    }
+}
