@@ -106,15 +106,21 @@ impl Bundle {
             return Err(PrssError::TooManyParties(parameters.party_count).into());
         }
         let context = compute_seed_context(roster, bank, binding);
-        let (sealed, seeds) = SealedSeeds::generate(roster, &list_subsets(parameters), context, random)?;
+        let (sealed, seeds) =
+            SealedSeeds::generate(roster, &list_subsets(parameters), context, random)?;
         let dealer = PrssDealer::new(parameters, &seeds)?;
         let parts: Vec<Bytes> = (layout.iter().zip(values).zip(0..))
-            .map(|((part, values), stream)| mask_input(part.kind, values.as_ref(), &dealer, stream).into())
+            .map(|((part, values), stream)| {
+                mask_input(part.kind, values.as_ref(), &dealer, stream).into()
+            })
             .collect();
-        let descriptors = layout.iter().zip(&parts).map(|(&layout, part)| PartDescriptor {
-            digest: Digest::from_bytes(part),
-            layout,
-        });
+        let descriptors = layout
+            .iter()
+            .zip(&parts)
+            .map(|(&layout, part)| PartDescriptor {
+                digest: Digest::from_bytes(part),
+                layout,
+            });
         let header = BundleHeader {
             binding,
             parts: descriptors.collect(),
@@ -216,12 +222,16 @@ impl OpenedBundle {
     ///
     /// `masked` is the content that the part's digest names; it is not hashed again here.
     pub fn open_part(&self, index: usize, masked: Bytes) -> Result<InputShares, BundleError> {
-        let layout = self.parts.get(index).ok_or(BundleError::WrongLayout)?.layout;
+        let layout = self
+            .parts
+            .get(index)
+            .ok_or(BundleError::WrongLayout)?
+            .layout;
         if masked.len() != layout.get_size_bytes() {
             return Err(BundleError::WrongLayout);
         }
-        let keys = PrssKeys::clone(&self.keys);
-Ok(InputShares::new(layout.kind, masked, keys, index as u64))
+        let keys = Arc::clone(&self.keys);
+        Ok(InputShares::new(layout.kind, masked, keys, index as u64))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The party state machine, with no sockets, clock or disk.
 
 pub mod action;
+pub mod bundle;
 pub mod context;
 pub mod directory;
 pub mod engine;

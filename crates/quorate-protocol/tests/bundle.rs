@@ -1,0 +1,121 @@
+//! Input bundles from the bank's client to the parties' shares.
+
+use quorate_circuit::{InputKind, InputPart};
+use quorate_math::{Field, PRIME_MODULUS, SharingParameters, pack_bits, reconstruct_checked};
+use quorate_protocol::bundle::{Bundle, BundleError, VerifiedHeader};
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::{Digest, PartyId};
+use quorate_protocol::roster::Roster;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+const BANK: PartyId = PartyId(2);
+const BINDING: Digest = Digest([1; 32]);
+const BITS: InputPart = InputPart {
+    kind: InputKind::Bits,
+    length: 256,
+};
+const LAYOUT: [InputPart; 3] = [
+    BITS,
+    BITS,
+    InputPart {
+        kind: InputKind::Integers,
+        length: 3,
+    },
+];
+
+fn get_values() -> [Vec<u8>; 3] {
+    let integers = Field::Prime.encode_elements(&[0, 5, PRIME_MODULUS - 1]);
+    [vec![0xa5; 32], vec![0xa5; 32], integers]
+}
+
+fn create_bundle() -> (Roster, Vec<Identity>, Bundle) {
+    let mut random = ChaCha20Rng::seed_from_u64(1);
+    let parameters = SharingParameters::new(11, 3).expect("the parameters are allowed");
+    let (roster, identities) = Roster::generate(parameters, &mut random);
+    let identity = &identities[BANK.to_index()];
+    let bundle = Bundle::create(
+        &roster,
+        identity,
+        BANK,
+        BINDING,
+        &LAYOUT,
+        &get_values(),
+        &mut random,
+    );
+    (
+        roster,
+        identities,
+        bundle.expect("the values fit the layout"),
+    )
+}
+
+#[test]
+fn the_shares_of_all_parties_are_a_sharing_of_the_input() {
+    let (roster, identities, bundle) = create_bundle();
+    let header =
+        VerifiedHeader::decode(&bundle.encode_header(), &roster, BANK, BINDING, &LAYOUT).unwrap();
+    for (index, layout) in LAYOUT.iter().enumerate() {
+        let is_bits = layout.kind == InputKind::Bits;
+        let field = if is_bits { Field::Binary } else { Field::Prime };
+        let compute_shares = |party: PartyId| {
+            let opened = header
+                .open(&roster, &identities[party.to_index()], party)
+                .unwrap();
+            let part = opened
+                .open_part(index, bundle.parts[index].clone())
+                .unwrap();
+            let mut shares = vec![0; layout.length * field.get_element_size_bytes()];
+            part.write_shares(0, &mut shares);
+            shares
+        };
+        let shares: Vec<_> = roster.get_parties().iter().map(compute_shares).collect();
+        let shares: Vec<_> = shares.iter().map(Vec::as_slice).enumerate().collect();
+        let mut actual = reconstruct_checked(field, 3, &shares).unwrap();
+        if is_bits {
+            let bits = std::mem::replace(&mut actual, vec![0; layout.get_size_bytes()]);
+            pack_bits(&mut actual, &bits);
+        }
+        assert_eq!(actual, get_values()[index]);
+    }
+}
+
+#[test]
+fn equal_parts_get_different_masks() {
+    let (_, _, bundle) = create_bundle();
+    assert_ne!(bundle.parts[0], bundle.parts[1]);
+    assert_ne!(bundle.parts[0], get_values()[0]);
+}
+
+#[test]
+fn a_header_is_refused_for_another_bank_binding_or_layout() {
+    let (roster, _, bundle) = create_bundle();
+    let header = bundle.encode_header();
+    let get_error = |bank, binding, layout| {
+        VerifiedHeader::decode(&header, &roster, bank, binding, layout).err()
+    };
+    assert_eq!(get_error(BANK, BINDING, &LAYOUT), None);
+    assert_eq!(
+        get_error(PartyId(0), BINDING, &LAYOUT),
+        Some(BundleError::WrongSigner(PartyId(0)))
+    );
+    assert_eq!(
+        get_error(BANK, Digest::default(), &LAYOUT),
+        Some(BundleError::WrongBinding)
+    );
+    assert_eq!(
+        get_error(BANK, BINDING, &LAYOUT[..2]),
+        Some(BundleError::WrongLayout)
+    );
+}
+
+#[test]
+fn a_corrupted_header_is_refused() {
+    let (roster, _, bundle) = create_bundle();
+    let header = bundle.encode_header();
+    for index in (0..header.len()).step_by(97) {
+        let mut corrupted = header.to_vec();
+        corrupted[index] ^= 1;
+        assert!(VerifiedHeader::decode(&corrupted, &roster, BANK, BINDING, &LAYOUT).is_err());
+    }
+}
