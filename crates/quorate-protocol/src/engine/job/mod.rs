@@ -159,7 +159,12 @@ impl Job {
         self.follow_attempt(context, shared, attempt);
         let outcome = match body {
             Body::Snapshot => {
-                return self.verify_snapshot(context, shared, SnapshotSource::Peer(sender), payload);
+                return self.verify_snapshot(
+                    context,
+                    shared,
+                    SnapshotSource::Peer(sender),
+                    payload,
+                );
             }
             Body::RequestSnapshot => return self.serve_snapshot(sender),
             _ if attempt != self.attempt => return,

@@ -1,0 +1,62 @@
+//! P1: every result is the cleartext result of inputs that may be in the plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_protocol::ids::PartyId;
+
+use super::Oracle;
+use super::job_record::{JobRecord, Jobs, SubmissionRecord};
+use crate::history::{InputSeed, SubmitOutcome};
+
+pub(super) fn check_jobs(jobs: &Jobs, oracle: &impl Oracle) -> Vec<String> {
+    let mut violations = Vec::new();
+    for (id, job) in jobs {
+        for &(banks, output) in &job.results {
+            let is_correct = |inputs: &_| oracle.compute_output(id, inputs) == output;
+            if !has_matching_inputs(job, banks, &mut BTreeMap::new(), &is_correct) {
+                violations.push(format!(
+                    "job {id}: output {output:?} is not the result of any admissible inputs of {banks:?}"
+                ));
+            }
+        }
+    }
+    violations
+}
+
+/// Tries every way to extend `chosen` with one admissible input for each of `banks`.
+fn has_matching_inputs(
+    job: &JobRecord,
+    banks: &[PartyId],
+    chosen: &mut BTreeMap<PartyId, InputSeed>,
+    is_correct: &impl Fn(&BTreeMap<PartyId, InputSeed>) -> bool,
+) -> bool {
+    let Some((&bank, remaining)) = banks.split_first() else {
+        return is_correct(chosen);
+    };
+    list_admissible_inputs(job, bank).into_iter().any(|input| {
+        chosen.insert(bank, input);
+        has_matching_inputs(job, remaining, chosen, is_correct)
+    })
+}
+
+/// An input is admissible unless it was refused, or cannot have taken effect after a saved one.
+fn list_admissible_inputs(job: &JobRecord, bank: PartyId) -> BTreeSet<InputSeed> {
+    let records = || {
+        job.submissions
+            .values()
+            .filter(|record| record.submission.bank == bank)
+    };
+    let is_superseded = |record: &SubmissionRecord| {
+        records().any(|saved| {
+            let is_earlier =
+                record.outcome == SubmitOutcome::Saved && record.ended_at < saved.started_at;
+            saved.outcome == SubmitOutcome::Saved
+                && saved.submission.input != record.submission.input
+                && (is_earlier || !record.submission.is_replacement)
+        })
+    };
+    records()
+        .filter(|record| record.outcome != SubmitOutcome::Refused && !is_superseded(record))
+        .map(|record| record.submission.input)
+        .collect()
+}

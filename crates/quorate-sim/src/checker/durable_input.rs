@@ -1,0 +1,44 @@
+//! P2: a saved input is durable at 2t+1 parties, and is not lost.
+
+use super::availability::has_fault;
+use super::job_record::Jobs;
+use crate::history::{EventKind, FaultKind, History};
+
+pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
+    let quorum_size = history.parameters.get_quorum_size();
+    let mut violations = Vec::new();
+    for event in &history.events {
+        if let EventKind::InputInspected {
+            job,
+            bank,
+            durable_count,
+        } = &event.kind
+            && *durable_count < quorum_size
+        {
+            violations.push(format!(
+                "job {job}: the input of {bank} was reported as saved with {durable_count} durable copies; expected {quorum_size}"
+            ));
+        }
+    }
+    // A job fails after a bounded number of attempts that compute on corrupted values.
+    let may_exhaust_attempts = has_fault(history, &[FaultKind::CorruptedMemory]);
+    for (id, job) in jobs {
+        let saved_times = job.get_saved_times();
+        for (banks, _) in &job.results {
+            let missing = saved_times.keys().filter(|bank| !banks.contains(bank));
+            violations.extend(
+                missing.map(|bank| format!("job {id}: the result omits the saved input of {bank}")),
+            );
+        }
+        if let Some(reason) = job.failure
+            && saved_times.len() >= history.parameters.threshold + 2
+            && !may_exhaust_attempts
+        {
+            violations.push(format!(
+                "job {id} failed with {} saved inputs: {reason}",
+                saved_times.len()
+            ));
+        }
+    }
+    violations
+}

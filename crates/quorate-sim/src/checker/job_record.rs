@@ -1,0 +1,121 @@
+//! The events of a history, grouped by job.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quorate_protocol::ids::{Digest, PartyId};
+
+use crate::history::{EventKind, History, Submission, SubmitOutcome};
+
+pub(super) type Jobs<'a> = BTreeMap<&'a str, JobRecord<'a>>;
+
+#[derive(Default)]
+pub(super) struct JobRecord<'a> {
+    pub created_at: Option<Duration>,
+    pub deadline: Duration,
+    pub no_fault_time: Option<Duration>,
+    /// By submission ID.
+    pub submissions: BTreeMap<u64, SubmissionRecord<'a>>,
+    /// The distinct pairs of included banks and output.
+    pub results: BTreeSet<(&'a [PartyId], Digest)>,
+    pub failure: Option<&'a str>,
+    /// When the first result or failure reached a client.
+    pub ended_at: Option<Duration>,
+}
+
+pub(super) struct SubmissionRecord<'a> {
+    pub submission: &'a Submission,
+    pub started_at: Duration,
+    pub ended_at: Duration,
+    pub outcome: SubmitOutcome,
+}
+
+impl JobRecord<'_> {
+    /// Returns when each bank was first told that its input is saved.
+    pub fn get_saved_times(&self) -> BTreeMap<PartyId, Duration> {
+        let mut times = BTreeMap::new();
+        for record in self.submissions.values() {
+            if record.outcome == SubmitOutcome::Saved {
+                let time = times
+                    .entry(record.submission.bank)
+                    .or_insert(record.ended_at);
+                *time = record.ended_at.min(*time);
+            }
+        }
+        times
+    }
+
+    /// Returns when the job was both due and awaited, if it was created.
+    pub fn get_due_time(&self, bank_count: usize) -> Option<Duration> {
+        let saved_times = self.get_saved_times();
+        let due_at = match saved_times.values().max() {
+            Some(&last) if saved_times.len() == bank_count => last.min(self.deadline),
+            _ => self.deadline,
+        };
+        Some(due_at.max(self.created_at?))
+    }
+}
+
+pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
+    let mut jobs = Jobs::new();
+    for event in &history.events {
+        match &event.kind {
+            EventKind::JobCreated {
+                job,
+                deadline,
+                no_fault_time,
+            } => {
+                let record = jobs.entry(job).or_default();
+                record.created_at.get_or_insert(event.time);
+                record.deadline = *deadline;
+                record.no_fault_time = *no_fault_time;
+            }
+            EventKind::SubmitStarted(submission) => {
+                let record = SubmissionRecord {
+                    submission,
+                    started_at: event.time,
+                    ended_at: Duration::MAX,
+                    outcome: SubmitOutcome::Unknown,
+                };
+                let job = jobs.entry(&submission.job).or_default();
+                job.submissions.insert(submission.id, record);
+            }
+            EventKind::SubmitEnded(submission, outcome) => {
+                let job = jobs.entry(&submission.job).or_default();
+                if let Some(record) = job.submissions.get_mut(&submission.id) {
+                    record.ended_at = event.time;
+                    record.outcome = *outcome;
+                }
+            }
+            EventKind::ResultReceived {
+                job,
+                included_banks,
+                output,
+                ..
+            } => {
+                let record = jobs.entry(job).or_default();
+                record.results.insert((included_banks, *output));
+                record.ended_at.get_or_insert(event.time);
+            }
+            EventKind::JobFailed { job, reason } => {
+                let record = jobs.entry(job).or_default();
+                record.failure = Some(reason);
+                record.ended_at.get_or_insert(event.time);
+            }
+            _ => {}
+        }
+    }
+    jobs
+}
+
+/// Returns the time from due to result of each job that has a result.
+pub fn measure_job_times(history: &History) -> BTreeMap<String, Duration> {
+    collect_jobs(history)
+        .into_iter()
+        .filter(|(_, job)| !job.results.is_empty())
+        .filter_map(|(id, job)| {
+            let due_at = job.get_due_time(history.parameters.party_count)?;
+            Some((id.to_owned(), job.ended_at?.saturating_sub(due_at)))
+        })
+        .collect()
+}

@@ -1,0 +1,83 @@
+//! Tests a [`History`] against the promises, with one module per promise or invariant.
+
+mod availability;
+mod correct_output;
+mod durable_input;
+mod job_record;
+mod privacy;
+mod resumption;
+mod single_result;
+mod timeliness;
+mod unique_mask;
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::ids::{Digest, PartyId};
+use serde::Serialize;
+
+use crate::history::{History, InputSeed};
+pub use job_record::measure_job_times;
+pub use resumption::RESUME_TIMEOUT;
+
+/// Computes results in cleartext, independently of the product.
+pub trait Oracle {
+    /// Returns the digest of the correct output of `job` on exactly these `inputs`.
+    fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest;
+}
+
+/// A promise or invariant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Property {
+    /// P1: an output is correct or never released.
+    CorrectOutput,
+    /// P1: a job ID releases at most one result.
+    SingleResult,
+    /// P2: a saved input is durable at 2t+1 parties and is in the result.
+    DurableInput,
+    /// P3: with a responsive quorum, a job takes at most 3 times its no-fault time.
+    Timeliness,
+    /// P4: a job resumes from its committed layer within 30 seconds of quorum returning.
+    Resumption,
+    /// P5: parties hold no cleartext, and only recipients get a result.
+    Privacy,
+    /// One mask covers one value.
+    UniqueMask,
+}
+
+/// A place where a history breaks a property.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("{property:?}: {description}")]
+pub struct Violation {
+    /// What was broken.
+    pub property: Property,
+    /// The job and the values that show it.
+    pub description: String,
+}
+
+/// Runs all checkers. An empty result means that every promise was kept.
+pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> {
+    let jobs = job_record::collect_jobs(history);
+    [
+        (
+            Property::CorrectOutput,
+            correct_output::check_jobs(&jobs, oracle),
+        ),
+        (Property::SingleResult, single_result::check_jobs(&jobs)),
+        (
+            Property::DurableInput,
+            durable_input::check_jobs(history, &jobs),
+        ),
+        (Property::Timeliness, timeliness::check_jobs(history, &jobs)),
+        (Property::Resumption, resumption::check_jobs(history, &jobs)),
+        (Property::Privacy, privacy::check_events(history)),
+        (Property::UniqueMask, unique_mask::check_events(history)),
+    ]
+    .into_iter()
+    .flat_map(|(property, descriptions)| {
+        descriptions.into_iter().map(move |description| Violation {
+            property,
+            description,
+        })
+    })
+    .collect()
+}

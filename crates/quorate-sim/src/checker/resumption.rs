@@ -1,0 +1,70 @@
+//! P4: a job resumes from its committed layer within 30 seconds of quorum returning.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::availability::{has_fault, list_quorum_periods};
+use super::job_record::Jobs;
+use super::timeliness::MAX_SLOWDOWN;
+use crate::history::{EventKind, FaultKind, History};
+
+/// The time within which a paused job resumes.
+pub const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
+    let periods = list_quorum_periods(history, Duration::ZERO);
+    let mut violations = check_committed_layers(history);
+    for (id, job) in jobs {
+        let Some(due_at) = job.get_due_time(history.parameters.party_count) else {
+            continue;
+        };
+        let allowance = RESUME_TIMEOUT + job.no_fault_time.unwrap_or_default() * MAX_SLOWDOWN;
+        let limit = periods.iter().find_map(|period| {
+            Some(period.start.max(due_at) + allowance).filter(|&limit| limit <= period.end)
+        });
+        match (job.ended_at, limit) {
+            (None, _) => violations.push(format!("job {id} was due at {due_at:?} and never ended")),
+            (Some(ended_at), Some(limit)) if ended_at > limit => violations.push(format!(
+                "job {id} was due and had a quorum from {:?}, but ended at {ended_at:?}",
+                limit - allowance
+            )),
+            _ => {}
+        }
+    }
+    violations
+}
+
+/// Two quorums intersect, so a later status shows at least the layer that an earlier one
+/// reported as committed, unless the common parties' disks were damaged.
+fn check_committed_layers(history: &History) -> Vec<String> {
+    use FaultKind::{CorruptedDisk, CorruptedMemory, LostDisk, RestoredDisk};
+    if has_fault(
+        history,
+        &[LostDisk, RestoredDisk, CorruptedDisk, CorruptedMemory],
+    ) {
+        return Vec::new();
+    }
+    let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();
+    let mut violations = Vec::new();
+    for event in &history.events {
+        if let EventKind::StatusReceived {
+            job,
+            requested_at,
+            layer,
+            committed_layer,
+        } = &event.kind
+        {
+            let first_seen = commits.entry(job).or_default();
+            let mut later_layers = first_seen.range(layer + 1..);
+            if let Some((committed, _)) = later_layers.find(|(_, seen_at)| *seen_at < requested_at)
+            {
+                violations.push(format!(
+                    "job {job} was at layer {layer} at {:?}, after layer {committed} was committed",
+                    event.time
+                ));
+            }
+            first_seen.entry(*committed_layer).or_insert(event.time);
+        }
+    }
+    violations
+}

@@ -1,0 +1,174 @@
+//! The record of a run: what clients sent and received, and which faults were injected.
+//!
+//! The simulator and the fault tests on real processes write the same format.
+
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_protocol::ids::{Digest, PartyId};
+use serde::{Deserialize, Serialize};
+
+/// Everything that the checkers know about one run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The size and threshold of the cluster.
+    pub parameters: SharingParameters,
+    /// For P3, a party counts as still recovering for this long after its fault ends.
+    pub recovery_time: Duration,
+    /// The events in time order. The last one is [`EventKind::RunEnded`].
+    pub events: Vec<Event>,
+}
+
+/// One observation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// The time since the start of the run.
+    pub time: Duration,
+    /// What was observed.
+    pub kind: EventKind,
+}
+
+/// Names the values that a bank submits. The [`crate::checker::Oracle`] regenerates them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct InputSeed(pub u64);
+
+/// What was observed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EventKind {
+    /// The creation of a job succeeded. From here on its recipient waits for the result.
+    JobCreated {
+        /// The job ID.
+        job: String,
+        /// The job's deadline, as a time since the start of the run.
+        deadline: Duration,
+        /// The time from due to result under the same load without faults. P3 needs it.
+        no_fault_time: Option<Duration>,
+    },
+    /// A client began a submission. One that never ends has an unknown outcome.
+    SubmitStarted(Submission),
+    /// A submission returned.
+    SubmitEnded(Submission, SubmitOutcome),
+    /// The disks were inspected at the moment when an input was reported as saved.
+    InputInspected {
+        /// The job ID.
+        job: String,
+        /// The bank that submitted.
+        bank: PartyId,
+        /// The number of parties that have made the whole input durable.
+        durable_count: usize,
+    },
+    /// A status request was answered by a quorum.
+    StatusReceived {
+        /// The job ID.
+        job: String,
+        /// When the request was sent.
+        requested_at: Duration,
+        /// The reported layer.
+        layer: u64,
+        /// The reported committed layer.
+        committed_layer: u64,
+    },
+    /// A client accepted a result.
+    ResultReceived {
+        /// The job ID.
+        job: String,
+        /// Whether the job names the client's organization as a recipient.
+        is_recipient: bool,
+        /// The banks that the result claims to include, in ascending order.
+        included_banks: Vec<PartyId>,
+        /// The digest of the output, computed like that of the oracle.
+        output: Digest,
+    },
+    /// A client was told that the job failed.
+    JobFailed {
+        /// The job ID.
+        job: String,
+        /// The reported cause.
+        reason: String,
+    },
+    /// A value that is meant to have a fresh mask was stored or sent.
+    MaskedValueSeen {
+        /// Identifies the value. Copies and retransmissions have the same label.
+        label: String,
+        /// Its first 16 bytes.
+        prefix: [u8; 16],
+    },
+    /// A party's disk, log or traffic holds a planted cleartext amount.
+    CleartextFound {
+        /// Where it was found.
+        location: String,
+    },
+    /// A fault began.
+    FaultStarted {
+        /// Unique within the history.
+        id: u64,
+        /// What was done.
+        kind: FaultKind,
+        /// The parties that count as unresponsive because of it. For a cut link, one end.
+        parties: Vec<PartyId>,
+    },
+    /// A fault was undone: the party was restarted or resumed, or the link was healed.
+    FaultEnded {
+        /// The ID of the [`EventKind::FaultStarted`] event.
+        id: u64,
+    },
+    /// Recording stopped.
+    RunEnded,
+}
+
+/// One run of `input submit`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Unique within the history.
+    pub id: u64,
+    /// The job ID.
+    pub job: String,
+    /// The bank that submits.
+    pub bank: PartyId,
+    /// The values.
+    pub input: InputSeed,
+    /// Whether it may replace an earlier input.
+    pub is_replacement: bool,
+}
+
+/// How a submission ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SubmitOutcome {
+    /// Exit status 0.
+    Saved,
+    /// Exit status 1 or 2.
+    Refused,
+    /// Exit status 3, or the client died.
+    Unknown,
+}
+
+/// The kinds of injected faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FaultKind {
+    /// The process is killed.
+    Kill,
+    /// The process is killed, and writes that were not synced are lost or torn.
+    PowerLoss,
+    /// The process is paused.
+    Freeze,
+    /// The parties cannot talk to the others.
+    Partition,
+    /// One link is cut in both directions.
+    LinkCut,
+    /// What the party sends is dropped.
+    OneWayCut,
+    /// The party's links are slow.
+    SlowLink,
+    /// The party's disk is slow.
+    SlowDisk,
+    /// The party's disk refuses writes.
+    FullDisk,
+    /// The party is stopped and its data is deleted.
+    LostDisk,
+    /// The party is stopped and its data is replaced by an older copy.
+    RestoredDisk,
+    /// Stored files of the party are corrupted.
+    CorruptedDisk,
+    /// Shares, checkpoints or inputs that the party holds or sends are corrupted.
+    CorruptedMemory,
+}
