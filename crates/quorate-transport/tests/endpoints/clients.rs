@@ -1,0 +1,125 @@
+//! Connections from clients.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::ids::{ClientId, Digest, MemberId, PartyId};
+use quorate_transport::{ClientEndpoint, ClientEvent, PartyEvent, TransportConfig};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::harness::{Cluster, Party, create_key, wait_for_event};
+
+async fn wait_for_connection(events: &mut UnboundedReceiver<ClientEvent>) {
+    wait_for_event(events, |event| {
+        matches!(event, ClientEvent::Connected(PartyId(0))).then_some(())
+    })
+    .await;
+}
+
+async fn receive_request(party: &mut Party) -> (ClientId, Bytes) {
+    wait_for_event(&mut party.events, |event| match event {
+        PartyEvent::Request { client, frame } => Some((client, frame.into_bytes())),
+        _ => None,
+    })
+    .await
+}
+
+/// Returns the reason for which a client with `config` is refused.
+async fn wait_for_refusal(config: TransportConfig) -> String {
+    let (client, mut events) = ClientEndpoint::start(config).expect("a valid configuration");
+    wait_for_event(&mut events, |event| match event {
+        ClientEvent::Refused { reason, .. } => Some(reason),
+        _ => {
+            client.send_request(PartyId(0), vec!["request".into()]);
+            None
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn requests_name_their_member_and_get_responses() {
+    let cluster = Cluster::new(1);
+    let mut party = cluster.start_party(0);
+    for member in [0, 1] {
+        let (client, mut events) =
+            ClientEndpoint::start(cluster.build_config(member.into())).unwrap();
+        wait_for_connection(&mut events).await;
+        client.send_request(PartyId(0), vec!["request".into()]);
+        let (id, request) = receive_request(&mut party).await;
+        assert_eq!((id.member, request), (MemberId(member), "request".into()));
+        party.endpoint.send_response(id, vec!["response".into()]);
+        let response = wait_for_event(&mut events, |event| match event {
+            ClientEvent::Response { frame, .. } => Some(frame.into_bytes()),
+            _ => None,
+        });
+        assert_eq!(response.await, "response");
+        drop(client);
+        let is_closed =
+            |event| matches!(event, PartyEvent::ClientClosed(closed) if closed == id).then_some(());
+        wait_for_event(&mut party.events, is_closed).await;
+    }
+}
+
+#[tokio::test]
+async fn a_client_reconnects_to_a_restarted_party() {
+    let cluster = Cluster::new(1);
+    let (client, mut events) = ClientEndpoint::start(cluster.build_config(1)).unwrap();
+    for _ in 0..2 {
+        let mut party = cluster.start_party(0);
+        wait_for_connection(&mut events).await;
+        client.send_request(PartyId(0), vec!["request".into()]);
+        assert_eq!(receive_request(&mut party).await.1, "request");
+    }
+}
+
+#[tokio::test]
+async fn a_request_overtakes_an_upload_that_outlives_its_drained_client() {
+    let cluster = Cluster::with_links(1, 150.0, Some(8.0));
+    let mut party = cluster.start_party(0);
+    let (client, mut events) = ClientEndpoint::start(cluster.build_config(1)).unwrap();
+    wait_for_connection(&mut events).await;
+    client.send_upload(PartyId(0), vec![vec![0; 1_000_000].into()]);
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    client.send_request(PartyId(0), vec!["request".into()]);
+    client.wait_until_drained().await;
+    drop(client);
+    assert_eq!(receive_request(&mut party).await.1.len(), "request".len());
+    assert_eq!(receive_request(&mut party).await.1.len(), 1_000_000);
+}
+
+#[tokio::test]
+async fn other_keys_and_rosters_are_refused() {
+    let cluster = Cluster::new(1);
+    let mut party = cluster.start_party(0);
+    let unknown_key = create_key(9);
+
+    let mut stranger = cluster.build_config(1);
+    stranger.member_keys[1] = unknown_key.verifying_key().to_bytes();
+    stranger.signing_key = unknown_key.clone();
+    assert!(
+        wait_for_refusal(stranger)
+            .await
+            .contains("does not accept this identity key")
+    );
+
+    let mut other_server = cluster.build_config(1);
+    other_server.member_keys[0] = unknown_key.verifying_key().to_bytes();
+    assert!(
+        wait_for_refusal(other_server)
+            .await
+            .contains("does not match the roster")
+    );
+
+    let other_roster = TransportConfig {
+        roster_fingerprint: Digest([2; 32]),
+        ..cluster.build_config(1)
+    };
+    assert!(
+        wait_for_refusal(other_roster)
+            .await
+            .contains("different roster fingerprints")
+    );
+
+    assert!(party.events.try_recv().is_err());
+}

@@ -1,0 +1,6 @@
+//! Endpoints on loopback sockets. Durations are asserted as lower bounds only, which load cannot break.
+
+mod clients;
+mod emulation;
+mod harness;
+mod parties;

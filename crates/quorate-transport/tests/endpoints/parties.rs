@@ -1,0 +1,118 @@
+//! Connections between parties.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::action::Delivery;
+use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_transport::{PartyEndpoint, TransportError};
+
+use crate::harness::{Cluster, build_bulk_delivery};
+
+#[tokio::test]
+async fn broadcasts_arrive_intact_and_are_counted() {
+    let cluster = Cluster::new(3);
+    let [sender, mut first, mut second] = cluster.start_parties().await;
+    let payload: Bytes = (0..3_000_000u32).map(|index| (index % 251) as u8).collect();
+    let pieces = [Bytes::from_static(b"head"), payload];
+    for delivery in [Delivery::Control, build_bulk_delivery(0)] {
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                sender
+                    .endpoint
+                    .send_message(PartySet::with_all(3), &pieces, delivery)
+            });
+        });
+        for receiver in [&mut first, &mut second] {
+            assert!(receiver.receive_message().await == (PartyId(0), pieces.concat().into()));
+        }
+    }
+    assert!((6_000_000..6_100_000).contains(&first.endpoint.get_traffic().received_bytes));
+}
+
+#[tokio::test]
+async fn simultaneous_dials_lose_no_message() {
+    let cluster = Cluster::with_links(2, 30.0, None);
+    let mut parties = [0, 1].map(|party| cluster.start_party(party));
+    for party in &mut parties {
+        let peer = party.wait_for_change(true).await;
+        party.send_message(peer.0, "first", build_bulk_delivery(0));
+    }
+    // The redundant connections close in this time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    for (party, peer) in parties.iter().zip([1, 0]) {
+        party.send_message(peer, "second", build_bulk_delivery(0));
+    }
+    for party in &mut parties {
+        assert_eq!(party.receive_message().await.1, "first");
+        assert_eq!(party.receive_message().await.1, "second");
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_party_reconnects_and_gets_no_stale_message() {
+    let cluster = Cluster::new(2);
+    let [mut survivor, stopped] = cluster.start_parties().await;
+    drop(stopped);
+    survivor.wait_for_change(false).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    survivor.send_message(1, "stale", Delivery::Control);
+    let mut restarted = cluster.start_party(1);
+    survivor.wait_for_change(true).await;
+    survivor.send_message(1, "fresh", Delivery::Control);
+    assert_eq!(restarted.receive_message().await.1, "fresh");
+}
+
+#[test]
+fn connections_survive_a_freeze_of_three_seconds() {
+    let build_runtime = || {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap()
+    };
+    let cluster = Cluster::new(2);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            build_runtime().block_on(async {
+                let mut frozen = cluster.start_party(1);
+                frozen.receive_message().await;
+                std::thread::sleep(Duration::from_secs(3));
+                frozen.send_message(0, "thawed", Delivery::Control);
+                frozen.receive_message().await;
+            });
+        });
+        build_runtime().block_on(async {
+            let mut observer = cluster.start_party(0);
+            observer.wait_for_change(true).await;
+            observer.send_message(1, "freeze", Delivery::Control);
+            assert_eq!(observer.receive_message().await.1, "thawed");
+            observer.send_message(1, "stop", Delivery::Control);
+            observer.wait_for_change(false).await;
+        });
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_application_stops_bulk_traffic_and_keeps_its_connections() {
+    let cluster = Cluster::new(2);
+    let [sender, mut receiver] = cluster.start_parties().await;
+    let payload = Bytes::from(vec![0; 1 << 20]);
+    for _ in 0..250 {
+        sender.send_message(1, payload.clone(), build_bulk_delivery(0));
+    }
+    // Longer than the silence timeout.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(receiver.endpoint.get_traffic().received_bytes < 140 << 20);
+    assert!(sender.endpoint.get_peer_status(PartyId(1)).queued_bytes > 50 << 20);
+    for _ in 0..250 {
+        assert_eq!(receiver.receive_message().await.1.len(), payload.len());
+    }
+}
+
+#[tokio::test]
+async fn a_member_without_a_party_cannot_start_one() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let result = PartyEndpoint::start(Cluster::new(2).build_config(2), listener, drop);
+    assert!(matches!(result, Err(TransportError::NotParty)));
+}
