@@ -4,8 +4,11 @@ pub mod cleartext;
 pub mod machine;
 pub mod stage;
 
+mod compiler;
+pub mod gadgets;
 mod program;
 pub mod report;
 
 pub use cleartext::evaluate_cleartext;
-pub use program::{InputKind, InputPart, Program, ProgramContext, ProgramError};
+pub use compiler::Builder;
+pub use program::{CostEstimate, InputKind, InputPart, Program, ProgramContext, ProgramError};

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::report::{self, ReportParameters};
-use crate::stage::Step;
+use crate::stage::{Stage, Step};
 
 /// What a job computes.
 ///
@@ -53,6 +53,26 @@ impl InputPart {
             InputKind::Bits => self.length.div_ceil(8),
             InputKind::Integers => self.length * 8,
         }
+    }
+}
+
+/// The communication of a program.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CostEstimate {
+    /// Number of rounds of all stages.
+    pub round_count: usize,
+    /// Size of all opened values. A party sends a multiple of this, which depends on the wire form.
+    pub opened_bytes: u64,
+}
+
+impl CostEstimate {
+    /// Adds the exact cost of `stage`.
+    pub fn add_stage(&mut self, stage: &Stage) {
+        let rounds = 0..stage.get_round_count();
+        self.round_count += rounds.len();
+        self.opened_bytes += rounds
+            .map(|round| stage.get_round_size_bytes(round) as u64)
+            .sum::<u64>();
     }
 }
 
@@ -106,6 +126,14 @@ impl Program {
         self.validate()?;
         match self {
             Self::Report(parameters) => report::build_step(parameters, context, revealed),
+        }
+    }
+
+    /// Returns the typical cost of one run. It builds stages, so it takes a few milliseconds.
+    pub fn estimate_cost(&self, context: &ProgramContext) -> Result<CostEstimate, ProgramError> {
+        self.validate()?;
+        match self {
+            Self::Report(parameters) => report::estimate_cost(parameters, context),
         }
     }
 }

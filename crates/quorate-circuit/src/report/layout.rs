@@ -3,6 +3,7 @@
 use super::clos::ClosNetwork;
 use super::parameters::ReportParameters;
 use super::tuning::{self, FilterPlan};
+use crate::gadgets::count_bits;
 use crate::{InputKind, InputPart};
 
 /// The input part with the amounts: one plane per bit, the least significant first.
@@ -135,9 +136,4 @@ impl ShuffleLayout {
             bit_count,
         }
     }
-}
-
-/// Returns the number of binary digits of `value`.
-pub(super) fn count_bits(value: u128) -> usize {
-    (u128::BITS - value.leading_zeros()) as usize
 }

@@ -4,9 +4,14 @@
 
 mod clos;
 mod input;
+mod keys;
 mod layout;
 mod output;
 mod parameters;
+mod sample;
+mod selection;
+mod shuffle;
+mod stages;
 mod tuning;
 
 pub use output::ReportRow;
@@ -14,12 +19,4 @@ pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView,
 };
 
-pub(crate) fn build_step(
-    _: &ReportParameters,
-    _: &crate::ProgramContext,
-    _: &[bytes::Bytes],
-) -> Result<crate::stage::Step, crate::ProgramError> {
-    Err(crate::ProgramError::InvalidParameters(
-        "the report has no stages yet".into(),
-    ))
-}
+pub(crate) use stages::{build_step, estimate_cost};

@@ -14,15 +14,25 @@ const MAX_SHORTFALL_PROBABILITY: f64 = 0.004;
 /// Drawing one sample from this many rows costs as much as one comparison.
 const SCANNED_ROWS_PER_COMPARISON: usize = 400;
 
+/// The limit of a stage's comparisons, unless `MIN_PIVOT_COUNT` pivots per bucket exceed it.
+const MAX_STAGE_COMPARISON_COUNT: usize = 2_000_000;
+
+/// A network whose matrices exceed this size per bank is chosen only if every network's do.
+const MAX_MATRIX_BYTES: u64 = 32 << 20;
+
+const MIN_PIVOT_COUNT: usize = 3;
+
 const SAMPLE_SIZES: [usize; 12] = [48, 64, 80, 96, 128, 160, 192, 256, 320, 384, 512, 640];
 
 /// Returns the network with the lowest cost, in bytes that a party transfers at n=11.
 pub(super) fn choose_network(row_count: usize) -> ClosNetwork {
     // Four permutations of 9-byte keys in coded form, and two rounds.
     let stage_cost = 103 * row_count as u64 + 2_000_000;
-    // A party receives and stores 11 inputs, and expanding four of them costs twice as much.
+    // Inputs travel before the job is due, so only the expansion of four of them counts.
     let estimate_cost = |network: &ClosNetwork| {
-        network.get_stage_count() as u64 * stage_cost + 33 * network.get_matrix_bit_count() / 8
+        let input_bytes = network.get_matrix_bit_count() / 8;
+        let cost = network.get_stage_count() as u64 * stage_cost + 5 * input_bytes;
+        (input_bytes > MAX_MATRIX_BYTES, cost)
     };
     let [first, others @ ..] =
         ClosNetwork::STAGE_COUNTS.map(|count| ClosNetwork::new(row_count, count));
@@ -90,4 +100,30 @@ fn estimate_partition_cost(row_count: usize) -> usize {
 
 fn estimate_selection_cost(row_count: usize) -> usize {
     count_pairs(row_count).min(estimate_partition_cost(row_count))
+}
+
+/// Returns the pivot count of each bucket, given as `(row count, rows that must be ordered)`.
+/// A bucket whose rows are all pivots is sorted by one stage.
+pub(super) fn choose_pivot_counts(buckets: &[(usize, usize)]) -> Vec<usize> {
+    let total_row_count: usize = buckets.iter().map(|&(row_count, _)| row_count).sum();
+    let max_pivot_count =
+        (MAX_STAGE_COMPARISON_COUNT / total_row_count.max(1)).max(MIN_PIVOT_COUNT);
+    let (mut pair_count, mut partition_cost) = (0, STAGE_COST);
+    let choose_pivot_count = |&(row_count, ordered_count): &(usize, usize)| {
+        let pivot_count = find_partition_size(row_count)
+            .max(ordered_count.isqrt())
+            .min(max_pivot_count);
+        pair_count += count_pairs(row_count);
+        partition_cost += 3 * row_count * pivot_count / 2;
+        if row_count <= 2 * pivot_count {
+            row_count
+        } else {
+            pivot_count
+        }
+    };
+    let pivot_counts = buckets.iter().map(choose_pivot_count).collect();
+    if pair_count > partition_cost.min(MAX_STAGE_COMPARISON_COUNT) {
+        return pivot_counts;
+    }
+    buckets.iter().map(|&(row_count, _)| row_count).collect()
 }

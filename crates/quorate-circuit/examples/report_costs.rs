@@ -1,0 +1,86 @@
+//! Runs one report in cleartext and prints what each stage opens.
+//!
+//! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
+//! default), rounding unit, and 1 for a ranks view.
+
+use std::time::Instant;
+
+use quorate_circuit::cleartext::CleartextEvaluator;
+use quorate_circuit::report::ReportParameters;
+use quorate_circuit::stage::{InputId, Step};
+use quorate_circuit::{CostEstimate, Program, ProgramContext};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut arguments = [40_000, 200, 11, 3, 0, 1, 0];
+    for (argument, text) in arguments.iter_mut().zip(std::env::args().skip(1)) {
+        *argument = text.parse()?;
+    }
+    let [
+        row_count,
+        top_count,
+        bank_count,
+        threshold,
+        stage_count,
+        unit,
+        ranks,
+    ] = arguments;
+    let parameters = ReportParameters {
+        shuffle_stage_count: (stage_count > 0).then_some(stage_count as u8),
+        rounding_unit_hundredths: unit as u64,
+        has_ranks_view: ranks == 1,
+        ..ReportParameters::new(row_count, top_count)
+    };
+    let program = Program::Report(parameters.clone());
+    let banks = Vec::from_iter(0..bank_count);
+    let context = ProgramContext {
+        threshold,
+        included_banks: banks.clone(),
+        fresh_banks: banks,
+    };
+    let (mut rng, mut evaluator) = (ChaCha8Rng::seed_from_u64(1), CleartextEvaluator::default());
+    for bank in 0..bank_count {
+        let amounts: Vec<i64> = (0..row_count)
+            .map(|_| rng.random_range(0..1 << 40))
+            .collect();
+        let start = Instant::now();
+        let parts = parameters.encode_input(&amounts, &mut rng)?;
+        if bank == 0 {
+            let size_bytes: usize = parts.iter().map(|part| part.len()).sum();
+            println!(
+                "input: {size_bytes} bytes, encoded in {:.1?}",
+                start.elapsed()
+            );
+        }
+        for (part, layout) in program.get_input_layout(bank).iter().enumerate() {
+            evaluator.set_input(InputId { bank, part }, layout.kind, &parts[part]);
+        }
+    }
+    let mut total = CostEstimate::default();
+    loop {
+        let start = Instant::now();
+        let Step::Stage(stage) = program.build_step(&context, evaluator.get_revealed())? else {
+            break;
+        };
+        let build_time = start.elapsed();
+        let sizes: Vec<usize> = (0..stage.get_round_count())
+            .map(|round| stage.get_round_size_bytes(round))
+            .collect();
+        println!(
+            "stage {}: {} bytes {sizes:?}, {} nodes, {} openings, {} MB of memory, built in {build_time:.1?}",
+            evaluator.get_revealed().len(),
+            sizes.iter().sum::<usize>(),
+            stage.nodes.len(),
+            stage.openings.len(),
+            stage.estimate_memory_bytes() / 1_000_000,
+        );
+        total.add_stage(&stage);
+        evaluator.run_stage(stage)?;
+    }
+    println!(
+        "counted: {total:?}\nestimated: {:?}",
+        program.estimate_cost(&context)?
+    );
+    Ok(())
+}

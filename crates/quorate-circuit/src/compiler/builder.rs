@@ -1,0 +1,323 @@
+//! Builds one stage, or a release, from operations on whole vectors.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_math::{Field, MatrixShape};
+
+use super::graph::{Expression, Graph, Vertex, get_expansion};
+use super::{fusion, lowering::Lowering, pruning};
+use crate::stage::{
+    Encoding, Indices, InputId, NodeId, Operation, Release, Stage, Term, VariableId,
+};
+
+/// Records vector operations and compiles them.
+///
+/// A [`NodeId`] from a builder is valid only as an argument to the same builder. The builder does
+/// not check lengths; [`Stage::validate`] and [`Release::validate`] check what it compiles.
+#[derive(Debug)]
+pub struct Builder {
+    graph: Graph,
+    constants: BTreeMap<(u64, usize), NodeId>,
+    outputs: Vec<(VariableId, NodeId)>,
+    reveals: Vec<NodeId>,
+    zero_assertions: Vec<NodeId>,
+    retained: Vec<VariableId>,
+}
+
+impl Builder {
+    /// Starts an empty stage or release.
+    pub fn new(field: Field) -> Self {
+        Self {
+            graph: Graph {
+                field,
+                vertices: Vec::new(),
+            },
+            constants: BTreeMap::new(),
+            outputs: Vec::new(),
+            reveals: Vec::new(),
+            zero_assertions: Vec::new(),
+            retained: Vec::new(),
+        }
+    }
+
+    /// Returns the number of elements of `value`.
+    pub fn get_length(&self, value: NodeId) -> usize {
+        self.graph.get_vertex(value).length
+    }
+
+    /// Returns an upper bound of the multiplicative depth of `value`. A stage of `r` rounds can
+    /// store or reveal values up to layer `2r - 1`.
+    pub fn get_layer(&self, value: NodeId) -> usize {
+        self.graph.get_vertex(value).layer
+    }
+
+    /// Returns a public vector with `scalar` in every element.
+    pub fn create_constant(&mut self, scalar: u64, length: usize) -> NodeId {
+        if let Some(&constant) = self.constants.get(&(scalar, length)) {
+            return constant;
+        }
+        let constant = self.push_leaf(Operation::Constant(scalar), length, true, scalar <= 1);
+        self.constants.insert((scalar, length), constant);
+        constant
+    }
+
+    /// Returns a public vector of little-endian elements.
+    pub fn create_literal(&mut self, elements: Bytes) -> NodeId {
+        let length = elements.len() / self.graph.field.get_element_size_bytes();
+        let is_bits = elements.iter().all(|&byte| byte <= 1);
+        self.push_leaf(Operation::Literal(elements), length, true, is_bits)
+    }
+
+    /// Returns elements of an input part, which are bits in the binary field.
+    pub fn read_input(&mut self, source: InputId, offset: usize, length: usize) -> NodeId {
+        self.push_leaf(Operation::Input { source, offset }, length, false, true)
+    }
+
+    /// Returns a variable of the previous checkpoint that holds arbitrary field elements.
+    pub fn read_elements(&mut self, variable: VariableId, length: usize) -> NodeId {
+        self.push_leaf(Operation::Variable(variable), length, false, false)
+    }
+
+    /// Returns a variable of the previous checkpoint that holds bits.
+    pub fn read_bits(&mut self, variable: VariableId, length: usize) -> NodeId {
+        self.push_leaf(Operation::Variable(variable), length, false, true)
+    }
+
+    /// Returns the sum of `terms`. All its products of two secrets together cost one opening.
+    pub fn sum_terms(&mut self, length: usize, terms: impl IntoIterator<Item = Term>) -> NodeId {
+        let terms = self.graph.simplify_terms(terms);
+        let field = self.graph.field;
+        let constant = terms.iter().try_fold(0, |sum, &term| match term {
+            Term::Scaled(scalar, id) => {
+                Some(field.add(sum, field.multiply(scalar, self.graph.get_constant(id)?)))
+            }
+            _ => None,
+        });
+        match (constant, terms.as_slice()) {
+            (Some(scalar), _) => self.create_constant(scalar, length),
+            (None, &[Term::Scaled(1, value)]) => value,
+            (None, _) => self.push_operation(Operation::Sum(terms), length),
+        }
+    }
+
+    /// Returns the element-wise sum of `values`, which is XOR for bits.
+    pub fn add_values(&mut self, values: &[NodeId]) -> NodeId {
+        let length = values.first().map_or(0, |&value| self.get_length(value));
+        self.sum_terms(length, values.iter().map(|&value| Term::Scaled(1, value)))
+    }
+
+    /// Returns the element-wise product, which is AND for bits.
+    pub fn multiply_values(&mut self, left: NodeId, right: NodeId) -> NodeId {
+        self.sum_terms(self.get_length(left), [Term::Product(left, right)])
+    }
+
+    /// Returns `left * right + addend`, element by element.
+    pub fn multiply_and_add(&mut self, left: NodeId, right: NodeId, addend: NodeId) -> NodeId {
+        self.sum_terms(
+            self.get_length(left),
+            [Term::Product(left, right), Term::Scaled(1, addend)],
+        )
+    }
+
+    /// Returns a batch of matrix products, at the cost of opening the results.
+    pub fn multiply_matrices(&mut self, left: NodeId, right: NodeId, shape: MatrixShape) -> NodeId {
+        let length = shape.batch_count * shape.row_count * shape.column_count;
+        self.sum_terms(length, [Term::MatrixProduct(left, right, shape)])
+    }
+
+    /// Returns a strided view of `source`; `axes` has `(count, stride)`, the outermost axis first.
+    pub fn gather_strided(
+        &mut self,
+        source: NodeId,
+        offset: usize,
+        axes: &[(usize, usize)],
+    ) -> NodeId {
+        let length = axes.iter().map(|&(count, _)| count).product();
+        let mut merged: Vec<(usize, usize)> = Vec::new();
+        for &(count, stride) in axes.iter().filter(|&&(count, _)| count != 1) {
+            match merged.last_mut() {
+                Some(outer) if outer.1 == count * stride => *outer = (outer.0 * count, stride),
+                _ => merged.push((count, stride)),
+            }
+        }
+        if merged.is_empty() {
+            merged.push((1, 1));
+        }
+        if offset == 0 && merged == [(self.get_length(source), 1)] {
+            return source;
+        }
+        self.gather_elements(
+            source,
+            Indices::Strided {
+                offset,
+                axes: merged,
+            },
+            length,
+        )
+    }
+
+    /// Returns the elements of `source` at `indices`.
+    pub fn gather_list(&mut self, source: NodeId, indices: Arc<[u32]>) -> NodeId {
+        let length = indices.len();
+        self.gather_elements(source, Indices::List(indices), length)
+    }
+
+    /// Returns the elements of `parts`, one part after another.
+    pub fn concatenate_values(&mut self, parts: &[NodeId]) -> NodeId {
+        let mut parts = parts.to_vec();
+        parts.retain(|&part| self.get_length(part) > 0);
+        let length = parts.iter().map(|&part| self.get_length(part)).sum();
+        match parts[..] {
+            [part] => part,
+            _ => self.push_operation(Operation::Concatenate(parts), length),
+        }
+    }
+
+    /// Sums `source`, as an array `[outer][count][inner]`, over the middle axis.
+    pub fn sum_axis(&mut self, source: NodeId, count: usize, inner: usize) -> NodeId {
+        let length = self.get_length(source).checked_div(count).unwrap_or(0);
+        self.push_operation(
+            Operation::SumAxis {
+                source,
+                count,
+                inner,
+            },
+            length,
+        )
+    }
+
+    /// Returns eight bits per byte of `value`, the least significant first. If `value` is a sum of
+    /// products, the conversion shares its opening.
+    pub fn unpack_bytes(&mut self, value: NodeId) -> NodeId {
+        self.push_opening(value, Encoding::BytesToBits, false)
+    }
+
+    /// Keeps `value` in the next checkpoint.
+    pub fn store_variable(&mut self, variable: VariableId, value: NodeId) {
+        let opening = match self.graph.get_vertex(value).expression {
+            Expression::Open { .. } => value,
+            Expression::Operation(_) => self.push_opening(value, self.get_encoding(value), false),
+        };
+        self.outputs.push((variable, opening));
+    }
+
+    /// Keeps a variable of the previous checkpoint in the next one.
+    pub fn retain_variable(&mut self, variable: VariableId) {
+        self.retained.push(variable);
+    }
+
+    /// Appends `value` to the public output of the stage, which its last round opens.
+    pub fn reveal_value(&mut self, value: NodeId) {
+        let opening = self.push_opening(value, self.get_encoding(value), true);
+        self.reveals.push(opening);
+    }
+
+    /// Makes the integrity check fail unless every element of `value` is zero.
+    pub fn assert_zero(&mut self, value: NodeId) {
+        self.zero_assertions.push(value);
+    }
+
+    /// Compiles what the stored, revealed and asserted values depend on.
+    pub fn compile_stage(mut self) -> Stage {
+        let stored = self.outputs.iter().map(|(_, value)| value);
+        let roots: Vec<NodeId> = stored
+            .chain(&self.reveals)
+            .chain(&self.zero_assertions)
+            .copied()
+            .collect();
+        let is_live = fusion::fuse_sums(&mut self.graph, &roots);
+        let lowering = Lowering::lower_graph(&self.graph, &is_live);
+        let outputs = self
+            .outputs
+            .iter()
+            .map(|&(variable, value)| (variable, lowering.get_opening(value)));
+        let mut stage = Stage {
+            field: self.graph.field,
+            outputs: outputs.collect(),
+            zero_assertions: self
+                .zero_assertions
+                .iter()
+                .map(|&value| lowering.get_node(value))
+                .collect(),
+            retained: self.retained,
+            nodes: lowering.nodes,
+            openings: lowering.openings,
+        };
+        pruning::sort_openings(&mut stage);
+        pruning::prune_nodes(
+            &mut stage.nodes,
+            &mut stage.openings,
+            &mut stage.zero_assertions,
+        );
+        stage
+    }
+
+    /// Compiles `views`, which must be linear in the variables, as a release.
+    pub fn compile_release(mut self, views: &[NodeId]) -> Release {
+        let is_live = fusion::fuse_sums(&mut self.graph, views);
+        let lowering = Lowering::lower_graph(&self.graph, &is_live);
+        let mut views: Vec<NodeId> = views.iter().map(|&view| lowering.get_node(view)).collect();
+        let mut nodes = lowering.nodes;
+        pruning::prune_nodes(&mut nodes, &mut [], &mut views);
+        Release {
+            field: self.graph.field,
+            nodes,
+            views,
+        }
+    }
+
+    fn get_encoding(&self, value: NodeId) -> Encoding {
+        self.graph.get_vertex(value).get_encoding()
+    }
+
+    fn gather_elements(&mut self, source: NodeId, indices: Indices, length: usize) -> NodeId {
+        match self.graph.get_constant(source) {
+            Some(scalar) => self.create_constant(scalar, length),
+            None => self.push_operation(Operation::Gather { source, indices }, length),
+        }
+    }
+
+    fn push_leaf(
+        &mut self,
+        operation: Operation,
+        length: usize,
+        is_public: bool,
+        is_bits: bool,
+    ) -> NodeId {
+        self.graph.push_vertex(Vertex {
+            expression: Expression::Operation(operation),
+            length,
+            is_public,
+            is_bits: is_bits && self.graph.field == Field::Binary,
+            layer: 0,
+        })
+    }
+
+    fn push_operation(&mut self, operation: Operation, length: usize) -> NodeId {
+        let vertex = self
+            .graph
+            .analyze_expression(Expression::Operation(operation), length);
+        self.graph.push_vertex(vertex)
+    }
+
+    fn push_opening(&mut self, value: NodeId, encoding: Encoding, is_revealed: bool) -> NodeId {
+        let source = self.graph.get_vertex(value);
+        // Taking over the terms of a sum makes the layer exact before fusion.
+        let terms = match &source.expression {
+            Expression::Operation(Operation::Sum(terms)) => terms.clone(),
+            _ => vec![Term::Scaled(1, value)],
+        };
+        let length = source.length * get_expansion(encoding);
+        let vertex = self.graph.analyze_expression(
+            Expression::Open {
+                terms,
+                encoding,
+                is_revealed,
+            },
+            length,
+        );
+        self.graph.push_vertex(vertex)
+    }
+}

@@ -1,0 +1,206 @@
+//! The expression graph between the builder and the compiler.
+
+use quorate_math::Field;
+
+use crate::stage::{Encoding, NodeId, Operation, Term};
+
+/// How a vertex is computed. A [`NodeId`] in it is an index into [`Graph::vertices`].
+#[derive(Clone, Debug)]
+pub(super) enum Expression {
+    /// An operation other than `Mask` and `Opened`. A sum may have products of two secrets.
+    Operation(Operation),
+    /// A sum that is opened whole, so that a checkpoint can keep it or its bytes become bits.
+    Open {
+        terms: Vec<Term>,
+        encoding: Encoding,
+        is_revealed: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Vertex {
+    pub expression: Expression,
+    pub length: usize,
+    pub is_public: bool,
+    /// Whether the elements are bits, and so are the public part and the mask of the vertex.
+    pub is_bits: bool,
+    /// Layer `2r + 1` is opened in round `r`, and layer `2r + 2` is local after that round.
+    pub layer: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Graph {
+    pub field: Field,
+    pub vertices: Vec<Vertex>,
+}
+
+impl Vertex {
+    /// Returns the cheapest encoding in which the vertex can be opened.
+    pub fn get_encoding(&self) -> Encoding {
+        if self.is_bits {
+            Encoding::Bits
+        } else {
+            Encoding::Elements
+        }
+    }
+}
+
+/// Returns the number of mask elements per element of an opened sum.
+pub(super) fn get_expansion(encoding: Encoding) -> usize {
+    if encoding == Encoding::BytesToBits {
+        8
+    } else {
+        1
+    }
+}
+
+impl Expression {
+    pub fn get_terms(&self) -> Option<&[Term]> {
+        match self {
+            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } => Some(terms),
+            Self::Operation(_) => None,
+        }
+    }
+
+    pub fn get_terms_mut(&mut self) -> Option<&mut Vec<Term>> {
+        match self {
+            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } => Some(terms),
+            Self::Operation(_) => None,
+        }
+    }
+
+    pub fn visit_operands(&mut self, visit: &mut impl FnMut(&mut NodeId)) {
+        match self {
+            Self::Operation(operation) => visit_operation(operation, visit),
+            Self::Open { terms, .. } => visit_terms(terms, visit),
+        }
+    }
+}
+
+/// Calls `visit` on each operand of `operation`.
+pub(super) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(&mut NodeId)) {
+    match operation {
+        Operation::Sum(terms) => visit_terms(terms, visit),
+        Operation::Gather { source, .. } | Operation::SumAxis { source, .. } => visit(source),
+        Operation::Concatenate(parts) => parts.iter_mut().for_each(visit),
+        Operation::Constant(_)
+        | Operation::Literal(_)
+        | Operation::Input { .. }
+        | Operation::Variable(_)
+        | Operation::Mask(_)
+        | Operation::Opened(_) => {}
+    }
+}
+
+/// Calls `visit` on each operand of `terms`.
+pub(super) fn visit_terms(terms: &mut [Term], visit: &mut impl FnMut(&mut NodeId)) {
+    for term in terms {
+        match term {
+            Term::Scaled(_, node) => visit(node),
+            Term::Product(left, right) | Term::MatrixProduct(left, right, _) => {
+                visit(left);
+                visit(right);
+            }
+        }
+    }
+}
+
+impl Graph {
+    pub fn get_vertex(&self, id: NodeId) -> &Vertex {
+        &self.vertices[id.0 as usize]
+    }
+
+    pub fn get_constant(&self, id: NodeId) -> Option<u64> {
+        match self.get_vertex(id).expression {
+            Expression::Operation(Operation::Constant(scalar)) => Some(scalar),
+            _ => None,
+        }
+    }
+
+    pub fn push_vertex(&mut self, vertex: Vertex) -> NodeId {
+        self.vertices.push(vertex);
+        NodeId(self.vertices.len() as u32 - 1)
+    }
+
+    /// Returns the operands of `term` if it is a product of two secrets.
+    pub fn get_secret_factors(&self, term: Term) -> Option<[NodeId; 2]> {
+        let (Term::Product(left, right) | Term::MatrixProduct(left, right, _)) = term else {
+            return None;
+        };
+        let is_local = self.get_vertex(left).is_public || self.get_vertex(right).is_public;
+        (!is_local).then_some([left, right])
+    }
+
+    /// Returns the highest layer of an operand of `term`.
+    pub fn get_operand_layer(&self, term: Term) -> usize {
+        let mut layer = 0;
+        visit_terms(&mut [term], &mut |id| {
+            layer = layer.max(self.get_vertex(*id).layer)
+        });
+        layer
+    }
+
+    /// Returns the layer of the secret products among `terms`, if there are any.
+    pub fn get_product_layer(&self, terms: &[Term]) -> Option<usize> {
+        let products = terms
+            .iter()
+            .filter(|&&term| self.get_secret_factors(term).is_some());
+        products.map(|&term| self.get_operand_layer(term) + 1).max()
+    }
+
+    /// Derives a vertex's properties from its operands. A vertex without any counts as public bits.
+    pub fn analyze_expression(&self, mut expression: Expression, length: usize) -> Vertex {
+        let (mut is_public, mut is_bits, mut layer) = (true, self.field == Field::Binary, 0);
+        expression.visit_operands(&mut |id| {
+            let operand = self.get_vertex(*id);
+            is_public &= operand.is_public;
+            is_bits &= operand.is_bits;
+            layer = layer.max(operand.layer);
+        });
+        let terms = expression.get_terms().unwrap_or_default();
+        is_bits &= terms
+            .iter()
+            .all(|term| !matches!(term, Term::Scaled(2.., _)));
+        if let Expression::Open { encoding, .. } = expression {
+            (is_public, is_bits) = (false, encoding != Encoding::Elements);
+            layer = (layer + 1) | 1;
+        } else {
+            layer = layer.max(self.get_product_layer(terms).unwrap_or(0));
+        }
+        Vertex {
+            expression,
+            length,
+            is_public,
+            is_bits,
+            layer,
+        }
+    }
+
+    /// Folds products with constants, and merges the multiples of each vertex.
+    pub fn simplify_terms(&self, terms: impl IntoIterator<Item = Term>) -> Vec<Term> {
+        let (mut products, mut multiples) = (Vec::new(), Vec::new());
+        for term in terms {
+            match term {
+                Term::Scaled(scalar, id) => multiples.push((id, scalar)),
+                Term::Product(left, right) => {
+                    match (self.get_constant(left), self.get_constant(right)) {
+                        (Some(scalar), _) => multiples.push((right, scalar)),
+                        (_, Some(scalar)) => multiples.push((left, scalar)),
+                        _ => products.push(term),
+                    }
+                }
+                Term::MatrixProduct(..) => products.push(term),
+            }
+        }
+        multiples.sort_unstable();
+        for run in multiples.chunk_by(|left, right| left.0 == right.0) {
+            let scalar = run
+                .iter()
+                .fold(0, |sum, &(_, scalar)| self.field.add(sum, scalar));
+            if scalar != 0 && self.get_constant(run[0].0) != Some(0) {
+                products.push(Term::Scaled(scalar, run[0].0));
+            }
+        }
+        products
+    }
+}

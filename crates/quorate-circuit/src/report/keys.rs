@@ -1,0 +1,162 @@
+//! Keys: how the amounts become keys, and how stored keys are read and compared.
+//!
+//! A key is the offset total above the complemented row index. So keys are distinct, and the
+//! earlier row wins a tie. Padding rows have the total zero and later indices, so they rank last.
+
+use std::sync::Arc;
+
+use super::layout::{AMOUNT_PART, Layout};
+use super::selection::Pairs;
+use crate::Builder;
+use crate::gadgets::{compare_greater, count_bits, pack_planes, sum_columns};
+use crate::stage::{InputId, NodeId};
+
+/// Returns the number of bits of a key. No combination of input bits overflows it.
+pub(super) fn count_key_bits(layout: &Layout, bank_count: usize) -> usize {
+    layout.index_bit_count + count_bits(bank_count as u128 * ((1 << layout.amount_bit_count) - 1))
+}
+
+/// Returns the keys of `row_count` rows, padding included, as bytes `[byte][row]`.
+pub(super) fn compute_keys(
+    builder: &mut Builder,
+    layout: &Layout,
+    banks: &[usize],
+    counterparty_count: usize,
+    row_count: usize,
+) -> NodeId {
+    let mut columns =
+        vec![Vec::new(); count_key_bits(layout, banks.len()) - layout.index_bit_count];
+    for (bit, column) in columns.iter_mut().enumerate().take(layout.amount_bit_count) {
+        for &bank in banks {
+            let source = InputId {
+                bank,
+                part: AMOUNT_PART,
+            };
+            column.push(builder.read_input(
+                source,
+                bit * layout.plane_stride_bits,
+                counterparty_count,
+            ));
+        }
+    }
+    let mut planes = vec![builder.create_constant(0, counterparty_count); layout.index_bit_count];
+    planes.extend(sum_columns(builder, columns, counterparty_count));
+    let padding = builder.create_constant(0, row_count - counterparty_count);
+    let mut byte_planes = pack_planes(builder, &planes);
+    for (byte, plane) in byte_planes.iter_mut().enumerate() {
+        *plane = builder.concatenate_values(&[*plane, padding]);
+        if 8 * byte < layout.index_bit_count {
+            let indices =
+                (0..row_count).map(|row| (layout.complement_index(row) >> (8 * byte)) as u8);
+            let indices = builder.create_literal(indices.collect());
+            *plane = builder.add_values(&[*plane, indices]);
+        }
+    }
+    builder.concatenate_values(&byte_planes)
+}
+
+/// The shape of an array of key bits `[block][byte][row in block][bit in byte]`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct KeyTable {
+    pub row_count: usize,
+    pub block_size: usize,
+    pub key_bit_count: usize,
+}
+
+impl KeyTable {
+    pub fn get_key_size_bytes(&self) -> usize {
+        self.key_bit_count.div_ceil(8)
+    }
+
+    /// Returns the number of elements of the array.
+    pub fn get_length(&self) -> usize {
+        8 * self.get_key_size_bytes() * self.row_count
+    }
+
+    /// Returns the bit planes of all rows.
+    pub fn load_all_rows(&self, builder: &mut Builder, bits: NodeId) -> Vec<NodeId> {
+        let axes = [
+            (
+                self.row_count / self.block_size,
+                self.get_row_offset(self.block_size),
+            ),
+            (self.block_size, 8),
+        ];
+        (0..self.key_bit_count)
+            .map(|bit| builder.gather_strided(bits, self.get_bit_offset(bit), &axes))
+            .collect()
+    }
+
+    /// Returns the bit planes of `count` copies of one row.
+    pub fn broadcast_row(
+        &self,
+        builder: &mut Builder,
+        bits: NodeId,
+        row: usize,
+        count: usize,
+    ) -> Vec<NodeId> {
+        let offsets =
+            (0..self.key_bit_count).map(|bit| self.get_row_offset(row) + self.get_bit_offset(bit));
+        offsets
+            .map(|offset| builder.gather_strided(bits, offset, &[(count, 0)]))
+            .collect()
+    }
+
+    /// Returns the bit planes of `rows`.
+    pub fn load_rows(&self, builder: &mut Builder, bits: NodeId, rows: &[u32]) -> Vec<NodeId> {
+        // One index list per plane reads the least, but the lists take 4 bytes per bit.
+        if rows.len() > self.row_count / 8 {
+            let planes = self.load_all_rows(builder, bits);
+            return gather_planes(builder, &planes, rows.into());
+        }
+        let row_offsets: Vec<usize> = rows
+            .iter()
+            .map(|&row| self.get_row_offset(row as usize))
+            .collect();
+        let load_plane = |bit| {
+            let bit_offset = self.get_bit_offset(bit);
+            builder.gather_list(
+                bits,
+                row_offsets
+                    .iter()
+                    .map(|offset| (offset + bit_offset) as u32)
+                    .collect(),
+            )
+        };
+        (0..self.key_bit_count).map(load_plane).collect()
+    }
+
+    /// Returns, per pair, whether the left key is greater.
+    pub fn compare_pairs(&self, builder: &mut Builder, bits: NodeId, pairs: &Pairs) -> NodeId {
+        let mut rows = Vec::new();
+        let mut compact_indices = vec![None; self.row_count];
+        let [left, right] = [&pairs.left, &pairs.right].map(|operands| {
+            let compact_row = |&row: &u32| {
+                *compact_indices[row as usize].get_or_insert_with(|| {
+                    rows.push(row);
+                    rows.len() as u32 - 1
+                })
+            };
+            operands.iter().map(compact_row).collect::<Arc<[u32]>>()
+        });
+        let planes = self.load_rows(builder, bits, &rows);
+        let [left, right] = [left, right].map(|indices| gather_planes(builder, &planes, indices));
+        compare_greater(builder, &left, &right)
+    }
+
+    fn get_row_offset(&self, row: usize) -> usize {
+        8 * (row / self.block_size * self.block_size * self.get_key_size_bytes()
+            + row % self.block_size)
+    }
+
+    fn get_bit_offset(&self, bit: usize) -> usize {
+        bit / 8 * 8 * self.block_size + bit % 8
+    }
+}
+
+fn gather_planes(builder: &mut Builder, planes: &[NodeId], indices: Arc<[u32]>) -> Vec<NodeId> {
+    planes
+        .iter()
+        .map(|&plane| builder.gather_list(plane, indices.clone()))
+        .collect()
+}

@@ -1,0 +1,246 @@
+//! The public state of the selection: which comparisons come next, given the revealed ones.
+//!
+//! Rows are positions after the shuffle. Their keys are distinct and in uniformly random order, so
+//! everything here has the same distribution for all inputs.
+
+use std::ops::Range;
+
+use super::tuning::{self, FilterPlan, count_pairs};
+
+/// The comparisons of one stage. Each reveals one bit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Query {
+    /// Whether this draw of the sample is greater than each row.
+    Filter { draw: usize, sample_size: usize },
+    /// Whether each left row is greater than its right row.
+    Pairs(Pairs),
+}
+
+/// The operands of a list of comparisons.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Pairs {
+    pub left: Vec<u32>,
+    pub right: Vec<u32>,
+}
+
+impl Query {
+    /// Returns the packed results for cleartext keys of the `row_count` rows and of the draws.
+    pub fn evaluate_query(
+        &self,
+        row_count: usize,
+        get_row_key: impl Fn(usize) -> u32,
+        get_draw_key: impl Fn(usize) -> u32,
+    ) -> Vec<u8> {
+        match self {
+            Self::Filter { draw, .. } => {
+                pack_bits(row_count, |row| get_draw_key(*draw) > get_row_key(row))
+            }
+            Self::Pairs(pairs) => pairs.evaluate_pairs(get_row_key),
+        }
+    }
+}
+
+impl Pairs {
+    /// Returns all pairs of the rows below `row_count`.
+    pub fn list_all(row_count: usize) -> Self {
+        let mut pairs = Self::default();
+        pairs.add_partition(&Vec::from_iter(0..row_count as u32), row_count);
+        pairs
+    }
+
+    /// Returns the packed results for cleartext keys.
+    pub fn evaluate_pairs(&self, get_key: impl Fn(usize) -> u32) -> Vec<u8> {
+        pack_bits(self.left.len(), |index| {
+            get_key(self.left[index] as usize) > get_key(self.right[index] as usize)
+        })
+    }
+
+    /// Appends each of the first `pivot_count` of `rows` against every row after it.
+    fn add_partition(&mut self, rows: &[u32], pivot_count: usize) {
+        for (index, &pivot) in rows[..pivot_count].iter().enumerate() {
+            self.right.extend_from_slice(&rows[index + 1..]);
+            self.left.resize(self.right.len(), pivot);
+        }
+    }
+}
+
+/// A partial order of the rows: `order` descends, except inside the `buckets`.
+#[derive(Clone, Debug)]
+pub(super) struct Selection {
+    top_count: usize,
+    is_sorted: bool,
+    order: Vec<u32>,
+    /// The unordered ranges of `order` that affect the result.
+    buckets: Vec<Range<usize>>,
+    /// The filters that remain, the next one last.
+    filters: Vec<Query>,
+}
+
+impl Selection {
+    /// Starts to find the `top_count` greatest rows, and with `is_sorted` their order too.
+    pub fn new(row_count: usize, top_count: usize, is_sorted: bool) -> Self {
+        let order = (0..row_count as u32).collect();
+        let mut selection = Self {
+            top_count,
+            is_sorted,
+            order,
+            buckets: Vec::new(),
+            filters: Vec::new(),
+        };
+        selection.add_bucket(0..row_count);
+        selection
+    }
+
+    /// Takes the filter pivots from the results of all pairs of the sample. Each pivot has twice
+    /// the rank of the one before, and is used only if too few rows pass that one.
+    ///
+    /// Returns `None` if `revealed` has the wrong length.
+    pub fn apply_sample(&mut self, plan: FilterPlan, revealed: &[u8]) -> Option<()> {
+        let mut bits = read_bits(revealed, count_pairs(plan.sample_size))?;
+        let ranks = rank_rows(plan.sample_size, plan.sample_size, &mut bits);
+        let mut draws: Vec<usize> = (0..plan.sample_size).collect();
+        draws.sort_by_key(|&draw| ranks[draw]);
+        let pivot_ranks = std::iter::successors(Some(plan.pivot_rank), |rank| Some(2 * rank));
+        self.filters = pivot_ranks
+            .map_while(|rank| draws.get(rank - 1))
+            .map(|&draw| Query::Filter {
+                draw,
+                sample_size: plan.sample_size,
+            })
+            .collect();
+        self.filters.reverse();
+        Some(())
+    }
+
+    /// Returns whether the result is known.
+    pub fn is_finished(&self) -> bool {
+        self.buckets.is_empty()
+    }
+
+    /// Returns the comparisons of the next stage.
+    pub fn get_query(&self) -> Query {
+        if let Some(filter) = self.filters.last() {
+            return filter.clone();
+        }
+        let mut pairs = Pairs::default();
+        for (bucket, pivot_count) in self.buckets.iter().zip(self.choose_pivot_counts()) {
+            pairs.add_partition(&self.order[bucket.clone()], pivot_count);
+        }
+        Query::Pairs(pairs)
+    }
+
+    /// Applies the packed results of [`Self::get_query`]. Any bits give a valid state.
+    ///
+    /// Returns `None` if the selection is finished or `revealed` has the wrong length.
+    pub fn apply_results(&mut self, revealed: &[u8]) -> Option<()> {
+        if self.is_finished() {
+            return None;
+        }
+        match self.filters.pop() {
+            Some(_) => self.apply_filter(revealed),
+            None => self.apply_partitions(revealed),
+        }
+    }
+
+    /// Returns the selected rows of a finished selection.
+    pub fn get_top_rows(&self) -> &[u32] {
+        &self.order[..self.top_count]
+    }
+
+    /// Splits the last bucket, which holds the rows that have passed no filter.
+    fn apply_filter(&mut self, revealed: &[u8]) -> Option<()> {
+        let is_below: Vec<bool> = read_bits(revealed, self.order.len())?.collect();
+        let bucket = self.buckets.pop()?;
+        let rows = &mut self.order[bucket.clone()];
+        let (below, above): (Vec<u32>, Vec<u32>) =
+            rows.iter().partition(|&&row| is_below[row as usize]);
+        let middle = bucket.start + above.len();
+        rows.copy_from_slice(&[above, below].concat());
+        self.add_bucket(bucket.start..middle);
+        if !self.add_bucket(middle..bucket.end) {
+            self.filters.clear();
+        }
+        Some(())
+    }
+
+    fn apply_partitions(&mut self, revealed: &[u8]) -> Option<()> {
+        let pivot_counts = self.choose_pivot_counts();
+        let partitions: Vec<_> = self.buckets.drain(..).zip(pivot_counts).collect();
+        let count_comparisons = |(bucket, pivot_count): &(Range<usize>, usize)| {
+            count_pairs(bucket.len()) - count_pairs(bucket.len() - pivot_count)
+        };
+        let mut bits = read_bits(revealed, partitions.iter().map(count_comparisons).sum())?;
+        for (bucket, pivot_count) in partitions {
+            let ranks = rank_rows(bucket.len(), pivot_count, &mut bits);
+            // A pivot follows the other rows that have as many greater pivots.
+            let mut rows: Vec<(usize, bool, u32)> = (0..bucket.len())
+                .map(|index| {
+                    (
+                        ranks[index],
+                        index < pivot_count,
+                        self.order[bucket.start + index],
+                    )
+                })
+                .collect();
+            rows.sort_unstable();
+            for (slot, &(_, _, row)) in self.order[bucket.clone()].iter_mut().zip(&rows) {
+                *slot = row;
+            }
+            let mut start = bucket.start;
+            for run in rows.chunk_by(|left, right| left.0 == right.0 && !right.1) {
+                self.add_bucket(start..start + run.len());
+                start += run.len();
+            }
+        }
+        Some(())
+    }
+
+    /// Keeps `bucket` if its order affects the result, and returns whether it does.
+    fn add_bucket(&mut self, bucket: Range<usize>) -> bool {
+        let is_relevant = bucket.len() > 1
+            && bucket.start < self.top_count
+            && (self.is_sorted || bucket.end > self.top_count);
+        if is_relevant {
+            self.buckets.push(bucket);
+        }
+        is_relevant
+    }
+
+    fn choose_pivot_counts(&self) -> Vec<usize> {
+        let measure_bucket = |bucket: &Range<usize>| {
+            let top_row_count = bucket.end.min(self.top_count) - bucket.start;
+            (bucket.len(), if self.is_sorted { top_row_count } else { 0 })
+        };
+        tuning::choose_pivot_counts(&self.buckets.iter().map(measure_bucket).collect::<Vec<_>>())
+    }
+}
+
+/// Returns, per row, the number of greater pivots, from the results of [`Pairs::add_partition`].
+/// Of two equal draws, the later one counts as greater.
+fn rank_rows(
+    row_count: usize,
+    pivot_count: usize,
+    bits: &mut impl Iterator<Item = bool>,
+) -> Vec<usize> {
+    let mut ranks = vec![0; row_count];
+    for pivot in 0..pivot_count {
+        for (row, is_pivot_greater) in (pivot + 1..row_count).zip(&mut *bits) {
+            ranks[row] += usize::from(is_pivot_greater);
+            ranks[pivot] += usize::from(!is_pivot_greater && row < pivot_count);
+        }
+    }
+    ranks
+}
+
+fn read_bits(packed: &[u8], bit_count: usize) -> Option<impl Iterator<Item = bool>> {
+    let bits = (0..bit_count).map(|index| packed[index / 8] >> (index % 8) & 1 == 1);
+    (packed.len() == bit_count.div_ceil(8)).then_some(bits)
+}
+
+fn pack_bits(bit_count: usize, get_bit: impl Fn(usize) -> bool) -> Vec<u8> {
+    let mut packed = vec![0; bit_count.div_ceil(8)];
+    for index in 0..bit_count {
+        packed[index / 8] |= u8::from(get_bit(index)) << (index % 8);
+    }
+    packed
+}

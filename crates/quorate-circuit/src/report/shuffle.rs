@@ -1,0 +1,115 @@
+//! The shuffle: one layer of matrix products per permuting bank and network stage.
+
+use std::ops::Range;
+
+use quorate_math::MatrixShape;
+
+use super::layout::{SHUFFLE_PART, ShuffleLayout};
+use crate::Builder;
+use crate::stage::{InputId, NodeId};
+
+/// The layers that permute keys of `key_size_bytes` bytes.
+///
+/// A layer's operand and result are arrays `[block][byte][row in block]`, with the blocks of the
+/// layer's network stage.
+pub(super) struct Shuffle<'a> {
+    pub layout: &'a ShuffleLayout,
+    pub banks: &'a [usize],
+    pub key_size_bytes: usize,
+}
+
+impl Shuffle<'_> {
+    pub fn get_layer_count(&self) -> usize {
+        self.banks.len() * self.layout.network.get_stage_count()
+    }
+
+    /// Converts keys `[byte][row]` to the operand of layer 0.
+    pub fn arrange_blocks(&self, builder: &mut Builder, keys: NodeId) -> NodeId {
+        let (row_count, size) = (
+            self.layout.network.get_row_count(),
+            self.layout.network.get_block_size(0),
+        );
+        builder.gather_strided(
+            keys,
+            0,
+            &[
+                (row_count / size, size),
+                (self.key_size_bytes, row_count),
+                (size, 1),
+            ],
+        )
+    }
+
+    /// Applies `layers` to the result of the layer before them.
+    pub fn apply_layers(
+        &self,
+        builder: &mut Builder,
+        keys: NodeId,
+        layers: Range<usize>,
+    ) -> NodeId {
+        layers.fold(keys, |keys, layer| self.apply_layer(builder, keys, layer))
+    }
+
+    fn apply_layer(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
+        let network = &self.layout.network;
+        let stage = layer % network.get_stage_count();
+        // A bank's first stage has the blocks of the previous bank's last stage.
+        let previous_digit = network.get_digit(stage.saturating_sub(1));
+        let keys = self.transpose_blocks(builder, keys, previous_digit, network.get_digit(stage));
+        let size = network.get_block_size(stage);
+        let source = InputId {
+            bank: self.banks[layer / network.get_stage_count()],
+            part: SHUFFLE_PART,
+        };
+        let matrices = builder.read_input(
+            source,
+            self.layout.matrix_offsets[stage],
+            network.get_row_count() * size,
+        );
+        assert_odd_weight(builder, matrices, size, 1);
+        assert_odd_weight(builder, matrices, size, size);
+        let shape = MatrixShape {
+            batch_count: network.get_row_count() / size,
+            row_count: self.key_size_bytes,
+            inner_count: size,
+            column_count: size,
+        };
+        builder.multiply_matrices(keys, matrices, shape)
+    }
+
+    /// Regroups blocks that vary in `from_digit` into blocks that vary in `to_digit`.
+    fn transpose_blocks(
+        &self,
+        builder: &mut Builder,
+        keys: NodeId,
+        from_digit: usize,
+        to_digit: usize,
+    ) -> NodeId {
+        // The byte is one more axis, after the digits.
+        let counts = [self.layout.network.get_radices(), &[self.key_size_bytes]].concat();
+        let byte_axis = counts.len() - 1;
+        let list_axes = |digit| {
+            (0..byte_axis)
+                .rev()
+                .filter(move |&other| other != digit)
+                .chain([byte_axis, digit])
+        };
+        let mut strides = vec![0; counts.len()];
+        list_axes(from_digit).rev().fold(1, |stride, axis| {
+            strides[axis] = stride;
+            stride * counts[axis]
+        });
+        let axes: Vec<_> = list_axes(to_digit)
+            .map(|axis| (counts[axis], strides[axis]))
+            .collect();
+        builder.gather_strided(keys, 0, &axes)
+    }
+}
+
+/// Asserts that `bits`, as an array `[outer][count][inner]`, sums to one over the middle axis.
+pub(super) fn assert_odd_weight(builder: &mut Builder, bits: NodeId, count: usize, inner: usize) {
+    let sums = builder.sum_axis(bits, count, inner);
+    let ones = builder.create_constant(1, builder.get_length(sums));
+    let difference = builder.add_values(&[sums, ones]);
+    builder.assert_zero(difference);
+}

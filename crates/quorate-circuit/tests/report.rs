@@ -1,0 +1,415 @@
+//! The report against a cleartext sort.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_circuit::cleartext::{CleartextError, CleartextEvaluator};
+use quorate_circuit::report::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportRow, ReportView};
+use quorate_circuit::stage::{InputId, Step};
+use quorate_circuit::{Program, ProgramContext, ProgramError, evaluate_cleartext};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const MAX_AMOUNT: i64 = AMOUNT_LIMIT_HUNDREDTHS - 1;
+
+type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
+type Distribution = fn(&mut ChaCha8Rng, usize) -> i64;
+
+const DISTRIBUTIONS: [Distribution; 7] = [
+    draw_heavy_tail,
+    |rng, _| rng.random_range(0..2),
+    |_, _| 0,
+    |rng, _| -rng.random_range(1..=MAX_AMOUNT),
+    |_, _| -MAX_AMOUNT,
+    |_, row| [MAX_AMOUNT, -MAX_AMOUNT, MAX_AMOUNT - 1][row % 3],
+    |rng, _| rng.random_range(-MAX_AMOUNT..=MAX_AMOUNT),
+];
+
+fn draw_heavy_tail(rng: &mut ChaCha8Rng, _row: usize) -> i64 {
+    rng.random_range(-MAX_AMOUNT / 4..=MAX_AMOUNT) >> rng.random_range(0..50)
+}
+
+struct Job {
+    parameters: ReportParameters,
+    context: ProgramContext,
+    amounts: Vec<Vec<i64>>,
+    inputs: BTreeMap<usize, Vec<Vec<u8>>>,
+}
+
+impl Job {
+    fn new(
+        parameters: ReportParameters,
+        bank_count: usize,
+        threshold: usize,
+        draw: Distribution,
+        seed: u64,
+    ) -> TestResult<Self> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut draw_amounts = |_| {
+            (0..parameters.counterparty_count)
+                .map(|row| draw(&mut rng, row))
+                .collect()
+        };
+        let amounts: Vec<Vec<i64>> = (0..bank_count).map(&mut draw_amounts).collect();
+        let mut inputs = BTreeMap::new();
+        for (bank, amounts) in amounts.iter().enumerate() {
+            let parts = parameters.encode_input(amounts, &mut rng)?;
+            inputs.insert(bank, parts.iter().map(|part| part.to_vec()).collect());
+        }
+        let banks = Vec::from_iter(0..bank_count);
+        let context = ProgramContext {
+            threshold,
+            included_banks: banks.clone(),
+            fresh_banks: banks,
+        };
+        Ok(Self {
+            parameters,
+            context,
+            amounts,
+            inputs,
+        })
+    }
+
+    fn get_program(&self) -> Program {
+        Program::Report(self.parameters.clone())
+    }
+
+    fn compute_expected_rows(&self) -> Vec<ReportRow> {
+        let floor = if self.parameters.is_floored {
+            0
+        } else {
+            i64::MIN
+        };
+        let sum_row = |row: usize| {
+            self.context
+                .included_banks
+                .iter()
+                .map(|&bank| self.amounts[bank][row].max(floor))
+                .sum::<i64>()
+        };
+        let mut totals: Vec<(usize, i64)> = (0..self.parameters.counterparty_count)
+            .map(sum_row)
+            .enumerate()
+            .collect();
+        totals.sort_by_key(|&(_, total)| -total);
+        totals.truncate(self.parameters.top_count);
+        let unit = self.parameters.rounding_unit_hundredths as i64;
+        let create_row = |(counterparty_index, total): (usize, i64)| ReportRow {
+            counterparty_index,
+            total_hundredths: Some((total + unit / 2).div_euclid(unit) * unit),
+        };
+        totals.into_iter().map(create_row).collect()
+    }
+
+    /// Compares every view with the expected rows, and returns the views.
+    fn verify_result(&self) -> TestResult<Vec<Vec<u8>>> {
+        let views = evaluate_cleartext(&self.get_program(), &self.context, &self.inputs)?;
+        assert_eq!(views.len(), 1 + usize::from(self.parameters.has_ranks_view));
+        let mut expected = self.compute_expected_rows();
+        for (view, elements) in [ReportView::Totals, ReportView::Ranks]
+            .into_iter()
+            .zip(&views)
+        {
+            let rows = self.parameters.decode_output(view, elements)?;
+            assert!(
+                rows == expected,
+                "{view:?} differs for {:?}, {:?}",
+                self.parameters,
+                self.context
+            );
+            expected
+                .iter_mut()
+                .for_each(|row| row.total_hundredths = None);
+        }
+        Ok(views)
+    }
+
+    /// Returns the public output of every stage.
+    fn collect_revealed(&self) -> TestResult<Vec<Bytes>> {
+        let (program, mut evaluator) = (self.get_program(), CleartextEvaluator::default());
+        for (&bank, parts) in &self.inputs {
+            for (part, layout) in program.get_input_layout(bank).iter().enumerate() {
+                evaluator.set_input(InputId { bank, part }, layout.kind, &parts[part]);
+            }
+        }
+        while let Step::Stage(stage) =
+            program.build_step(&self.context, evaluator.get_revealed())?
+        {
+            evaluator.run_stage(stage)?;
+        }
+        Ok(evaluator.get_revealed().to_vec())
+    }
+}
+
+#[test]
+fn main_job_equals_a_sort_for_every_distribution() -> TestResult {
+    for (seed, draw) in (0..).zip(DISTRIBUTIONS) {
+        Job::new(ReportParameters::new(40_000, 200), 11, 3, draw, seed)?.verify_result()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn small_lists_equal_a_sort_for_every_distribution() -> TestResult {
+    for (row_count, top_count) in [
+        (1, 1),
+        (1, 200),
+        (2, 1),
+        (3, 2),
+        (64, 63),
+        (150, 200),
+        (1023, 1000),
+    ] {
+        for (seed, draw) in (0..).zip(DISTRIBUTIONS) {
+            Job::new(
+                ReportParameters::new(row_count, top_count),
+                5,
+                1,
+                draw,
+                seed,
+            )?
+            .verify_result()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn long_list_equals_a_sort() -> TestResult {
+    Job::new(
+        ReportParameters::new(400_000, 1000),
+        3,
+        1,
+        draw_heavy_tail,
+        1,
+    )?
+    .verify_result()?;
+    Ok(())
+}
+
+#[test]
+fn hundred_banks_at_the_limit_do_not_overflow() -> TestResult {
+    for draw in [DISTRIBUTIONS[5], DISTRIBUTIONS[6]] {
+        Job::new(ReportParameters::new(300, 250), 100, 33, draw, 1)?.verify_result()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn sample_survives_a_shuffle_of_several_stages() -> TestResult {
+    let parameters = ReportParameters {
+        shuffle_stage_count: Some(7),
+        ..ReportParameters::new(20_000, 10)
+    };
+    let revealed = Job::new(parameters.clone(), 7, 5, draw_heavy_tail, 1)?.collect_revealed()?;
+    assert!(!revealed[1].is_empty() && revealed[2].is_empty());
+    Job::new(parameters, 7, 5, draw_heavy_tail, 1)?.verify_result()?;
+    Ok(())
+}
+
+#[test]
+fn random_parameters_equal_a_sort() -> TestResult {
+    let mut rng = ChaCha8Rng::seed_from_u64(7);
+    for seed in 0..120 {
+        let row_count = 1 + (rng.random_range(0..3000) >> rng.random_range(0..10));
+        let units = [
+            1,
+            1,
+            1,
+            2,
+            3,
+            100_000,
+            rng.random_range(1..1 << 40),
+            AMOUNT_LIMIT_HUNDREDTHS as u64,
+        ];
+        let parameters = ReportParameters {
+            counterparty_count: row_count,
+            top_count: rng.random_range(1..=row_count + row_count / 4),
+            rounding_unit_hundredths: units[rng.random_range(0..units.len())],
+            is_floored: rng.random(),
+            has_ranks_view: rng.random_ratio(1, 3),
+            shuffle_stage_count: [None, Some(1), Some(3), Some(5), Some(7)][rng.random_range(0..5)],
+        };
+        let threshold = rng.random_range(1..5);
+        let draw = DISTRIBUTIONS[seed % DISTRIBUTIONS.len()];
+        Job::new(
+            parameters,
+            threshold + rng.random_range(2..10),
+            threshold,
+            draw,
+            seed as u64,
+        )?
+        .verify_result()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn ranks_view_and_rounded_totals_hold_nothing_finer() -> TestResult {
+    let parameters = ReportParameters {
+        has_ranks_view: true,
+        rounding_unit_hundredths: 100_000,
+        ..ReportParameters::new(20_000, 200)
+    };
+    // The two jobs have the same ranks and rounded totals, but different exact totals.
+    let coarse =
+        Job::new(parameters.clone(), 3, 1, |_, row| row as i64 * 100_000, 1)?.verify_result()?;
+    let noisy = Job::new(
+        parameters.clone(),
+        3,
+        1,
+        |rng, row| row as i64 * 100_000 + rng.random_range(0..9999),
+        2,
+    )?;
+    assert_eq!(coarse, noisy.verify_result()?);
+    let scaled = Job::new(parameters, 3, 1, |_, row| row as i64 * 777_777, 3)?.verify_result()?;
+    assert_eq!(
+        coarse[ReportView::Ranks.get_index()],
+        scaled[ReportView::Ranks.get_index()]
+    );
+    Ok(())
+}
+
+#[test]
+fn revealed_bits_depend_on_the_amounts_only_through_the_order_of_the_rows() -> TestResult {
+    let collect_revealed = |draw: Distribution| {
+        Job::new(ReportParameters::new(20_000, 100), 3, 1, draw, 5)?.collect_revealed()
+    };
+    assert_eq!(
+        collect_revealed(|_, _| 0)?,
+        collect_revealed(|_, row| MAX_AMOUNT - (row * row) as i64)?
+    );
+    Ok(())
+}
+
+#[test]
+fn stale_banks_supply_no_permutation() -> TestResult {
+    let mut job = Job::new(ReportParameters::new(20_000, 20), 6, 1, draw_heavy_tail, 1)?;
+    job.context.included_banks = vec![0, 2, 3, 4, 5];
+    job.context.fresh_banks = vec![2, 4, 5];
+    for bank in [0, 1, 3] {
+        job.inputs.entry(bank).or_default().truncate(1);
+    }
+    job.verify_result()?;
+    job.context.fresh_banks = vec![2];
+    let step = job.get_program().build_step(&job.context, &[]);
+    assert!(matches!(step, Err(ProgramError::InvalidContext(_))));
+    Ok(())
+}
+
+#[test]
+fn flipped_bit_in_a_shuffle_part_fails_the_check() -> TestResult {
+    let mut job = Job::new(ReportParameters::new(20_000, 20), 3, 1, draw_heavy_tail, 1)?;
+    let size_bytes = job.inputs[&1][1].len();
+    for index in [0, size_bytes / 2, size_bytes - 20] {
+        let flip_bit = |job: &mut Job| job.inputs.entry(1).or_default()[1][index] ^= 1;
+        flip_bit(&mut job);
+        let result = evaluate_cleartext(&job.get_program(), &job.context, &job.inputs);
+        assert!(
+            matches!(result, Err(CleartextError::Check(..))),
+            "byte {index}"
+        );
+        flip_bit(&mut job);
+    }
+    Ok(())
+}
+
+#[test]
+fn arbitrary_revealed_bytes_give_valid_steps_or_an_error() -> TestResult {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (has_ranks_view, fill) in [false, true]
+        .into_iter()
+        .flat_map(|flag| [Some(0), Some(255), None].map(|fill| (flag, fill)))
+    {
+        let parameters = ReportParameters {
+            has_ranks_view,
+            ..ReportParameters::new(20_000, 100)
+        };
+        let job = Job::new(parameters, 3, 1, draw_heavy_tail, 1)?;
+        let (program, mut revealed) = (job.get_program(), Vec::new());
+        while let Ok(Step::Stage(stage)) = program.build_step(&job.context, &revealed) {
+            stage.validate()?;
+            let bit_count: usize = stage
+                .openings
+                .iter()
+                .filter(|opening| opening.is_revealed)
+                .map(|opening| opening.length)
+                .sum();
+            revealed.push(
+                (0..bit_count.div_ceil(8))
+                    .map(|_| fill.unwrap_or_else(|| rng.random()))
+                    .collect(),
+            );
+            assert!(revealed.len() < 110);
+        }
+        revealed[2] = Bytes::new();
+        let step = program.build_step(&job.context, &revealed);
+        assert!(matches!(
+            step,
+            Err(ProgramError::InconsistentReveal { stage_index: 2 })
+        ));
+    }
+    Ok(())
+}
+
+#[test]
+fn values_outside_the_limits_are_refused() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let valid = ReportParameters::new(2, 1);
+    for amounts in [
+        &[0][..],
+        &[0, AMOUNT_LIMIT_HUNDREDTHS],
+        &[-AMOUNT_LIMIT_HUNDREDTHS, 0],
+        &[i64::MIN, 0],
+    ] {
+        assert!(matches!(
+            valid.encode_input(amounts, &mut rng),
+            Err(ProgramError::InvalidInput(_))
+        ));
+    }
+    for parameters in [
+        ReportParameters::new(0, 1),
+        ReportParameters::new(1_000_001, 1),
+        ReportParameters::new(1, 0),
+        ReportParameters {
+            rounding_unit_hundredths: 0,
+            ..valid
+        },
+        ReportParameters {
+            shuffle_stage_count: Some(2),
+            ..valid
+        },
+        ReportParameters {
+            shuffle_stage_count: Some(1),
+            ..ReportParameters::new(40_000, 1)
+        },
+    ] {
+        assert!(matches!(
+            parameters.validate(),
+            Err(ProgramError::InvalidParameters(_))
+        ));
+    }
+    // No header, no key, and a key whose index is past the list.
+    for elements in [&[][..], &[3], &[3, 0]] {
+        assert_eq!(
+            valid.decode_output(ReportView::Totals, elements),
+            Err(ProgramError::MalformedOutput)
+        );
+    }
+}
+
+#[test]
+fn serialized_program_and_input_layout_match_their_snapshots() -> TestResult {
+    let program = Program::Report(ReportParameters::new(40_000, 200));
+    assert_eq!(
+        postcard::to_stdvec(&program)?,
+        [0, 0xc0, 0xb8, 0x02, 0xc8, 0x01, 1, 0, 0, 0]
+    );
+    let lengths: Vec<usize> = program
+        .get_input_layout(0)
+        .iter()
+        .map(|part| part.length)
+        .collect();
+    assert_eq!(lengths, [2_043_264, 22813568]);
+    Ok(())
+}
