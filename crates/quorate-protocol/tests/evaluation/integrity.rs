@@ -1,0 +1,373 @@
+//! With exactly 2t+1 parties, the check catches every corruption at up to t of them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::stage::{Encoding, Node, NodeId, OpeningId, Operation, Stage, Term};
+use quorate_math::{Field, check_degree, reconstruct_vector};
+use quorate_protocol::evaluation::{CheckError, CheckShare, Checkpoint, verify_check};
+use quorate_protocol::ids::{Digest, encode_value};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::cluster::{Cluster, Hooks};
+use crate::fixture::{FIELDS, Fixture, INPUT, LENGTH, NoHooks, StageBuilder, get_input_kind};
+
+const CLUSTER_SIZES: [(usize, usize); 3] = [(3, 1), (7, 2), (11, 3)];
+
+#[derive(Clone, Copy, Debug)]
+enum Location {
+    /// A byte of the shares that a party sends in this round.
+    Sent(usize),
+    /// A byte of a party's copy of the result of this round.
+    Opened(usize),
+    /// An element of this node, for all of its readers.
+    Node(usize),
+    /// An element of this opening's mask, in the opening and in all later readers.
+    Mask(usize),
+}
+
+#[derive(Debug)]
+struct Corruption {
+    location: Location,
+    /// Index of the byte or element.
+    index: usize,
+    /// Each faulty party with its nonzero error.
+    errors: Vec<(usize, u8)>,
+}
+
+impl Corruption {
+    /// Corrupts 1 to t parties, half of the time all in the same way.
+    fn draw(cluster: &Cluster, location: Location, index: usize, rng: &mut impl Rng) -> Self {
+        let count = rng.random_range(1..=cluster.parameters.threshold);
+        let common_error = rng.random_bool(0.5).then(|| rng.random_range(1..=255));
+        let parties = cluster.parties.choose_multiple(rng, count);
+        let errors = parties.map(|party| {
+            (
+                party.index,
+                common_error.unwrap_or(rng.random_range(1..=255)),
+            )
+        });
+        Self {
+            location,
+            index,
+            errors: errors.collect(),
+        }
+    }
+
+    fn get_error(&self, party: usize) -> u8 {
+        self.errors
+            .iter()
+            .find(|&&(faulty, _)| faulty == party)
+            .map_or(0, |&(_, error)| error)
+    }
+
+    fn build_literal(&self, field: Field, length: usize, party: usize) -> Node {
+        let mut elements = vec![0; length];
+        elements[self.index] = self.get_error(party).into();
+        Node {
+            length,
+            operation: Operation::Literal(field.encode_elements(&elements).into()),
+        }
+    }
+
+    fn corrupt_node(&self, stage: &mut Stage, index: usize, party: usize) {
+        let length = stage.nodes[index].length;
+        let terms = [0, 1].map(|offset| Term::Scaled(1, NodeId(index as u32 + offset)));
+        shift_node_ids(stage, index, 2);
+        let sum = Node {
+            length,
+            operation: Operation::Sum(terms.to_vec()),
+        };
+        stage.nodes.splice(
+            index + 1..index + 1,
+            [self.build_literal(stage.field, length, party), sum],
+        );
+    }
+}
+
+impl Hooks for Corruption {
+    fn get_stage(&self, party: usize, stage: &Arc<Stage>) -> Arc<Stage> {
+        let mut stage = Stage::clone(stage);
+        match self.location {
+            Location::Node(index) => self.corrupt_node(&mut stage, index, party),
+            Location::Mask(index) => {
+                let id = OpeningId(index as u32);
+                let is_mask =
+                    |node: &Node| matches!(node.operation, Operation::Mask(mask) if mask == id);
+                if let Some(mask) = stage.nodes.iter().position(is_mask) {
+                    self.corrupt_node(&mut stage, mask, party);
+                }
+                let error = Term::Scaled(1, NodeId(stage.nodes.len() as u32));
+                stage.nodes.push(self.build_literal(
+                    stage.field,
+                    stage.openings[index].length,
+                    party,
+                ));
+                stage.openings[index].terms.push(error);
+            }
+            Location::Sent(_) | Location::Opened(_) => {}
+        }
+        Arc::new(stage)
+    }
+
+    fn intercept_sent(&self, party: usize, round: usize, shares: &mut [u8]) {
+        if matches!(self.location, Location::Sent(faulty_round) if faulty_round == round) {
+            shares[self.index] ^= self.get_error(party);
+        }
+    }
+
+    fn intercept_opened(&self, party: usize, round: usize, opened: &mut Bytes) {
+        if matches!(self.location, Location::Opened(faulty_round) if faulty_round == round) {
+            let mut copy = opened.to_vec();
+            copy[self.index] ^= self.get_error(party);
+            *opened = copy.into();
+        }
+    }
+}
+
+/// Adds `distance` to every reference to a node from index `start` on.
+fn shift_node_ids(stage: &mut Stage, start: usize, distance: u32) {
+    let shift = |id: &mut NodeId| id.0 += if id.0 as usize >= start { distance } else { 0 };
+    let shift_term = |term: &mut Term| match term {
+        Term::Scaled(_, id) => shift(id),
+        Term::Product(left, right) | Term::MatrixProduct(left, right, _) => {
+            [left, right].into_iter().for_each(shift)
+        }
+    };
+    for node in &mut stage.nodes {
+        match &mut node.operation {
+            Operation::Sum(terms) => terms.iter_mut().for_each(shift_term),
+            Operation::Gather { source, .. } => shift(source),
+            _ => {}
+        }
+    }
+    stage
+        .openings
+        .iter_mut()
+        .flat_map(|opening| &mut opening.terms)
+        .for_each(shift_term);
+    stage.zero_assertions.iter_mut().for_each(shift);
+}
+
+/// The outcome of one run of the first stage.
+struct Outcome {
+    shares: Vec<(usize, CheckShare)>,
+    result: Result<(), CheckError>,
+    checkpoints: Vec<Digest>,
+}
+
+fn run_first_stage(fixture: &Fixture, hooks: &impl Hooks) -> Outcome {
+    let mut cluster = fixture.start_attempt(0);
+    let shares = cluster.run_stage(&fixture.stages[0], hooks);
+    Outcome {
+        result: verify_check(fixture.field, cluster.parameters.threshold, &shares),
+        shares,
+        checkpoints: cluster
+            .parties
+            .iter()
+            .map(|party| party.checkpoint.get_digest())
+            .collect(),
+    }
+}
+
+/// Corrupts every index of every location that `list_locations` returns with its length.
+fn assert_all_caught(list_locations: impl Fn(&Stage) -> Vec<(Location, usize)>) {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for (field, (party_count, threshold)) in FIELDS
+        .into_iter()
+        .flat_map(|field| CLUSTER_SIZES.map(|size| (field, size)))
+    {
+        let fixture = Fixture::new(field, party_count, threshold);
+        let expected = run_first_stage(&fixture, &NoHooks);
+        assert_eq!(expected.result, Ok(()));
+        let (mut run_count, mut caught_count) = (0, 0);
+        for (location, length) in list_locations(&fixture.stages[0]) {
+            for index in (0..length).step_by(length.div_ceil(40)) {
+                let corruption = Corruption::draw(&fixture.cluster, location, index, &mut rng);
+                let outcome = run_first_stage(&fixture, &corruption);
+                // Errors in the sent shares of several parties can cancel in the opened value.
+                let is_harmless = matches!(location, Location::Sent(_))
+                    && outcome.checkpoints == expected.checkpoints;
+                assert!(
+                    outcome.result.is_err() || is_harmless,
+                    "{field:?}, n={party_count}: {corruption:?}"
+                );
+                run_count += 1;
+                caught_count += usize::from(outcome.result.is_err());
+            }
+        }
+        assert!(
+            caught_count * 10 > run_count * 8,
+            "caught {caught_count} of {run_count}"
+        );
+    }
+}
+
+fn list_rounds(stage: &Stage, to_location: fn(usize) -> Location) -> Vec<(Location, usize)> {
+    (0..stage.get_round_count())
+        .map(|round| (to_location(round), stage.get_round_size_bytes(round)))
+        .collect()
+}
+
+#[test]
+fn corrupted_sent_share_is_caught() {
+    assert_all_caught(|stage| list_rounds(stage, Location::Sent));
+}
+
+#[test]
+fn corrupted_opened_value_is_caught() {
+    assert_all_caught(|stage| list_rounds(stage, Location::Opened));
+}
+
+#[test]
+fn corrupted_input_share_or_operand_is_caught() {
+    assert_all_caught(|stage| {
+        (0..stage.nodes.len())
+            .map(|index| (Location::Node(index), LENGTH))
+            .collect()
+    });
+}
+
+#[test]
+fn corrupted_mask_is_caught() {
+    assert_all_caught(|stage| {
+        let openings = stage.openings.iter().enumerate();
+        openings
+            .map(|(index, opening)| (Location::Mask(index), opening.length))
+            .collect()
+    });
+}
+
+#[test]
+fn corrupted_checkpoint_changes_its_digest_and_fails_the_next_check() {
+    for field in FIELDS {
+        let mut fixture = Fixture::new(field, 11, 3);
+        fixture.cluster.run_stage(&fixture.stages[0], &NoHooks);
+        let checkpoint = fixture.cluster.parties[0].checkpoint.clone();
+        let (digest, encoded) = (checkpoint.get_digest(), encode_value(&checkpoint));
+        let mut caught_count = 0;
+        for index in 0..encoded.len() {
+            let mut corrupted = encoded.clone();
+            corrupted[index] ^= 1;
+            let Ok(corrupted) = postcard::from_bytes::<Checkpoint>(&corrupted) else {
+                continue;
+            };
+            assert_ne!(corrupted.get_digest(), digest, "byte {index}");
+
+            let mut cluster = fixture.start_attempt(0);
+            for party in &mut cluster.parties[..1 + index % 3] {
+                party.checkpoint = corrupted.clone();
+            }
+            if cluster.parties[0]
+                .try_start_stage(&fixture.stages[1])
+                .is_err()
+            {
+                continue;
+            }
+            let shares = cluster.run_stage(&fixture.stages[1], &NoHooks);
+            match verify_check(field, 3, &shares) {
+                Err(_) => caught_count += 1,
+                // The byte is padding or a revealed output, which the stage does not read.
+                Ok(()) => assert_eq!(
+                    cluster.open_release(&fixture.release, 0).as_ref(),
+                    fixture
+                        .run_cleartext()
+                        .evaluate_release(&fixture.release)
+                        .expect("valid release")
+                        .first(),
+                ),
+            }
+        }
+        assert!(caught_count >= LENGTH, "caught {caught_count}");
+    }
+}
+
+#[test]
+fn violated_assertion_fails_the_identity_check() {
+    for field in FIELDS {
+        let mut fixture = Fixture::new(field, 7, 2);
+        let mut input = fixture.input.clone();
+        input[fixture.input.len() / 2] = 1;
+        let mut rng = ChaCha8Rng::seed_from_u64(3);
+        fixture
+            .cluster
+            .share_input(INPUT, get_input_kind(field), &input, &mut rng);
+        assert_eq!(
+            run_first_stage(&fixture, &NoHooks).result,
+            Err(CheckError::Identity)
+        );
+    }
+}
+
+/// Returns whether check A and check B pass, each alone.
+fn verify_halves(field: Field, threshold: usize, shares: &[(usize, CheckShare)]) -> (bool, bool) {
+    let encoded: Vec<_> = shares
+        .iter()
+        .map(|(party, share)| (*party, encode_value(share)))
+        .collect();
+    let [degree, identity] = [0..8, 8..16].map(|range| {
+        encoded
+            .iter()
+            .map(|(party, share)| (*party, &share[range.clone()]))
+            .collect::<Vec<_>>()
+    });
+    let identity = reconstruct_vector(field, 2 * threshold, &identity).expect("a quorum of shares");
+    (
+        check_degree(field, threshold, &degree).is_ok(),
+        identity == [0; 8],
+    )
+}
+
+#[test]
+fn each_half_of_the_check_alone_passes_a_wrong_result() {
+    for field in FIELDS {
+        let mut builder = StageBuilder::new(field);
+        let [left, right] = [0, LENGTH].map(|offset| builder.add_input(offset, LENGTH));
+        builder.add_opening(
+            0,
+            LENGTH,
+            &[Term::Product(left, right)],
+            Encoding::Elements,
+            true,
+        );
+        let mut fixture = Fixture::new(field, 11, 3);
+        fixture.stages[0] = Arc::new(builder.0);
+        let expected = run_first_stage(&fixture, &NoHooks);
+        for (location, halves) in [
+            (Location::Sent(0), (true, false)),
+            (Location::Node(0), (false, true)),
+        ] {
+            let outcome = run_first_stage(
+                &fixture,
+                &Corruption {
+                    location,
+                    index: 0,
+                    errors: vec![(5, 1)],
+                },
+            );
+            assert_ne!(outcome.checkpoints[0], expected.checkpoints[0]);
+            assert_eq!(
+                verify_halves(field, 3, &outcome.shares),
+                halves,
+                "{field:?}, {location:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn too_few_or_duplicate_check_shares_are_refused() {
+    let fixture = Fixture::new(Field::Binary, 7, 2);
+    let mut shares = run_first_stage(&fixture, &NoHooks).shares;
+    assert!(matches!(
+        verify_check(Field::Binary, 2, &shares[1..]),
+        Err(CheckError::Shares(_))
+    ));
+    shares[0] = shares[1];
+    assert!(matches!(
+        verify_check(Field::Binary, 2, &shares),
+        Err(CheckError::Shares(_))
+    ));
+}

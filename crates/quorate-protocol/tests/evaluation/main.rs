@@ -1,0 +1,9 @@
+//! Runs stages on the shares of several parties, in one process and in lock step.
+
+mod cluster;
+mod fixture;
+mod integrity;
+mod lifecycle;
+mod privacy;
+mod report;
+mod report_job;

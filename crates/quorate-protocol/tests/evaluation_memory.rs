@@ -1,0 +1,60 @@
+//! Compares the memory estimate of each report stage with the allocator's peak.
+//!
+//! The allocator is global, so this is the only test of its binary.
+
+#[path = "evaluation/cluster.rs"]
+mod cluster;
+#[path = "evaluation/report_job.rs"]
+mod report_job;
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use peak_alloc::PeakAlloc;
+
+use cluster::Hooks;
+use report_job::ReportJob;
+
+#[global_allocator]
+static ALLOCATOR: PeakAlloc = PeakAlloc;
+
+/// Records the opened values.
+#[derive(Default)]
+struct Recorder(RefCell<Vec<Bytes>>);
+
+impl Hooks for Recorder {
+    fn intercept_opened(&self, party: usize, _round: usize, opened: &mut Bytes) {
+        if party == 0 {
+            self.0.borrow_mut().push(opened.clone());
+        }
+    }
+}
+
+#[test]
+fn memory_estimate_is_close_to_the_peak() {
+    let mut job = ReportJob::new(4, 40_000, 0);
+    let mut party = job.cluster.parties[0].clone();
+    let recorder = Recorder::default();
+    let stages = job.run_job(&recorder);
+    let mut transcript = recorder.0.take().into_iter();
+    let mut consumed = Vec::with_capacity(transcript.len());
+    for (index, stage) in stages.iter().enumerate() {
+        ALLOCATOR.reset_peak_usage();
+        let baseline_bytes = ALLOCATOR.current_usage();
+        let mut evaluator = party.start_stage(stage);
+        for opened in transcript.by_ref().take(stage.get_round_count()) {
+            evaluator.compute_shares();
+            evaluator.run_deferred_work();
+            evaluator.apply_opened(Bytes::copy_from_slice(&opened));
+            consumed.push(opened);
+        }
+        party.checkpoint = evaluator.get_checkpoint();
+        evaluator.finish_check();
+        let (peak_bytes, estimate_bytes) = (
+            ALLOCATOR.peak_usage() - baseline_bytes,
+            stage.estimate_memory_bytes(),
+        );
+        println!("stage {index}: peak {peak_bytes} bytes, estimate {estimate_bytes} bytes");
+        assert!(peak_bytes.abs_diff(estimate_bytes) <= peak_bytes / 10 + (1 << 20));
+    }
+}
