@@ -20,6 +20,11 @@ pub struct InboundFrame {
 }
 
 impl InboundFrame {
+    /// Returns the message and keeps its share of the budget.
+    pub fn get_bytes(&self) -> Bytes {
+        self.bytes.clone()
+    }
+
     /// Returns the message and releases its share of the budget.
     pub fn into_bytes(self) -> Bytes {
         self.bytes

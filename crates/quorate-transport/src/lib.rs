@@ -14,6 +14,7 @@ mod emulation;
 mod error;
 mod frame;
 mod inbound;
+pub mod membership;
 mod party;
 mod queue;
 mod reassembly;

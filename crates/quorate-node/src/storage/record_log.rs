@@ -1,4 +1,4 @@
-//! The record log: a header frame, then one frame per commit, then preallocated space.
+//! The record log: a header frame, then one frame per commit.
 //!
 //! Loading stops at the first invalid frame. Whatever happened to the file, the result is therefore
 //! the exact state after some earlier commit, and its position says after which.
@@ -20,9 +20,6 @@ use super::error::{StorageError, WithPath};
 use super::frame::{self, Checksum};
 use super::{RecordChanges, StorageStatistics, files};
 
-/// The file grows by this many zero bytes at a time. A commit then overwrites allocated blocks, so
-/// its `fdatasync` needs no file system journal commit, which would wait for blob writes.
-const GROWTH_BYTES: usize = 256 << 10;
 /// The log is compacted when it exceeds twice the size of the live records by this much.
 pub(super) const COMPACTION_SLACK_BYTES: u64 = 4 << 20;
 
@@ -52,7 +49,6 @@ struct Tail {
     file: File,
     chain: Checksum,
     used_bytes: u64,
-    allocated_bytes: u64,
 }
 
 impl RecordLog {
@@ -88,7 +84,6 @@ impl RecordLog {
                 file,
                 chain,
                 used_bytes: (content.len() - input.len()) as u64,
-                allocated_bytes: content.len() as u64,
             });
         }
         Ok(log)
@@ -110,7 +105,7 @@ impl RecordLog {
         position: LogPosition,
         changes: RecordChanges,
     ) -> io::Result<()> {
-        let mut tail = match self.tail.take() {
+        let tail = match self.tail.take() {
             Some(tail) => tail,
             None => self
                 .write_snapshot()
@@ -119,13 +114,13 @@ impl RecordLog {
         let (mut encoded, mut chain) = (Vec::new(), tail.chain);
         frame::encode_frame(&mut encoded, &mut chain, &(position, &changes));
         let end_bytes = tail.used_bytes + encoded.len() as u64;
-        if let Err(error) = self.allocate_space(&mut tail, end_bytes) {
+        if let Err(error) = tail.file.write_all_at(&encoded, tail.used_bytes) {
+            // The partial frame is invalid, and the next commit overwrites it.
             self.tail = Some(tail);
             return Err(error);
         }
         // After a failed `fdatasync` the kernel may drop the dirty pages and report the next call as
         // a success. An error here therefore leaves `self.tail` empty, and the file is rewritten.
-        tail.file.write_all_at(&encoded, tail.used_bytes)?;
         tail.file.sync_data()?;
         self.count_written_bytes(encoded.len());
         self.tail = Some(Tail {
@@ -153,20 +148,6 @@ impl RecordLog {
         Ok(())
     }
 
-    fn allocate_space(&self, tail: &mut Tail, end_bytes: u64) -> io::Result<()> {
-        while tail.allocated_bytes < end_bytes {
-            let written_bytes = tail
-                .file
-                .write_at(&vec![0; GROWTH_BYTES], tail.allocated_bytes)?;
-            if written_bytes == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            tail.allocated_bytes += written_bytes as u64;
-            self.count_written_bytes(written_bytes);
-        }
-        Ok(())
-    }
-
     fn write_snapshot(&self) -> io::Result<Tail> {
         let (mut content, mut chain) = frame::encode_header(self.owner);
         let changes: Vec<_> = self
@@ -181,7 +162,6 @@ impl RecordLog {
             file,
             chain,
             used_bytes: content.len() as u64,
-            allocated_bytes: content.len() as u64,
         })
     }
 

@@ -9,13 +9,8 @@ use super::super::record_log::{COMPACTION_SLACK_BYTES, LogPosition, RecordLog};
 use super::super::state_file::{PartyState, SLOT_SIZE_BYTES, StateFile};
 use super::*;
 
-fn get_used_log_size(disk: &Disk) -> usize {
-    fs::read(disk.get_log_path())
-        .unwrap()
-        .iter()
-        .rposition(|&byte| byte != 0)
-        .unwrap()
-        + 1
+fn get_log_size(disk: &Disk) -> usize {
+    fs::metadata(disk.get_log_path()).unwrap().len() as usize
 }
 
 #[test]
@@ -97,14 +92,11 @@ fn a_crash_at_any_byte_of_a_commit_is_not_damage() {
     run.write_record("vote", "a");
     let (state_before, size_before) = (
         fs::read(&disk.config.state_file).unwrap(),
-        get_used_log_size(&disk),
+        get_log_size(&disk),
     );
     run.write_record("vote", "b");
     drop(run);
-    let (log_after, size_after) = (
-        fs::read(disk.get_log_path()).unwrap(),
-        get_used_log_size(&disk),
-    );
+    let (log_after, size_after) = (fs::read(disk.get_log_path()).unwrap(), get_log_size(&disk));
     for written_size in size_before..=size_after {
         fs::write(&disk.config.state_file, &state_before).unwrap();
         fs::write(
@@ -146,10 +138,8 @@ fn corruption_of_any_byte_of_the_log_is_damage_and_yields_an_earlier_state() {
     run.write_record("vote", "b");
     drop(run);
     let state = fs::read(&disk.config.state_file).unwrap();
-    let mut log = fs::read(disk.get_log_path()).unwrap();
-    let used_size = get_used_log_size(&disk);
-    log.truncate(used_size + 64);
-    for offset in 0..used_size {
+    let log = fs::read(disk.get_log_path()).unwrap();
+    for offset in 0..log.len() {
         fs::write(&disk.config.state_file, &state).unwrap();
         fs::write(disk.get_log_path(), &log).unwrap();
         flip_bit(&disk.get_log_path(), offset);
@@ -307,5 +297,5 @@ fn the_log_and_state_formats_match_their_snapshots() {
         .unwrap();
     let digests = [&log_path, &disk.config.state_file]
         .map(|path| format!("{:?}", Digest::from_bytes(&fs::read(path).unwrap())));
-    assert_eq!(digests, ["7779f2380fa1c4c0", "6690a8e63c119bed"]);
+    assert_eq!(digests, ["970895c0faade3ee", "6690a8e63c119bed"]);
 }

@@ -1,0 +1,277 @@
+//! The files that make an organization a member of a cluster: its identity key and the roster.
+
+use std::collections::BTreeMap;
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::MemberId;
+use quorate_protocol::roster::Roster;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::TransportConfig;
+
+const IDENTITY_PREFIX: &str = "quorate-identity-v1:";
+
+/// The `[membership]` table of `party.toml` and `client.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MembershipConfig {
+    /// The organization's secret key. Only its owner may have access.
+    pub identity_file: PathBuf,
+    /// A [`RosterFile`].
+    pub roster_file: PathBuf,
+    /// Enables link emulation with the conditions in this file.
+    pub links_file: Option<PathBuf>,
+    /// By bank name, a `host:port` to dial in place of the roster's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub address_overrides: BTreeMap<String, String>,
+}
+
+/// The file that all organizations share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterFile {
+    /// The parameters and the public keys.
+    #[serde(flatten)]
+    pub roster: Roster,
+    /// By bank name, the `host:port` of its party. Addresses are not part of the fingerprint.
+    pub addresses: BTreeMap<String, String>,
+}
+
+/// A loaded [`MembershipConfig`].
+pub struct Membership {
+    /// The organization's keys.
+    pub identity: Arc<Identity>,
+    /// All organizations.
+    pub roster: Arc<Roster>,
+    /// This organization.
+    pub member: MemberId,
+    /// The configuration of its endpoints.
+    pub transport: TransportConfig,
+}
+
+/// A configuration, roster or key file cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct ConfigError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub cause: String,
+}
+
+impl ConfigError {
+    /// Returns the error `cause` in the file at `path`.
+    pub fn new(path: &Path, cause: impl ToString) -> Self {
+        Self {
+            path: path.to_owned(),
+            cause: cause.to_string(),
+        }
+    }
+}
+
+impl MembershipConfig {
+    /// Reads and cross-checks the files. Relative paths start at `base_directory`.
+    pub fn load(&self, base_directory: &Path) -> Result<Membership, ConfigError> {
+        let identity_path = base_directory.join(&self.identity_file);
+        let roster_path = base_directory.join(&self.roster_file);
+        let identity = read_identity_file(&identity_path)?;
+        let RosterFile {
+            roster,
+            mut addresses,
+        } = read_toml_file(&roster_path)?;
+        let member = roster
+            .find_by_signing_key(&identity.get_public_keys().signing_key)
+            .ok_or_else(|| {
+                ConfigError::new(
+                    &identity_path,
+                    format!("the key is not in the roster {}", roster_path.display()),
+                )
+            })?;
+
+        addresses.extend(self.address_overrides.clone());
+        let banks = &roster.get_members()[..roster.get_parties().len()];
+        let party_addresses = banks
+            .iter()
+            .map(|bank| {
+                addresses.remove(&bank.name).ok_or_else(|| {
+                    ConfigError::new(
+                        &roster_path,
+                        format!("addresses has no entry for {}", bank.name),
+                    )
+                })
+            })
+            .collect::<Result<_, _>>()?;
+        if let Some(name) = addresses.keys().next() {
+            let cause = format!(
+                "addresses or address_overrides names {name:?}, which is not a bank of this roster"
+            );
+            return Err(ConfigError::new(&roster_path, cause));
+        }
+
+        let transport = TransportConfig {
+            signing_key: identity.get_signing_key().clone(),
+            member_keys: roster
+                .get_members()
+                .iter()
+                .map(|member| member.keys.signing_key)
+                .collect(),
+            party_addresses,
+            roster_fingerprint: roster.get_fingerprint(),
+            links_file: self
+                .links_file
+                .as_ref()
+                .map(|path| base_directory.join(path)),
+        };
+        Ok(Membership {
+            identity: Arc::new(identity),
+            roster: Arc::new(roster),
+            member,
+            transport,
+        })
+    }
+}
+
+/// Parses the TOML file at `path`.
+pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
+    // The parser's own message quotes the line, which is a secret if `path` is a key file.
+    toml::from_str(&text).map_err(|error| {
+        let prefix = error
+            .span()
+            .and_then(|span| text.get(..span.start))
+            .unwrap_or_default();
+        let line_number = prefix.matches('\n').count() + 1;
+        ConfigError::new(path, format!("line {line_number}: {}", error.message()))
+    })
+}
+
+/// Writes `value` to a new TOML file. An existing file is never overwritten.
+pub fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
+    let text = toml::to_string(value).map_err(|error| ConfigError::new(path, error))?;
+    create_file(path, 0o644, &[&text])
+}
+
+/// Reads a key file, and refuses one that other users have access to.
+pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
+    let to_error = |error| ConfigError::new(path, error);
+    let mode = fs::metadata(path).map_err(to_error)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(ConfigError::new(
+            path,
+            format!("mode {mode:o} gives other users access to the key; run chmod 600"),
+        ));
+    }
+    let text = Zeroizing::new(fs::read_to_string(path).map_err(to_error)?);
+    let mut secret = Zeroizing::new([0; 32]);
+    text.trim()
+        .strip_prefix(IDENTITY_PREFIX)
+        .and_then(|digits| hex::decode_to_slice(digits, secret.as_mut()).ok())
+        .ok_or_else(|| {
+            ConfigError::new(
+                path,
+                format!("expected {IDENTITY_PREFIX} and 64 hexadecimal digits"),
+            )
+        })?;
+    Ok(Identity::from_secret_bytes(&secret))
+}
+
+/// Writes a new key file that is private to its owner. An existing file is never overwritten.
+pub fn create_identity_file(path: &Path, identity: &Identity) -> Result<(), ConfigError> {
+    let digits = Zeroizing::new(hex::encode(identity.to_secret_bytes()));
+    create_file(path, 0o600, &[IDENTITY_PREFIX, &digits, "\n"])
+}
+
+fn create_file(path: &Path, mode: u32, pieces: &[&str]) -> Result<(), ConfigError> {
+    let write_durably = || {
+        let mut file = OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(mode)
+            .open(path)?;
+        pieces
+            .iter()
+            .try_for_each(|piece| file.write_all(piece.as_bytes()))?;
+        file.sync_all()?;
+        let path = std::path::absolute(path)?;
+        fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
+    };
+    write_durably().map_err(|error| ConfigError::new(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::SharingParameters;
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn create_files(directory: &Path) -> MembershipConfig {
+        let parameters = SharingParameters::new(3, 1).unwrap();
+        let (roster, identities) = Roster::generate(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+        let addresses = (1..=3)
+            .map(|number| (format!("bank-0{number}"), format!("127.0.0.1:{number}")))
+            .collect();
+        create_toml_file(
+            &directory.join("roster.toml"),
+            &RosterFile { roster, addresses },
+        )
+        .unwrap();
+        create_identity_file(&directory.join("identity.key"), &identities[1]).unwrap();
+        toml::from_str("identity_file = 'identity.key'\nroster_file = 'roster.toml'").unwrap()
+    }
+
+    fn get_error(config: &MembershipConfig, directory: &Path) -> String {
+        config.load(directory).err().unwrap().to_string()
+    }
+
+    #[test]
+    fn overrides_replace_addresses_of_known_banks_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = create_files(directory.path());
+        config
+            .address_overrides
+            .insert("bank-03".into(), "127.0.0.1:9".into());
+        let membership = config.load(directory.path()).unwrap();
+        assert_eq!(membership.member, MemberId(1));
+        assert_eq!(
+            membership.transport.party_addresses,
+            ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:9"]
+        );
+        config
+            .address_overrides
+            .insert("bank-3".into(), "127.0.0.1:9".into());
+        assert!(get_error(&config, directory.path()).contains("\"bank-3\""));
+    }
+
+    #[test]
+    fn a_key_that_others_can_read_or_that_is_not_in_the_roster_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = create_files(directory.path());
+        let path = directory.path().join("identity.key");
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        assert!(get_error(&config, directory.path()).contains("chmod 600"));
+
+        let stranger = Identity::from_secret_bytes(&[0xab; 32]);
+        assert!(create_identity_file(&path, &stranger).is_err());
+        fs::remove_file(&path).unwrap();
+        create_identity_file(&path, &stranger).unwrap();
+        assert_eq!(
+            fs::read_to_string(&path).unwrap(),
+            format!("quorate-identity-v1:{}\n", "ab".repeat(32))
+        );
+        assert!(get_error(&config, directory.path()).contains("not in the roster"));
+        assert!(
+            !read_toml_file::<MembershipConfig>(&path)
+                .unwrap_err()
+                .to_string()
+                .contains("abab")
+        );
+    }
+}
