@@ -120,6 +120,28 @@ impl Field {
             .collect()
     }
 
+    /// Returns the rank of the matrix whose `rows` are canonical scalars, all of one length.
+    pub fn compute_rank(self, rows: impl IntoIterator<Item = Vec<u64>>) -> usize {
+        let mut basis: Vec<(usize, Vec<u64>)> = Vec::new();
+        for mut row in rows {
+            for (pivot, basis_row) in &basis {
+                let factor = row[*pivot];
+                for (value, &basis_value) in row.iter_mut().zip(basis_row) {
+                    let scaled = self.multiply(*value, basis_row[*pivot]);
+                    *value = self.subtract(scaled, self.multiply(basis_value, factor));
+                }
+            }
+            let column_count = row.len();
+            if let Some(pivot) = row.iter().position(|&value| value != 0) {
+                basis.push((pivot, row));
+            }
+            if basis.len() == column_count {
+                break;
+            }
+        }
+        basis.len()
+    }
+
     /// Returns a vector of `element_count` uniform elements.
     pub fn sample_vector(self, element_count: usize, rng: &mut impl CryptoRng) -> Vec<u8> {
         let mut vector = vec![0; element_count * self.get_element_size_bytes()];

@@ -1,23 +1,33 @@
 //! Rearranging elements, and converting between bits and bytes.
 
-use crate::{Field, kernel};
+use crate::Field;
+use crate::kernel::get_kernels;
 
 /// Computes `output[i] = sum_j alpha^j * bits[8 * i + j]` in GF(2^8), with missing bits zero.
 ///
 /// For shares of bits the result is a share of the byte whose bit `j` is element `8 * i + j`.
 /// `output.len()` must be `bits.len().div_ceil(8)`.
 pub fn pack_bits(output: &mut [u8], bits: &[u8]) {
-    assert_eq!(output.len(), bits.len().div_ceil(8), "packed size");
-    kernel::pack_bits(output, bits);
+    output.fill(0);
+    add_packed_bits(output, bits);
+}
+
+/// Like [`pack_bits`], but adds to `output`.
+pub fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
+    get_kernels().add_packed_bits(output, bits);
 }
 
 /// Sets `output[i]` to bit `i % 8` of the public byte `packed[i / 8]`.
 ///
 /// `packed.len()` must be `output.len().div_ceil(8)`.
 pub fn unpack_bits(output: &mut [u8], packed: &[u8]) {
-    assert_eq!(packed.len(), output.len().div_ceil(8), "packed size");
     output.fill(0);
-    kernel::add_scaled_bits(output, 1, packed);
+    add_unpacked_bits(output, packed);
+}
+
+/// Like [`unpack_bits`], but adds to `output`.
+pub fn add_unpacked_bits(output: &mut [u8], packed: &[u8]) {
+    get_kernels().add_bit_planes(output, [1], [packed]);
 }
 
 /// Transposes each consecutive row-major `row_count` x `column_count` matrix of `input`.
@@ -42,6 +52,10 @@ pub fn transpose_elements(
         .chunks_exact_mut(matrix_bytes)
         .zip(input.chunks_exact(matrix_bytes))
     {
+        if field == Field::Binary {
+            get_kernels().transpose_bytes(output, input, row_count, column_count);
+            continue;
+        }
         for (column, output) in output
             .chunks_exact_mut(matrix_bytes / column_count)
             .enumerate()

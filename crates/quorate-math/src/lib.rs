@@ -18,7 +18,10 @@ mod shamir;
 mod vector;
 
 pub use field::{Field, MatrixShape};
-pub use layout::{gather_strided, pack_bits, transpose_elements, unpack_bits};
+pub use kernel::{SimdLevel, get_simd_level};
+pub use layout::{
+    add_packed_bits, add_unpacked_bits, gather_strided, pack_bits, transpose_elements, unpack_bits,
+};
 pub use linear_hash::LinearHash;
 pub use parameters::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError, SharingParameters};
 pub use prime::PRIME_MODULUS;

@@ -3,13 +3,15 @@
 use zeroize::Zeroize;
 
 use crate::Field;
-use crate::kernel::{self, Combination};
-use crate::keystream::{AesKey, add_keystream};
+use crate::kernel::{Combination, get_kernels};
+use crate::keystream::AesKey;
 
 /// A vector is cut into rows of this size. Weights are per row, and the same for all its lanes.
 const ROW_BYTES: usize = 256;
 /// Weights are generated for this many rows at once.
-const CHUNK_ROW_COUNT: usize = 256;
+const CHUNK_ROW_COUNT: usize = 64;
+/// The weights of one row are six binary elements or one prime element.
+const MAX_ROW_WEIGHT_BYTES: usize = 8;
 /// Products are formed this many bytes at a time, so that they stay in the L1 cache.
 const PRODUCT_BYTES: usize = 8192;
 
@@ -69,32 +71,21 @@ impl LinearHash {
                 padded[lane..lane + size_bytes].copy_from_slice(&remaining[..size_bytes]);
                 (&padded[..], size_bytes)
             };
-            let inputs: Vec<_> = rows.chunks_exact(ROW_BYTES).collect();
-            let mut weights = vec![0; inputs.len() * row_weight_bytes];
-            add_keystream(
-                &self.row_key,
-                stream,
-                (row * row_weight_bytes) as u64,
-                &mut weights,
-            );
-            let mut coefficients = vec![0; weights.len()];
-            crate::transpose_elements(
-                self.field,
-                &mut coefficients,
-                &weights,
-                inputs.len(),
-                accumulator_count,
-            );
-            kernel::combine(
-                self.field,
-                &mut outputs,
-                Combination {
-                    coefficients: &coefficients,
-                    coefficient_stride: inputs.len(),
-                    inputs: &inputs,
-                    is_accumulating: true,
-                },
-            );
+            let mut inputs: [&[u8]; CHUNK_ROW_COUNT] = [&[]; CHUNK_ROW_COUNT];
+            for (input, row) in inputs.iter_mut().zip(rows.chunks_exact(ROW_BYTES)) {
+                *input = row;
+            }
+            let inputs = &inputs[..rows.len() / ROW_BYTES];
+            let weights =
+                &mut [0; CHUNK_ROW_COUNT * MAX_ROW_WEIGHT_BYTES][..inputs.len() * row_weight_bytes];
+            self.row_key
+                .add_keystream(stream, row * row_weight_bytes, weights);
+            let combination = Combination {
+                output_stride: 1,
+                input_stride: accumulator_count,
+                ..Combination::new(weights, inputs)
+            };
+            get_kernels().combine(self.field, &mut outputs, combination);
             position += size_bytes;
             remaining = &remaining[size_bytes..];
         }
@@ -123,7 +114,8 @@ impl LinearHash {
         let mut output = vec![0; Self::OUTPUT_SIZE_BYTES];
         for (index, element) in output.chunks_exact_mut(element_bytes).enumerate() {
             let mut weights = vec![0; self.accumulators.len()];
-            add_keystream(&self.compression_key, index as u64, 0, &mut weights);
+            self.compression_key
+                .add_keystream(index as u64, 0, &mut weights);
             let mut products = vec![0; weights.len()];
             self.field
                 .add_products(&mut products, &weights, &self.accumulators);

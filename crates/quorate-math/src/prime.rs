@@ -19,8 +19,3 @@ pub(crate) fn multiply(left: u64, right: u64) -> u64 {
     let product = u128::from(reduce(left)) * u128::from(reduce(right));
     reduce((product as u64 & PRIME_MODULUS) + (product >> 61) as u64)
 }
-
-#[inline]
-pub(crate) fn reduce_signed(value: i64) -> u64 {
-    value.rem_euclid(PRIME_MODULUS as i64) as u64
-}

@@ -1,6 +1,6 @@
 //! Arithmetic on vectors and matrices. Prime-field results are canonical for any input bytes.
 
-use crate::kernel::{self, Combination};
+use crate::kernel::{Combination, get_kernels};
 use crate::{Field, MatrixShape};
 
 impl Field {
@@ -28,21 +28,16 @@ impl Field {
 
     /// Computes `output += coefficient * input`.
     pub fn add_scaled(self, output: &mut [u8], coefficient: u64, input: &[u8]) {
-        kernel::combine(
+        get_kernels().combine(
             self,
             &mut [output],
-            Combination {
-                coefficients: &coefficient.to_le_bytes(),
-                coefficient_stride: 1,
-                inputs: &[input],
-                is_accumulating: true,
-            },
+            Combination::new(&coefficient.to_le_bytes(), &[input]),
         );
     }
 
     /// Computes `output[i] += left[i] * right[i]`.
     pub fn add_products(self, output: &mut [u8], left: &[u8], right: &[u8]) {
-        kernel::add_products(self, output, left, right);
+        get_kernels().add_products(self, output, left, right);
     }
 
     /// Computes `output += sum_k coefficients[k] * inputs[k]` in one pass.
@@ -73,14 +68,12 @@ impl Field {
             "coefficient count"
         );
         let coefficients = &self.encode_elements(matrix);
-        kernel::combine(
+        get_kernels().combine(
             self,
             outputs,
             Combination {
-                coefficients,
-                coefficient_stride: inputs.len(),
-                inputs,
                 is_accumulating,
+                ..Combination::new(coefficients, inputs)
             },
         );
     }
@@ -117,16 +110,7 @@ impl Field {
             outputs.extend(output.chunks_exact_mut(row_bytes));
             inputs.clear();
             inputs.extend(right.chunks_exact(row_bytes));
-            kernel::combine(
-                self,
-                &mut outputs,
-                Combination {
-                    coefficients,
-                    coefficient_stride: shape.inner_count,
-                    inputs: &inputs,
-                    is_accumulating: true,
-                },
-            );
+            get_kernels().combine(self, &mut outputs, Combination::new(coefficients, &inputs));
         }
     }
 
@@ -156,16 +140,7 @@ impl Field {
         for (sums, block) in output.chunks_exact_mut(row_bytes).zip(blocks) {
             inputs.clear();
             inputs.extend(block.chunks_exact(row_bytes));
-            kernel::combine(
-                self,
-                &mut [sums],
-                Combination {
-                    coefficients,
-                    coefficient_stride: axis_count,
-                    inputs: &inputs,
-                    is_accumulating: true,
-                },
-            );
+            get_kernels().combine(self, &mut [sums], Combination::new(coefficients, &inputs));
         }
     }
 }

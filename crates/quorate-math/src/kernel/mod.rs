@@ -1,14 +1,195 @@
-//! The inner loops.
+//! The inner loops, and the choice of their instruction set at run time.
+//!
+//! Every level computes identical bytes. Operand sizes are checked here, before dispatch.
 
+mod level;
 mod portable;
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod x86;
 
-pub(crate) use portable::*;
+use std::sync::LazyLock;
 
-/// The operands of `outputs[r] (+)= sum_k coefficients[r * coefficient_stride + k] * inputs[k]`.
+pub use level::SimdLevel;
+#[cfg(target_arch = "x86_64")]
+pub(crate) use x86::KeySchedule;
+
+use crate::Field;
+use crate::keystream::{AesKey, CHUNK_BYTES, GROUP_BYTES, KeystreamPosition};
+
+/// The operands of `outputs[r] (+)= sum_k coefficient(r, k) * inputs[k]`.
 #[derive(Clone, Copy)]
 pub(crate) struct Combination<'a> {
+    /// Coefficient `(r, k)` is element `r * output_stride + k * input_stride`.
     pub(crate) coefficients: &'a [u8],
-    pub(crate) coefficient_stride: usize,
+    pub(crate) output_stride: usize,
+    pub(crate) input_stride: usize,
     pub(crate) inputs: &'a [&'a [u8]],
     pub(crate) is_accumulating: bool,
+}
+
+impl<'a> Combination<'a> {
+    /// Describes an accumulation with a row-major matrix of coefficients.
+    pub(crate) fn new(coefficients: &'a [u8], inputs: &'a [&'a [u8]]) -> Self {
+        Self {
+            coefficients,
+            output_stride: inputs.len(),
+            input_stride: 1,
+            inputs,
+            is_accumulating: true,
+        }
+    }
+}
+
+/// The kernels of a level that this CPU supports.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kernels(SimdLevel);
+
+/// Returns the kernels of [`get_simd_level`].
+pub(crate) fn get_kernels() -> Kernels {
+    static KERNELS: LazyLock<Kernels> = LazyLock::new(|| {
+        Kernels(SimdLevel::select(
+            std::env::var("QUORATE_SIMD").ok().as_deref(),
+        ))
+    });
+    *KERNELS
+}
+
+/// Returns the level that this process uses: the highest that the CPU supports, capped by the
+/// environment variable `QUORATE_SIMD` if that holds the name of a level.
+pub fn get_simd_level() -> SimdLevel {
+    get_kernels().0
+}
+
+/// Calls the function `$name` of the module that implements the level of `$kernels`.
+macro_rules! dispatch {
+    ($kernels:expr, $name:ident($($argument:expr),*)) => {
+        match $kernels.0 {
+            // SAFETY: `Kernels` holds a supported level, and the caller has checked the sizes.
+            #[cfg(target_arch = "x86_64")]
+            SimdLevel::Avx512 => unsafe { x86::avx512_kernels::$name($($argument),*) },
+            // SAFETY: as above.
+            #[cfg(target_arch = "x86_64")]
+            SimdLevel::Avx2Vaes => unsafe { x86::avx2_vaes_kernels::$name($($argument),*) },
+            // SAFETY: as above.
+            #[cfg(target_arch = "x86_64")]
+            SimdLevel::Avx2 => unsafe { x86::avx2_kernels::$name($($argument),*) },
+            _ => portable::$name($($argument),*),
+        }
+    };
+}
+
+#[allow(unsafe_code)]
+impl Kernels {
+    /// Computes a linear combination of the inputs for each output.
+    pub(crate) fn combine(self, field: Field, outputs: &mut [&mut [u8]], combination: Combination) {
+        let Some(size_bytes) = outputs.first().map(|output| output.len()) else {
+            return;
+        };
+        let element_bytes = field.get_element_size_bytes();
+        assert!(
+            size_bytes.is_multiple_of(element_bytes)
+                && outputs.iter().all(|output| output.len() == size_bytes)
+                && combination
+                    .inputs
+                    .iter()
+                    .all(|input| input.len() == size_bytes),
+            "all operands must have {size_bytes} bytes, a whole number of elements"
+        );
+        if let Some(last_input) = combination.inputs.len().checked_sub(1) {
+            let last_index = (outputs.len() - 1) * combination.output_stride
+                + last_input * combination.input_stride;
+            assert!(
+                (last_index + 1) * element_bytes <= combination.coefficients.len(),
+                "coefficient {last_index} is missing"
+            );
+        }
+        dispatch!(self, combine(field, outputs, combination));
+    }
+
+    /// Computes `output[i] += left[i] * right[i]`.
+    pub(crate) fn add_products(self, field: Field, output: &mut [u8], left: &[u8], right: &[u8]) {
+        assert_eq!(
+            [left.len(), right.len()],
+            [output.len(); 2],
+            "operand sizes"
+        );
+        assert_eq!(
+            output.len() % field.get_element_size_bytes(),
+            0,
+            "size modulo the element size"
+        );
+        dispatch!(self, add_products(field, output, left, right));
+    }
+
+    /// Computes `output[i] += sum_j alpha^j * bits[8 * i + j]`.
+    pub(crate) fn add_packed_bits(self, output: &mut [u8], bits: &[u8]) {
+        assert_eq!(output.len(), bits.len().div_ceil(8), "packed size");
+        dispatch!(self, add_packed_bits(output, bits));
+    }
+
+    /// Computes `output[i] += sum_k weights[k] * (bit i of planes[k])`.
+    pub(crate) fn add_bit_planes<const COUNT: usize>(
+        self,
+        output: &mut [u8],
+        weights: [u8; COUNT],
+        planes: [&[u8]; COUNT],
+    ) {
+        assert_eq!(
+            planes.map(<[u8]>::len),
+            [output.len().div_ceil(8); COUNT],
+            "packed sizes"
+        );
+        dispatch!(self, add_bit_planes(output, weights, planes));
+    }
+
+    /// Transposes one row-major byte matrix with at least one row and one column.
+    pub(crate) fn transpose_bytes(
+        self,
+        output: &mut [u8],
+        input: &[u8],
+        row_count: usize,
+        column_count: usize,
+    ) {
+        assert_eq!(
+            [output.len(), input.len()],
+            [row_count * column_count; 2],
+            "matrix sizes"
+        );
+        dispatch!(
+            self,
+            transpose_bytes(output, input, row_count, column_count)
+        );
+    }
+
+    /// XORs the keystreams of all `keys` into `sums`, which is whole groups and at most a chunk.
+    pub(crate) fn add_keystreams(
+        self,
+        sums: &mut [u8],
+        keys: &[AesKey],
+        position: KeystreamPosition,
+    ) {
+        assert!(sums.len().is_multiple_of(GROUP_BYTES) && sums.len() <= CHUNK_BYTES);
+        dispatch!(self, add_keystreams(sums, keys, position));
+    }
+
+    /// For each 64-bit keystream word, adds `weight * (signed low half)` to the word of `sums[0]`
+    /// and `weight * (signed high half)` to that of `sums[1]`, modulo 2^64.
+    pub(crate) fn add_weighted_keystreams(
+        self,
+        sums: [&mut [u8]; 2],
+        keys: &[AesKey],
+        weights: &[i32],
+        position: KeystreamPosition,
+    ) {
+        assert!(sums[0].len().is_multiple_of(GROUP_BYTES) && sums[0].len() <= CHUNK_BYTES);
+        assert_eq!(
+            [sums[0].len(), keys.len()],
+            [sums[1].len(), weights.len()],
+            "operand sizes"
+        );
+        dispatch!(self, add_weighted_keystreams(sums, keys, weights, position));
+    }
 }

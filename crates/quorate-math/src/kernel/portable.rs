@@ -1,22 +1,21 @@
-//! Kernels without architecture-specific instructions.
+//! Kernels without architecture-specific instructions; the reference for the other levels.
 
 use aes::Aes128Enc;
 use aes::cipher::{BlockEncrypt, KeyInit};
 
 use super::Combination;
-use crate::keystream::{AesKey, GROUP_BYTES, build_counter_block};
+use crate::keystream::{AesKey, GROUP_BYTES, KeystreamPosition};
 use crate::{Field, binary, prime};
 
-pub(crate) fn combine(field: Field, outputs: &mut [&mut [u8]], combination: Combination) {
+pub(super) fn combine(field: Field, outputs: &mut [&mut [u8]], combination: Combination) {
     for (row, output) in outputs.iter_mut().enumerate() {
         if !combination.is_accumulating {
             output.fill(0);
         }
         for (index, input) in combination.inputs.iter().enumerate() {
-            assert_eq!(input.len(), output.len(), "operand sizes");
             let coefficient = field.read_element(
                 combination.coefficients,
-                row * combination.coefficient_stride + index,
+                row * combination.output_stride + index * combination.input_stride,
             );
             match field {
                 Field::Binary => {
@@ -41,12 +40,7 @@ fn add_prime_product(sum: &mut [u8; 8], left: [u8; 8], right: [u8; 8]) {
     *sum = prime::add(u64::from_le_bytes(*sum), product).to_le_bytes();
 }
 
-pub(crate) fn add_products(field: Field, output: &mut [u8], left: &[u8], right: &[u8]) {
-    assert_eq!(
-        [left.len(), right.len()],
-        [output.len(); 2],
-        "operand sizes"
-    );
+pub(super) fn add_products(field: Field, output: &mut [u8], left: &[u8], right: &[u8]) {
     match field {
         Field::Binary => {
             for (sum, (&left, &right)) in output.iter_mut().zip(left.iter().zip(right)) {
@@ -62,37 +56,90 @@ pub(crate) fn add_products(field: Field, output: &mut [u8], left: &[u8], right: 
     }
 }
 
-pub(crate) fn pack_bits(output: &mut [u8], bits: &[u8]) {
+pub(super) fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
     for (packed, bits) in output.iter_mut().zip(bits.chunks(8)) {
-        *packed = bits
+        *packed ^= bits
             .iter()
             .rev()
             .fold(0, |sum, bit| binary::double(sum) ^ bit);
     }
 }
 
-pub(crate) fn add_scaled_bits(output: &mut [u8], coefficient: u8, packed: &[u8]) {
-    for (sums, byte) in output.chunks_mut(8).zip(packed) {
-        for (bit, sum) in sums.iter_mut().enumerate() {
-            *sum ^= coefficient * (byte >> bit & 1);
+pub(super) fn add_bit_planes<const COUNT: usize>(
+    output: &mut [u8],
+    weights: [u8; COUNT],
+    planes: [&[u8]; COUNT],
+) {
+    for (weight, plane) in weights.into_iter().zip(planes) {
+        for (sums, byte) in output.chunks_mut(8).zip(plane) {
+            for (bit, sum) in sums.iter_mut().enumerate() {
+                *sum ^= weight * (byte >> bit & 1);
+            }
         }
     }
 }
 
-pub(crate) fn add_keystream(key: &AesKey, stream: u64, offset_bytes: u64, output: &mut [u8]) {
+pub(super) fn transpose_bytes(
+    output: &mut [u8],
+    input: &[u8],
+    row_count: usize,
+    column_count: usize,
+) {
+    for (column, output) in output.chunks_exact_mut(row_count).enumerate() {
+        crate::gather_strided(Field::Binary, output, input, column, column_count);
+    }
+}
+
+/// Calls `consume` with the byte offset and the keystream of each group in `size_bytes`.
+fn generate_groups(
+    key: &AesKey,
+    position: KeystreamPosition,
+    size_bytes: usize,
+    mut consume: impl FnMut(usize, &[u8]),
+) {
     let cipher = Aes128Enc::new(&key.bytes.into());
-    let mut group = (offset_bytes / GROUP_BYTES as u64) as u32;
-    let mut skipped_bytes = offset_bytes as usize % GROUP_BYTES;
-    let mut remaining = output;
-    while !remaining.is_empty() {
-        let mut blocks: [aes::Block; 32] =
-            std::array::from_fn(|block| build_counter_block(stream, group, block as u8).into());
+    for group in 0..size_bytes / GROUP_BYTES {
+        let mut blocks: [aes::Block; GROUP_BYTES / 16] =
+            std::array::from_fn(|block| position.build_counter_block(group, block).into());
         cipher.encrypt_blocks(&mut blocks);
-        let blocks = blocks.map(<[u8; 16]>::from);
-        let (head, tail) = remaining.split_at_mut(remaining.len().min(GROUP_BYTES - skipped_bytes));
-        for (sum, byte) in head.iter_mut().zip(&blocks.as_flattened()[skipped_bytes..]) {
-            *sum ^= byte;
-        }
-        (remaining, skipped_bytes, group) = (tail, 0, group + 1);
+        consume(
+            group * GROUP_BYTES,
+            blocks.map(<[u8; 16]>::from).as_flattened(),
+        );
+    }
+}
+
+pub(super) fn add_keystreams(sums: &mut [u8], keys: &[AesKey], position: KeystreamPosition) {
+    for key in keys {
+        generate_groups(key, position, sums.len(), |offset, keystream| {
+            for (sum, byte) in sums[offset..].iter_mut().zip(keystream) {
+                *sum ^= byte;
+            }
+        });
+    }
+}
+
+pub(super) fn add_weighted_keystreams(
+    mut sums: [&mut [u8]; 2],
+    keys: &[AesKey],
+    weights: &[i32],
+    position: KeystreamPosition,
+) {
+    for (key, &weight) in keys.iter().zip(weights) {
+        generate_groups(key, position, sums[0].len(), |offset, keystream| {
+            for (sums, shift) in sums.iter_mut().zip([0, 32]) {
+                for (sum, &word) in sums[offset..]
+                    .as_chunks_mut()
+                    .0
+                    .iter_mut()
+                    .zip(keystream.as_chunks().0)
+                {
+                    let half = (u64::from_le_bytes(word) >> shift) as i32;
+                    *sum = i64::from_le_bytes(*sum)
+                        .wrapping_add(i64::from(half) * i64::from(weight))
+                        .to_le_bytes();
+                }
+            }
+        });
     }
 }

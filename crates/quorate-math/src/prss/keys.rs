@@ -1,13 +1,14 @@
 //! The keys of one party, and those of a dealer who knows every seed.
 
 use std::fmt;
+use std::sync::{Arc, OnceLock};
 
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
-use super::{Subset, list_held_subsets, list_subsets, list_zero_subsets};
-use crate::keystream::{AesKey, add_keystream};
-use crate::{Field, MAX_PRSS_PARTY_COUNT, SharingParameters, kernel, prime};
+use super::key_set::{KeySet, Polynomial, truncate_hash};
+use super::{list_held_subsets, list_subsets, list_zero_subsets};
+use crate::{Field, MAX_PRSS_PARTY_COUNT, SharingParameters};
 
 /// The secret seed of one t-subset.
 pub type PrssSeed = [u8; 16];
@@ -40,8 +41,8 @@ pub enum PrssError {
 pub struct PrssKeys {
     parameters: SharingParameters,
     party: usize,
-    random: Vec<(Subset, AesKey)>,
-    zero: Vec<(Subset, AesKey)>,
+    random: Arc<KeySet>,
+    zero: OnceLock<Arc<KeySet>>,
 }
 
 impl PrssKeys {
@@ -54,41 +55,38 @@ impl PrssKeys {
         if party >= parameters.party_count {
             return Err(PrssError::InvalidParty(party));
         }
-        Ok(Self::from_keys(
+        let random = KeySet::validate(
             parameters,
-            party,
-            pair_seeds(parameters, list_held_subsets(parameters, party), seeds)?,
-        ))
-    }
-
-    fn from_keys(
-        parameters: SharingParameters,
-        party: usize,
-        random: Vec<(Subset, AesKey)>,
-    ) -> Self {
-        let zero = list_zero_subsets(parameters)
-            .into_iter()
-            .filter(|subset| !subset.contains(party))
-            .map(|subset| {
-                let mut hasher = blake3::Hasher::new_derive_key("quorate prss zero key v1");
-                for (_, key) in random
-                    .iter()
-                    .filter(|(inner, _)| subset.contains_all(*inner))
-                {
-                    hasher.update(&key.bytes);
-                }
-                (
-                    subset,
-                    AesKey::new(hasher.finalize().as_bytes().as_chunks().0[0]),
-                )
-            })
-            .collect();
-        Self {
+            list_held_subsets(parameters, party),
+            seeds,
+            Polynomial::Random(Some(party)),
+        )?;
+        Ok(Self {
             parameters,
             party,
             random,
-            zero,
-        }
+            zero: OnceLock::new(),
+        })
+    }
+
+    fn derive_zero_keys(&self) -> Arc<KeySet> {
+        let mut subsets = list_zero_subsets(self.parameters);
+        subsets.retain(|subset| !subset.contains(self.party));
+        let seeds = subsets
+            .iter()
+            .map(|subset| {
+                let mut hasher = blake3::Hasher::new_derive_key("quorate prss zero key v1");
+                for (_, seed) in self
+                    .random
+                    .iter_seeds()
+                    .filter(|(inner, _)| subset.contains_all(*inner))
+                {
+                    hasher.update(seed);
+                }
+                truncate_hash(hasher.finalize())
+            })
+            .collect();
+        KeySet::new(subsets, seeds, Polynomial::Zero(self.party))
     }
 
     /// Returns the parameters of the cluster.
@@ -103,24 +101,16 @@ impl PrssKeys {
 
     /// Returns keys that are independent of these and of those of every other `context`.
     pub fn derive(&self, context: &[u8]) -> Self {
-        Self::from_keys(
-            self.parameters,
-            self.party,
-            derive_keys(&self.random, context),
-        )
+        Self {
+            random: self.random.derive(context),
+            zero: OnceLock::new(),
+            ..*self
+        }
     }
 
     /// Adds degree-t shares of the random elements of `stream`, from index `offset` on.
     pub fn add_random_elements(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
-        let point = field.get_evaluation_point(self.party);
-        add_elements(
-            &self.random,
-            |subset| subset.compute_random_coefficient(field, point),
-            field,
-            stream,
-            offset,
-            output,
-        );
+        self.random.add_elements(field, stream, offset, output);
     }
 
     /// Like [`Self::add_random_elements`], but overwrites `output`.
@@ -140,18 +130,9 @@ impl PrssKeys {
     /// Bit `i` is bit `i % 8` of binary element `i / 8`, so [`crate::pack_bits`] of these shares
     /// equals the shares of the elements.
     pub fn add_random_bits(&self, stream: u64, offset: usize, output: &mut [u8]) {
-        let point = Field::Binary.get_evaluation_point(self.party);
-        let mut bits = vec![0; offset % 8 + output.len()];
-        for (subset, key) in &self.random {
-            let mut packed = vec![0; bits.len().div_ceil(8)];
-            add_keystream(key, stream, offset as u64 / 8, &mut packed);
-            kernel::add_scaled_bits(
-                &mut bits,
-                subset.compute_random_coefficient(Field::Binary, point) as u8,
-                &packed,
-            );
-        }
-        Field::Binary.add_vector(output, &bits[offset % 8..]);
+        self.random
+            .get_binary_sum()
+            .add_bits(stream, offset, output);
     }
 
     /// Like [`Self::add_random_bits`], but overwrites `output`.
@@ -162,15 +143,9 @@ impl PrssKeys {
 
     /// Adds random degree-2t shares of zero, from index `offset` of `stream` on.
     pub fn add_zero_shares(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
-        let point = field.get_evaluation_point(self.party);
-        add_elements(
-            &self.zero,
-            |subset| subset.compute_zero_coefficient(field, point),
-            field,
-            stream,
-            offset,
-            output,
-        );
+        self.zero
+            .get_or_init(|| self.derive_zero_keys())
+            .add_elements(field, stream, offset, output);
     }
 }
 
@@ -184,7 +159,7 @@ impl fmt::Debug for PrssKeys {
 #[derive(Clone)]
 pub struct PrssDealer {
     parameters: SharingParameters,
-    random: Vec<(Subset, AesKey)>,
+    random: Arc<KeySet>,
 }
 
 impl PrssDealer {
@@ -192,7 +167,12 @@ impl PrssDealer {
     pub fn new(parameters: SharingParameters, seeds: &[PrssSeed]) -> Result<Self, PrssError> {
         Ok(Self {
             parameters,
-            random: pair_seeds(parameters, list_subsets(parameters), seeds)?,
+            random: KeySet::validate(
+                parameters,
+                list_subsets(parameters),
+                seeds,
+                Polynomial::Random(None),
+            )?,
         })
     }
 
@@ -210,13 +190,14 @@ impl PrssDealer {
 
     /// Returns the seeds of `party`, in the order that [`PrssKeys::new`] expects.
     pub fn get_party_seeds(&self, party: usize) -> Zeroizing<Vec<PrssSeed>> {
-        Zeroizing::new(
+        let mut seeds = Zeroizing::new(Vec::with_capacity(self.random.iter_seeds().len()));
+        seeds.extend(
             self.random
-                .iter()
+                .iter_seeds()
                 .filter(|(subset, _)| !subset.contains(party))
-                .map(|(_, key)| key.bytes)
-                .collect(),
-        )
+                .map(|(_, seed)| *seed),
+        );
+        seeds
     }
 
     /// Returns the keys of `party`.
@@ -228,7 +209,7 @@ impl PrssDealer {
     pub fn derive(&self, context: &[u8]) -> Self {
         Self {
             parameters: self.parameters,
-            random: derive_keys(&self.random, context),
+            random: self.random.derive(context),
         }
     }
 
@@ -236,86 +217,12 @@ impl PrssDealer {
     ///
     /// The binary elements are also the packed secrets of [`PrssKeys::add_random_bits`].
     pub fn add_secret_elements(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
-        add_elements(
-            &self.random,
-            |subset| subset.compute_random_coefficient(field, 0),
-            field,
-            stream,
-            offset,
-            output,
-        );
+        self.random.add_elements(field, stream, offset, output);
     }
 }
 
 impl fmt::Debug for PrssDealer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("PrssDealer(<redacted>)")
-    }
-}
-
-fn pair_seeds(
-    parameters: SharingParameters,
-    subsets: Vec<Subset>,
-    seeds: &[PrssSeed],
-) -> Result<Vec<(Subset, AesKey)>, PrssError> {
-    if !parameters.supports_prss() {
-        return Err(PrssError::TooManyParties(parameters.party_count));
-    }
-    if seeds.len() != subsets.len() {
-        return Err(PrssError::SeedCount {
-            expected: subsets.len(),
-            actual: seeds.len(),
-        });
-    }
-    Ok(subsets
-        .into_iter()
-        .zip(seeds.iter().copied().map(AesKey::new))
-        .collect())
-}
-
-fn derive_keys(keys: &[(Subset, AesKey)], context: &[u8]) -> Vec<(Subset, AesKey)> {
-    let context_key = blake3::derive_key("quorate prss derived seed v1", context);
-    keys.iter()
-        .map(|(subset, key)| {
-            (
-                *subset,
-                AesKey::new(
-                    blake3::keyed_hash(&context_key, &key.bytes)
-                        .as_bytes()
-                        .as_chunks()
-                        .0[0],
-                ),
-            )
-        })
-        .collect()
-}
-
-fn add_elements(
-    keys: &[(Subset, AesKey)],
-    get_coefficient: impl Fn(Subset) -> u64,
-    field: Field,
-    stream: u64,
-    offset: usize,
-    output: &mut [u8],
-) {
-    for (subset, key) in keys {
-        let mut words = vec![0; output.len()];
-        add_keystream(
-            key,
-            stream,
-            (offset * field.get_element_size_bytes()) as u64,
-            &mut words,
-        );
-        if field == Field::Prime {
-            for word in words.as_chunks_mut().0 {
-                let value = i64::from_le_bytes(*word);
-                *word = prime::add(
-                    prime::reduce_signed(value >> 32 << 32),
-                    prime::reduce_signed(i64::from(value as i32)),
-                )
-                .to_le_bytes();
-            }
-        }
-        field.add_scaled(output, get_coefficient(*subset), &words);
     }
 }

@@ -9,7 +9,10 @@
 //! contain T; the family is chosen so that their polynomials span all t dimensions that T must
 //! not know.
 
+mod binary_sum;
+mod key_set;
 mod keys;
+mod prime_sum;
 mod subset;
 mod zero_family;
 

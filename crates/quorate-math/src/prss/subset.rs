@@ -54,19 +54,15 @@ impl Subset {
     }
 }
 
-pub(super) fn list_subsets_of_size(parameters: SharingParameters, size: usize) -> Vec<Subset> {
+/// Returns all t-subsets in ascending order, or none if the cluster is too large for PRSS.
+pub fn list_subsets(parameters: SharingParameters) -> Vec<Subset> {
     if !parameters.supports_prss() {
         return Vec::new();
     }
     (0..1u16 << parameters.party_count)
-        .filter(|mask| mask.count_ones() as usize == size)
+        .filter(|mask| mask.count_ones() as usize == parameters.threshold)
         .map(Subset)
         .collect()
-}
-
-/// Returns all t-subsets in ascending order, or none if the cluster is too large for PRSS.
-pub fn list_subsets(parameters: SharingParameters) -> Vec<Subset> {
-    list_subsets_of_size(parameters, parameters.threshold)
 }
 
 /// Returns the t-subsets whose seeds `party` holds, in ascending order.

@@ -1,0 +1,151 @@
+//! Compares every level that this CPU supports with the portable kernels.
+
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::PRIME_MODULUS;
+
+const FIELDS: [Field; 2] = [Field::Binary, Field::Prime];
+
+/// Runs `compute` with the same random inputs on every level, and compares the results.
+fn compare_levels(case_count: u64, compute: impl Fn(Kernels, &mut ChaCha8Rng) -> Vec<u8>) {
+    for seed in 0..case_count {
+        let run = |level| compute(Kernels(level), &mut ChaCha8Rng::seed_from_u64(seed));
+        let expected = run(SimdLevel::Portable);
+        for level in SimdLevel::ALL
+            .into_iter()
+            .skip(1)
+            .filter(|level| level.is_supported())
+        {
+            assert!(
+                run(level) == expected,
+                "{level:?} differs from portable for seed {seed}"
+            );
+        }
+    }
+}
+
+/// Returns random bytes in which half of the words are boundary values of the prime field.
+fn sample_bytes(rng: &mut ChaCha8Rng, size_bytes: usize) -> Vec<u8> {
+    const BOUNDARIES: [u64; 6] = [
+        0,
+        1,
+        PRIME_MODULUS - 1,
+        PRIME_MODULUS,
+        PRIME_MODULUS + 1,
+        u64::MAX,
+    ];
+    let mut bytes = vec![0; size_bytes];
+    rng.fill_bytes(&mut bytes);
+    for word in bytes.as_chunks_mut().0 {
+        if let Some(boundary) = BOUNDARIES.get(rng.random_range(0..12)) {
+            *word = boundary.to_le_bytes();
+        }
+    }
+    bytes
+}
+
+fn sample_size_bytes(rng: &mut ChaCha8Rng, field: Field) -> usize {
+    let limit = [70, 600, 600, 14_000][rng.random_range(0..4)];
+    rng.random_range(0..limit / field.get_element_size_bytes()) * field.get_element_size_bytes()
+}
+
+#[test]
+fn combinations_match() {
+    for field in FIELDS {
+        compare_levels(500, |kernels, rng| {
+            let size_bytes = sample_size_bytes(rng, field);
+            let (output_count, input_count) = (rng.random_range(1..15), rng.random_range(1..9));
+            let mut outputs: Vec<_> = (0..output_count)
+                .map(|_| sample_bytes(rng, size_bytes))
+                .collect();
+            let inputs: Vec<_> = (0..input_count)
+                .map(|_| sample_bytes(rng, size_bytes))
+                .collect();
+            let inputs: Vec<_> = inputs.iter().map(Vec::as_slice).collect();
+            let coefficients = sample_bytes(
+                rng,
+                output_count * input_count * field.get_element_size_bytes(),
+            );
+            let mut combination = Combination::new(&coefficients, &inputs);
+            combination.is_accumulating = rng.random();
+            if rng.random() {
+                (combination.output_stride, combination.input_stride) = (1, output_count);
+            }
+            let mut slices: Vec<_> = outputs.iter_mut().map(Vec::as_mut_slice).collect();
+            kernels.combine(field, &mut slices, combination);
+            outputs.concat()
+        });
+    }
+}
+
+#[test]
+fn products_match() {
+    for field in FIELDS {
+        compare_levels(300, |kernels, rng| {
+            let size_bytes = sample_size_bytes(rng, field);
+            let [mut output, left, right] = [(); 3].map(|()| sample_bytes(rng, size_bytes));
+            kernels.add_products(field, &mut output, &left, &right);
+            output
+        });
+    }
+}
+
+#[test]
+fn bit_conversions_match() {
+    compare_levels(300, |kernels, rng| {
+        let bit_count = sample_size_bytes(rng, Field::Binary);
+        let mut bits = sample_bytes(rng, bit_count);
+        let [mut packed, plane] = [(); 2].map(|()| sample_bytes(rng, bit_count.div_ceil(8)));
+        kernels.add_packed_bits(&mut packed, &bits);
+        kernels.add_bit_planes(&mut bits, rng.random(), [&packed, &plane]);
+        [packed, bits].concat()
+    });
+}
+
+#[test]
+fn transpositions_match() {
+    compare_levels(2000, |kernels, rng| {
+        let (row_count, column_count) = (rng.random_range(1..50), rng.random_range(1..50));
+        let [mut output, input] = [(); 2].map(|()| sample_bytes(rng, row_count * column_count));
+        kernels.transpose_bytes(&mut output, &input, row_count, column_count);
+        output
+    });
+}
+
+#[test]
+fn keystreams_match_the_aes_crate() {
+    compare_levels(100, |kernels, rng| {
+        let size_bytes = rng.random_range(0..=CHUNK_BYTES / GROUP_BYTES) * GROUP_BYTES;
+        let keys = [(); 3].map(|()| AesKey::new(rng.random()));
+        let position = KeystreamPosition {
+            stream: rng.random(),
+            group: rng.random(),
+        };
+        let [mut sums, mut low, mut high] = [(); 3].map(|()| sample_bytes(rng, size_bytes));
+        kernels.add_keystreams(&mut sums, &keys, position);
+        kernels.add_weighted_keystreams(
+            [&mut low, &mut high],
+            &keys,
+            &rng.random::<[i32; 3]>(),
+            position,
+        );
+        [sums, low, high].concat()
+    });
+}
+
+#[test]
+fn counter_fields_do_not_overlap() {
+    let build = |stream, group, block| {
+        u128::from_le_bytes(KeystreamPosition { stream, group }.build_counter_block(0, block))
+    };
+    assert_eq!(build(u64::MAX, u32::MAX, 31).count_ones(), 64 + 32 + 5);
+}
+
+#[test]
+fn level_name_caps_the_selection() {
+    assert_eq!(SimdLevel::select(Some("portable")), SimdLevel::Portable);
+    assert!(SimdLevel::select(Some("AVX2")) <= SimdLevel::Avx2);
+    assert_eq!(SimdLevel::select(Some("avx512")), SimdLevel::select(None));
+}

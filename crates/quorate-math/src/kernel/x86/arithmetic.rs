@@ -1,0 +1,134 @@
+//! Multiply-add on vectors, for each field.
+
+use super::simd::Simd;
+use crate::PRIME_MODULUS;
+
+/// A sum is opened from a loaded vector, accumulated into, and closed before it is stored.
+pub(super) trait Arithmetic<S: Simd>: Copy {
+    /// A scalar, prepared for [`Self::add_scaled`].
+    type Factor: Copy;
+    const ELEMENT_BYTES: usize;
+
+    /// Prepares the scalar in the `ELEMENT_BYTES` of `element`.
+    fn prepare_factor(self, element: &[u8]) -> Self::Factor;
+    fn open_sum(self, value: S::Vector) -> S::Vector;
+    fn add_scaled(self, sum: S::Vector, factor: Self::Factor, value: S::Vector) -> S::Vector;
+    fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector;
+    fn close_sum(self, sum: S::Vector) -> S::Vector;
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct BinaryArithmetic<S>(pub(super) S);
+
+impl<S: Simd> Arithmetic<S> for BinaryArithmetic<S> {
+    type Factor = S::ByteFactor;
+    const ELEMENT_BYTES: usize = 1;
+
+    #[inline(always)]
+    fn prepare_factor(self, element: &[u8]) -> S::ByteFactor {
+        self.0.prepare_byte_factor(element[0])
+    }
+
+    #[inline(always)]
+    fn open_sum(self, value: S::Vector) -> S::Vector {
+        value
+    }
+
+    #[inline(always)]
+    fn add_scaled(self, sum: S::Vector, factor: S::ByteFactor, value: S::Vector) -> S::Vector {
+        self.0.xor(sum, self.0.scale_bytes(factor, value))
+    }
+
+    #[inline(always)]
+    fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector {
+        self.0.xor(sum, self.0.multiply_bytes(left, right))
+    }
+
+    #[inline(always)]
+    fn close_sum(self, sum: S::Vector) -> S::Vector {
+        sum
+    }
+}
+
+/// Open sums are congruent to their value and below 2^61 + 8.
+#[derive(Clone, Copy)]
+pub(super) struct PrimeArithmetic<S>(pub(super) S);
+
+impl<S: Simd> PrimeArithmetic<S> {
+    #[inline(always)]
+    fn keep_low_bits(self, value: S::Vector, bit_count: u64) -> S::Vector {
+        self.0
+            .and(value, self.0.broadcast_word((1 << bit_count) - 1))
+    }
+
+    /// Returns a congruent value below 2^61 + 8.
+    #[inline(always)]
+    fn fold(self, value: S::Vector) -> S::Vector {
+        self.0.add_words(
+            self.keep_low_bits(value, 61),
+            self.0.shift_words_right(value, 61),
+        )
+    }
+
+    /// Returns limbs `[low, high]` with `low < 2^31`, `high <= 2^30`, `value = low + 2^31 * high`.
+    #[inline(always)]
+    fn split(self, value: S::Vector) -> [S::Vector; 2] {
+        let folded = self.fold(value);
+        [
+            self.keep_low_bits(folded, 31),
+            self.0.shift_words_right(folded, 31),
+        ]
+    }
+}
+
+impl<S: Simd> Arithmetic<S> for PrimeArithmetic<S> {
+    type Factor = [S::Vector; 2];
+    const ELEMENT_BYTES: usize = 8;
+
+    #[inline(always)]
+    fn prepare_factor(self, element: &[u8]) -> Self::Factor {
+        self.split(
+            self.0
+                .broadcast_word(u64::from_le_bytes(element.as_chunks().0[0])),
+        )
+    }
+
+    #[inline(always)]
+    fn open_sum(self, value: S::Vector) -> S::Vector {
+        self.fold(value)
+    }
+
+    /// Uses `2^61 = 1`. The terms are at most 2^62, 2^61, 2^61, 2^32 and `sum`: below 2^64 in all.
+    #[inline(always)]
+    fn add_scaled(self, sum: S::Vector, factor: Self::Factor, value: S::Vector) -> S::Vector {
+        let simd = self.0;
+        let value = self.split(value);
+        let low = simd.multiply_unsigned_halves(factor[0], value[0]);
+        let high = simd.multiply_unsigned_halves(simd.add_words(factor[1], factor[1]), value[1]);
+        let middle = simd.add_words(
+            simd.multiply_unsigned_halves(factor[0], value[1]),
+            simd.multiply_unsigned_halves(factor[1], value[0]),
+        );
+        let rotated = simd.add_words(
+            simd.shift_words_left(self.keep_low_bits(middle, 30), 31),
+            simd.shift_words_right(middle, 30),
+        );
+        self.fold(simd.add_words(sum, simd.add_words(simd.add_words(low, high), rotated)))
+    }
+
+    #[inline(always)]
+    fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector {
+        self.add_scaled(sum, self.split(left), right)
+    }
+
+    /// If `sum` is at least the modulus, adding 1 and dropping bit 61 subtracts the modulus.
+    #[inline(always)]
+    fn close_sum(self, sum: S::Vector) -> S::Vector {
+        let simd = self.0;
+        let is_too_large = simd.shift_words_right(simd.add_words(sum, simd.broadcast_word(1)), 61);
+        simd.and(
+            simd.add_words(sum, is_too_large),
+            simd.broadcast_word(PRIME_MODULUS),
+        )
+    }
+}

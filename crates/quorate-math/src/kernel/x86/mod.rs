@@ -1,0 +1,108 @@
+//! Kernels for x86-64, written once against [`simd::Simd`] and compiled for each level.
+//!
+//! Everything below an entry point is `#[inline(always)]` and free of closures, so that it is
+//! compiled with the entry point's target features.
+
+// Loops over constant ranges unroll, which keeps the indexed arrays in registers.
+#![allow(clippy::needless_range_loop)]
+
+mod arithmetic;
+mod avx2;
+mod avx512;
+mod keystream;
+mod layout;
+mod linear;
+mod simd;
+
+pub(crate) use keystream::KeySchedule;
+
+/// Defines the entry points of one level.
+///
+/// Calling one requires a CPU with `$features`, and the operand sizes that `Kernels` checks.
+macro_rules! define_kernels {
+    ($module:ident, $simd:ty, $features:literal) => {
+        pub(super) mod $module {
+            use super::arithmetic::{BinaryArithmetic, PrimeArithmetic};
+            use super::*;
+            use crate::Field;
+            use crate::kernel::Combination;
+            use crate::keystream::{AesKey, KeystreamPosition};
+
+            #[target_feature(enable = $features)]
+            pub(crate) unsafe fn combine(
+                field: Field,
+                outputs: &mut [&mut [u8]],
+                combination: Combination,
+            ) {
+                let simd = <$simd>::new();
+                // SAFETY: the caller has checked the operand sizes.
+                unsafe {
+                    match field {
+                        Field::Binary => {
+                            linear::combine(simd, BinaryArithmetic(simd), outputs, combination)
+                        }
+                        Field::Prime => {
+                            linear::combine(simd, PrimeArithmetic(simd), outputs, combination)
+                        }
+                    }
+                }
+            }
+
+            #[target_feature(enable = $features)]
+            pub(crate) fn add_products(field: Field, output: &mut [u8], left: &[u8], right: &[u8]) {
+                let simd = <$simd>::new();
+                match field {
+                    Field::Binary => {
+                        linear::add_products(simd, BinaryArithmetic(simd), output, left, right)
+                    }
+                    Field::Prime => {
+                        linear::add_products(simd, PrimeArithmetic(simd), output, left, right)
+                    }
+                }
+            }
+
+            #[target_feature(enable = $features)]
+            pub(crate) fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
+                layout::add_packed_bits(<$simd>::new(), output, bits);
+            }
+
+            #[target_feature(enable = $features)]
+            pub(crate) fn add_bit_planes<const COUNT: usize>(
+                output: &mut [u8],
+                weights: [u8; COUNT],
+                planes: [&[u8]; COUNT],
+            ) {
+                layout::add_bit_planes(<$simd>::new(), output, weights, planes);
+            }
+
+            pub(crate) use super::layout::transpose_bytes;
+
+            #[target_feature(enable = $features)]
+            pub(crate) fn add_keystreams(
+                sums: &mut [u8],
+                keys: &[AesKey],
+                position: KeystreamPosition,
+            ) {
+                keystream::add_keystreams(<$simd>::new(), sums, keys, position);
+            }
+
+            #[target_feature(enable = $features)]
+            pub(crate) fn add_weighted_keystreams(
+                sums: [&mut [u8]; 2],
+                keys: &[AesKey],
+                weights: &[i32],
+                position: KeystreamPosition,
+            ) {
+                keystream::add_weighted_keystreams(<$simd>::new(), sums, keys, weights, position);
+            }
+        }
+    };
+}
+
+define_kernels!(avx2_kernels, avx2::Avx2<false>, "avx2,aes");
+define_kernels!(avx2_vaes_kernels, avx2::Avx2<true>, "avx2,aes,vaes");
+define_kernels!(
+    avx512_kernels,
+    avx512::Avx512,
+    "avx2,aes,vaes,avx512f,avx512bw,gfni"
+);

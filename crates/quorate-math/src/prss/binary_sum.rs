@@ -1,0 +1,110 @@
+//! Weighted sums of keystreams with coefficients in the subfield GF(16).
+//!
+//! Write each coefficient in a basis `b_0..b_3` of GF(16). Then the sum is `sum_k b_k * plane_k`,
+//! where `plane_k` is the XOR of the keystreams whose coefficient has coordinate k set, and the
+//! same planes give shares of elements and of bits. Keys are visited in the Gray code order of
+//! their coefficients. By summation by parts, each step between two coefficients XORs the running
+//! sum into just one plane, so a keystream costs one XOR and no multiplication.
+
+use std::ops::Range;
+
+use super::PrssSeed;
+use crate::kernel::{Combination, get_kernels};
+use crate::keystream::{AesKey, CHUNK_BYTES, Chunk, KeystreamBuffer, split_into_chunks};
+use crate::{Field, binary};
+
+/// A basis of GF(16) over GF(2). The subfield's elements come sorted, so those of rank 1, 2, 4
+/// and 8 have different leading bits.
+const BASIS: [u8; 4] = {
+    let points = binary::EVALUATION_POINTS;
+    [points[0], points[1], points[3], points[7]]
+};
+
+pub(super) struct BinarySum {
+    keys: Vec<AesKey>,
+    /// Ranges of `keys`, each with the plane that the running sum is added to afterwards.
+    steps: Vec<(Range<usize>, usize)>,
+}
+
+impl BinarySum {
+    pub(super) fn new(seeds: &[PrssSeed], coefficients: &[u64]) -> Self {
+        let mut keys = Vec::with_capacity(seeds.len());
+        let mut steps = Vec::new();
+        // The Gray code of 15 has only its top coordinate set.
+        let mut coefficient = BASIS[3];
+        for rank in (1..16u8).rev() {
+            let start = keys.len();
+            let matching = seeds
+                .iter()
+                .zip(coefficients)
+                .filter(|(_, value)| **value == u64::from(coefficient));
+            keys.extend(matching.map(|(seed, _)| AesKey::new(*seed)));
+            let plane = rank.trailing_zeros() as usize;
+            coefficient ^= BASIS[plane];
+            if !keys.is_empty() {
+                steps.push((start..keys.len(), plane));
+            }
+        }
+        assert_eq!(
+            keys.len(),
+            seeds.len(),
+            "coefficients must be nonzero elements of GF(16)"
+        );
+        Self { keys, steps }
+    }
+
+    pub(super) fn add_elements(&self, stream: u64, offset: usize, output: &mut [u8]) {
+        for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset, output.len()) {
+            self.visit_planes(&chunk, |planes| {
+                get_kernels().combine(
+                    Field::Binary,
+                    &mut [&mut output[chunk.output_range.clone()]],
+                    Combination::new(&BASIS, &planes),
+                );
+            });
+        }
+    }
+
+    pub(super) fn add_bits(&self, stream: u64, offset: usize, output: &mut [u8]) {
+        let skipped_bits = offset % 8;
+        let end_bit = skipped_bits + output.len();
+        for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset / 8, end_bit.div_ceil(8)) {
+            self.visit_planes(&chunk, |mut planes| {
+                let mut start = 8 * chunk.output_range.start;
+                let end = end_bit.min(8 * chunk.output_range.end);
+                if start < skipped_bits {
+                    let shifted = planes.map(|plane| [plane[0] >> skipped_bits]);
+                    start = end.min(8);
+                    let head = &mut output[..start - skipped_bits];
+                    let head_bytes = head.len().div_ceil(8);
+                    get_kernels().add_bit_planes(
+                        head,
+                        BASIS,
+                        shifted.each_ref().map(|byte| &byte[..head_bytes]),
+                    );
+                    planes = planes.map(|plane| &plane[1..]);
+                }
+                get_kernels().add_bit_planes(
+                    &mut output[start - skipped_bits..end - skipped_bits],
+                    BASIS,
+                    planes,
+                );
+            });
+        }
+    }
+
+    fn visit_planes(&self, chunk: &Chunk, visit: impl FnOnce([&[u8]; 4])) {
+        let kernels = get_kernels();
+        let mut running_sum = KeystreamBuffer([0; CHUNK_BYTES]);
+        let running_sum = &mut running_sum.0[..chunk.generated_bytes];
+        let mut planes = KeystreamBuffer([0; 4 * CHUNK_BYTES]);
+        let (planes, _) = planes.0.as_chunks_mut::<CHUNK_BYTES>();
+        for (key_range, plane) in &self.steps {
+            kernels.add_keystreams(running_sum, &self.keys[key_range.clone()], chunk.position);
+            Field::Binary.add_vector(&mut planes[*plane][..chunk.generated_bytes], running_sum);
+        }
+        visit(std::array::from_fn(|plane| {
+            &planes[plane][chunk.keystream_range.clone()]
+        }));
+    }
+}
