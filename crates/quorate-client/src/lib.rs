@@ -1,1 +1,34 @@
 //! Job creation, input submission and result retrieval.
+//!
+//! A [`Client`] acts for one organization. Each operation sends its request to all parties,
+//! completes on the first sufficient answers, and ends at a deadline. The operations are generic
+//! over an [`Environment`]; [`NetworkClient`] runs them over TLS connections.
+
+mod client;
+mod cluster;
+mod creation;
+mod environment;
+mod error;
+mod exchange;
+mod job;
+mod network;
+mod policy;
+mod reconstruction;
+mod report;
+mod result;
+mod status;
+mod submission;
+
+pub use client::Client;
+pub use cluster::{ClusterStatus, PartyHealth};
+pub use creation::JobParameters;
+pub use environment::{Channel, ChannelEvent, Environment};
+pub use error::ClientError;
+pub use job::Job;
+pub use network::{ClientConfig, NetworkChannel, NetworkClient, NetworkEnvironment};
+pub use policy::{Policy, PolicyViolation};
+pub use quorate_protocol::directory::{InputReceipt, JobId, JobState, ResultCertificate, Series};
+pub use report::ReportOptions;
+pub use result::JobResult;
+pub use status::JobStatus;
+pub use submission::StoredInput;

@@ -2,6 +2,7 @@
 
 pub mod action;
 pub mod bundle;
+pub mod content;
 pub mod context;
 pub mod directory;
 pub mod engine;
@@ -10,6 +11,7 @@ pub mod identity;
 pub mod ids;
 pub mod key_setup;
 pub mod message;
+pub mod party;
 pub mod register;
 pub mod roster;
 pub mod routing;

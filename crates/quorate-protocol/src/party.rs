@@ -61,10 +61,22 @@ pub struct Party {
 impl Party {
     /// Starts a party from what its disk holds. `seed` must be secret and new at every start.
     pub fn new(config: PartyConfig, stored: StoredState, now: Timestamp, seed: [u8; 32]) -> Self {
-        let PartyConfig { party, roster, identity, engine, directory } = config;
+        let PartyConfig {
+            party,
+            roster,
+            identity,
+            engine,
+            directory,
+        } = config;
         let peers = roster.get_parties().without(party);
         let mut outbox = Outbox::default();
-        let mut context = Context { now, party, peers, responsive_peers: PartySet::default(), outbox: &mut outbox };
+        let mut context = Context {
+            now,
+            party,
+            peers,
+            responsive_peers: PartySet::default(),
+            outbox: &mut outbox,
+        };
         Self {
             party,
             peers,
@@ -95,12 +107,16 @@ impl Party {
 
     /// Applies a request from an authenticated client.
     pub fn handle_request(&mut self, now: Timestamp, client: ClientId, request: Request) {
-        self.run_handler(now, |context, directory, engine| directory.handle_request(context, engine, client, request));
+        self.run_handler(now, |context, directory, engine| {
+            directory.handle_request(context, engine, client, request)
+        });
     }
 
     /// Forgets the pending requests of a connection.
     pub fn handle_client_closed(&mut self, now: Timestamp, client: ClientId) {
-        self.run_handler(now, |context, directory, engine| directory.handle_client_closed(context, engine, client));
+        self.run_handler(now, |context, directory, engine| {
+            directory.handle_client_closed(context, engine, client)
+        });
     }
 
     /// Handles that the connections to `peer` were established or lost.
@@ -164,7 +180,12 @@ impl Party {
                 return Some(action);
             }
             let mut action = self.outbox.poll_action()?;
-            if let Action::Send { receivers, message, delivery } = &mut action {
+            if let Action::Send {
+                receivers,
+                message,
+                delivery,
+            } = &mut action
+            {
                 *receivers = self.forward_copies(*receivers, message, *delivery);
                 if receivers.is_empty() {
                     continue;
@@ -183,19 +204,34 @@ impl Party {
         }
     }
 
-    fn run_handler(&mut self, now: Timestamp, handle: impl FnOnce(&mut Context, &mut Directory, &mut Engine)) {
+    fn run_handler(
+        &mut self,
+        now: Timestamp,
+        handle: impl FnOnce(&mut Context, &mut Directory, &mut Engine),
+    ) {
         let responsive_peers = self.router.get_responsive_peers();
-        let mut context = Context { now, party: self.party, peers: self.peers, responsive_peers, outbox: &mut self.outbox };
+        let mut context = Context {
+            now,
+            party: self.party,
+            peers: self.peers,
+            responsive_peers,
+            outbox: &mut self.outbox,
+        };
         handle(&mut context, &mut self.directory, &mut self.engine);
         while let Some(event) = self.engine.poll_event() {
-            self.directory.handle_engine_event(&mut context, &mut self.engine, event);
+            self.directory
+                .handle_engine_event(&mut context, &mut self.engine, event);
         }
     }
 
     fn deliver_message(&mut self, now: Timestamp, sender: PartyId, message: Message) {
         self.run_handler(now, |context, directory, engine| match message {
-            Message::Directory(message) => directory.handle_message(context, engine, sender, message),
-            Message::Register(message) => directory.handle_register_message(context, engine, sender, message),
+            Message::Directory(message) => {
+                directory.handle_message(context, engine, sender, message)
+            }
+            Message::Register(message) => {
+                directory.handle_register_message(context, engine, sender, message)
+            }
             Message::Engine(message) => engine.handle_message(context, sender, message),
             Message::Heartbeat(_) | Message::Forward(_) => {}
         });
@@ -210,7 +246,10 @@ impl Party {
     }
 
     fn send_heartbeat(&mut self, now: Timestamp, peer: PartyId) {
-        self.outbox.send_control(peer, Message::Heartbeat(self.router.build_heartbeat(now, peer)));
+        self.outbox.send_control(
+            peer,
+            Message::Heartbeat(self.router.build_heartbeat(now, peer)),
+        );
     }
 
     fn handle_forward(&mut self, now: Timestamp, mut forward: Forward) {
@@ -222,12 +261,22 @@ impl Party {
             }
         } else if self.peers.contains(forward.target) && forward.hop_limit > 0 {
             forward.hop_limit -= 1;
-            self.send_forward(self.router.get_relay(forward.target).unwrap_or(forward.target), forward);
+            self.send_forward(
+                self.router
+                    .get_relay(forward.target)
+                    .unwrap_or(forward.target),
+                forward,
+            );
         }
     }
 
     /// Queues `message` for the relays of the receivers that need one, and returns the others.
-    fn forward_copies(&mut self, receivers: PartySet, message: &Message, mut delivery: Delivery) -> PartySet {
+    fn forward_copies(
+        &mut self,
+        receivers: PartySet,
+        message: &Message,
+        mut delivery: Delivery,
+    ) -> PartySet {
         if matches!(message, Message::Heartbeat(_)) {
             return receivers;
         }
@@ -238,10 +287,23 @@ impl Party {
         let mut direct_receivers = receivers;
         let mut shared_frame = None;
         for target in receivers.iter() {
-            let Some(relay) = self.router.get_relay(target) else { continue };
-            let frame = shared_frame.get_or_insert_with(|| Bytes::from(message.to_frame().concat())).clone();
+            let Some(relay) = self.router.get_relay(target) else {
+                continue;
+            };
+            let frame = shared_frame
+                .get_or_insert_with(|| Bytes::from(message.to_frame().concat()))
+                .clone();
             let hop_limit = self.peers.len() as u8;
-            self.send_forward(relay, Forward { source: self.party, target, hop_limit, delivery, frame });
+            self.send_forward(
+                relay,
+                Forward {
+                    source: self.party,
+                    target,
+                    hop_limit,
+                    delivery,
+                    frame,
+                },
+            );
             direct_receivers = direct_receivers.without(target);
         }
         direct_receivers

@@ -1,18 +1,382 @@
 //! Jobs from creation to deletion: specifications, input slots, plans and client requests.
+//!
+//! All durable state is in write-once registers and content blobs. Everything else is derived
+//! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
+mod execution;
+mod job;
+mod job_id;
+mod keys;
+mod lifecycle;
+pub mod limits;
+mod opener;
+mod pending;
+mod plan;
+mod proposals;
+mod refusal;
+mod release;
+mod request;
+mod retention;
+mod serving;
+mod slot;
+mod specification;
+mod statement;
+mod status;
+mod task;
+mod upload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
+
+use self::execution::InputLoads;
+use self::job::Job;
+pub use self::job_id::{JobId, JobIdError};
+use self::keys::KeyEpochs;
+use self::pending::{PendingRequests, Requester};
+pub use self::plan::{BundleId, Closing, InputRecord, JobFailure, Participation, Plan};
+pub use self::refusal::Refusal;
+pub use self::request::{
+    JobState, JobView, PartyStatus, Request, RequestBody, Response, ResponseBody, ResultShare,
+    SlotStatus,
+};
+use self::retention::Retention;
+pub use self::specification::{
+    Definition, JobInstance, Recipient, Series, Specification, SpecificationError,
+};
+pub use self::statement::{
+    BundleStored, InputReceipt, InputSaved, PlanFinished, ProofError, ResultCertificate,
+    Signatures, verify_statement,
+};
+use self::task::Computed;
+pub use self::task::TaskOutput;
+use self::upload::Uploads;
+use crate::content::{self, Content};
+use crate::context::Context;
+use crate::engine::{Engine, EngineEvent};
+use crate::identity::Identity;
+use crate::ids::{ClientId, Digest, PartyId};
+use crate::key_setup;
+use crate::register::{self, RegisterEvent, Registers};
+use crate::roster::Roster;
+use crate::storage::{StoredState, WriteError, WriteId};
 
 /// A directory message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {}
+pub enum Message {
+    /// Replication of blobs.
+    Content(content::Message),
+    /// Generation of PRSS keys.
+    KeySetup(key_setup::Message),
+}
 
-/// A request from a client.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Request {}
+/// The settings of a directory. All parties of a cluster should use the same ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DirectoryConfig {
+    /// How long the inputs and the result of a job are kept after it became due.
+    pub retention: Duration,
+    /// How often the PRSS keys are replaced; `None` keeps the first keys.
+    pub key_rotation_period: Option<Duration>,
+}
 
-/// A response to a client.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Response {}
+impl Default for DirectoryConfig {
+    fn default() -> Self {
+        const DAY: Duration = Duration::from_secs(24 * 3600);
+        Self {
+            retention: 7 * DAY,
+            key_rotation_period: Some(DAY),
+        }
+    }
+}
 
-/// The output of a directory task.
-pub enum TaskOutput {}
+/// The jobs of one party.
+pub struct Directory {
+    config: DirectoryConfig,
+    roster: Arc<Roster>,
+    identity: Arc<Identity>,
+    random: ChaCha20Rng,
+    registers: Registers,
+    content: Content,
+    keys: KeyEpochs,
+    jobs: BTreeMap<JobId, Job>,
+    /// The jobs without a decided plan.
+    open_jobs: BTreeSet<JobId>,
+    /// The jobs whose state or requests must be evaluated before the current event ends.
+    changed_jobs: BTreeSet<JobId>,
+    /// The job of each plan that the engine has.
+    started_plans: BTreeMap<Digest, JobId>,
+    /// The jobs that wait for each program blob.
+    program_loads: BTreeMap<Digest, Vec<JobId>>,
+    input_loads: InputLoads,
+    requests: PendingRequests,
+    uploads: Uploads,
+    retention: Retention,
+}
+
+impl Directory {
+    /// Restores the jobs and keys in `stored`. The next event hands the plans to the engine.
+    pub fn new(
+        context: &mut Context,
+        config: DirectoryConfig,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        stored: &StoredState,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut random = ChaCha20Rng::from_seed(seed);
+        let threshold = roster.get_parameters().threshold;
+        let mut directory = Self {
+            registers: Registers::new(context, threshold, stored, random.random()),
+            content: Content::new(context.now, stored),
+            keys: KeyEpochs::new(
+                context.party,
+                roster.clone(),
+                identity.clone(),
+                random.random(),
+            ),
+            jobs: BTreeMap::new(),
+            open_jobs: BTreeSet::new(),
+            changed_jobs: BTreeSet::new(),
+            started_plans: BTreeMap::new(),
+            program_loads: BTreeMap::new(),
+            input_loads: InputLoads::new(),
+            requests: PendingRequests::default(),
+            uploads: Uploads::default(),
+            retention: Retention::new(stored),
+            config,
+            roster,
+            identity,
+            random,
+        };
+        directory
+            .keys
+            .restore_epochs(context.now, &directory.registers);
+        directory.restore_jobs();
+        directory
+    }
+
+    /// Returns whether the party has synchronized its registers and holds PRSS keys.
+    pub fn is_ready(&self) -> bool {
+        self.registers.is_synced() && self.keys.get_latest_epoch().is_some()
+    }
+
+    /// Handles a directory message from `peer`.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        peer: PartyId,
+        message: Message,
+    ) {
+        match message {
+            Message::Content(message) => self.content.handle_message(context, peer, message),
+            Message::KeySetup(message) => self.keys.handle_message(peer, message),
+        }
+        self.process_events(context, engine);
+    }
+
+    /// Handles a register message from `peer`.
+    pub fn handle_register_message(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        peer: PartyId,
+        message: register::Message,
+    ) {
+        self.registers.handle_message(context, peer, message);
+        self.process_events(context, engine);
+    }
+
+    /// Handles a request from `client`.
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        client: ClientId,
+        request: Request,
+    ) {
+        let requester = Requester {
+            client,
+            request_id: request.id,
+        };
+        self.accept_request(context, engine, requester, request.body);
+        self.process_events(context, engine);
+    }
+
+    /// Drops the unanswered requests of `client`. Its uploads and proposals continue.
+    pub fn handle_client_closed(&mut self, _: &mut Context, _: &mut Engine, client: ClientId) {
+        self.requests.remove_client(client);
+    }
+
+    /// Handles deadlines, retries, key rotation and retention.
+    pub fn handle_tick(&mut self, context: &mut Context, engine: &mut Engine) {
+        self.registers.handle_tick(context);
+        self.content.handle_tick(context);
+        if self.registers.is_synced() {
+            self.keys
+                .handle_tick(context, self.config.key_rotation_period);
+        }
+        self.detect_deadlines(context.now);
+        self.apply_retention(context, engine);
+        self.process_events(context, engine);
+    }
+
+    /// Repeats what `peer` may have missed.
+    pub fn handle_peer_returned(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        peer: PartyId,
+    ) {
+        self.registers.handle_peer_returned(context, peer);
+        self.content.handle_peer_returned(context, peer);
+        self.process_events(context, engine);
+    }
+
+    /// Handles the outcome of a write; ignores writes of other modules.
+    pub fn handle_written(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        write: WriteId,
+        result: &Result<(), WriteError>,
+    ) {
+        if !self.registers.handle_written(context, write, result) {
+            self.content.handle_written(context, write, result);
+        }
+        self.process_events(context, engine);
+    }
+
+    /// Handles the read of a content blob.
+    pub fn handle_read(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        digest: Digest,
+        data: Option<Bytes>,
+    ) {
+        self.content.handle_read(context, digest, data);
+        self.process_events(context, engine);
+    }
+
+    /// Handles the output of a task.
+    pub fn handle_computed(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        output: TaskOutput,
+    ) {
+        match *output.0 {
+            Computed::Content(output) => self.content.handle_computed(context, output),
+            Computed::Upload(upload) => self.store_upload(context, upload),
+            Computed::Program(id, program) => self.install_program(id, program),
+            Computed::Input(plan, input, Ok(shares)) => {
+                engine.provide_input(context, plan, input, Arc::new(shares));
+            }
+            Computed::Input(plan, input, Err(error)) => {
+                tracing::error!(%plan, ?input, %error, "an input part does not open");
+            }
+            Computed::Response(requester, body) => requester.send_response(context, body),
+        }
+        self.process_events(context, engine);
+    }
+
+    /// Handles an event of the engine.
+    pub fn handle_engine_event(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        event: EngineEvent,
+    ) {
+        match event {
+            EngineEvent::InputNeeded {
+                plan,
+                input,
+                priority,
+            } => self.load_input(context, plan, input, priority),
+            EngineEvent::ReleaseReady {
+                plan,
+                token,
+                attempt,
+                field,
+                shares,
+            } => self.release_share(context, plan, token as usize, attempt, field, shares),
+            EngineEvent::Ended { plan } => self.end_job(context, engine, plan),
+        }
+        self.process_events(context, engine);
+    }
+
+    /// Passes events between the components until none is left.
+    fn process_events(&mut self, context: &mut Context, engine: &mut Engine) {
+        loop {
+            self.keys.flush_outputs(context, &mut self.registers);
+            if let Some(event) = self.content.poll_event() {
+                self.handle_content_event(context, event);
+            } else if let Some(event) = self.registers.poll_event(context) {
+                self.handle_register_event(context, engine, event);
+            } else if self.changed_jobs.is_empty() {
+                return;
+            } else {
+                for id in std::mem::take(&mut self.changed_jobs) {
+                    self.advance_job(context, engine, &id);
+                    self.serve_job_requests(context, engine, &id);
+                }
+            }
+        }
+    }
+
+    fn handle_content_event(&mut self, context: &mut Context, event: content::Event) {
+        match event {
+            content::Event::Loaded(digest, data) => {
+                self.decode_programs(context, digest, &data);
+                self.open_inputs(context, digest, &data);
+                self.send_content(context, digest, &data);
+            }
+            content::Event::Stored(digest, result) => {
+                self.uploads.handle_stored(context, digest, &result);
+            }
+        }
+    }
+
+    fn handle_register_event(
+        &mut self,
+        context: &mut Context,
+        engine: &mut Engine,
+        event: RegisterEvent,
+    ) {
+        match event {
+            RegisterEvent::Synced => self.mark_all_changed(),
+            RegisterEvent::Probable { key, value } => {
+                self.record_value(context, &key, &value, false)
+            }
+            RegisterEvent::Decided { key, value } => {
+                if self.keys.handle_decision(context.now, &key, &value) {
+                    self.mark_all_changed();
+                }
+                self.record_value(context, &key, &value, true);
+            }
+            RegisterEvent::Deleted { group, .. } => {
+                self.keys.handle_deletion(&group);
+                if let Some(id) = JobId::from_group(&group) {
+                    self.remove_job(context, engine, id);
+                }
+            }
+        }
+    }
+
+    fn mark_all_changed(&mut self) {
+        let unended = self.jobs.iter().filter(|(_, job)| job.ended_at.is_none());
+        self.changed_jobs.extend(unended.map(|(id, _)| id.clone()));
+        self.changed_jobs
+            .extend(self.requests.iter_job_names().cloned());
+    }
+
+    fn has_quorum(&self, context: &Context) -> bool {
+        context.responsive_peers.len() >= 2 * self.roster.get_parameters().threshold
+    }
+}

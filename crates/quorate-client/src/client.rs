@@ -1,0 +1,84 @@
+//! The state that all operations of one organization share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::{MemberId, PartyId};
+use quorate_protocol::roster::Roster;
+use quorate_protocol::time::Timestamp;
+
+use crate::environment::{Channel, Environment};
+use crate::error::ClientError;
+use crate::policy::Policy;
+
+/// Acts for one organization. It serves any number of concurrent operations.
+#[derive(Clone)]
+pub struct Client<E> {
+    pub(crate) environment: E,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) member: MemberId,
+    pub(crate) policy: Arc<Policy>,
+}
+
+impl<E: Environment> Client<E> {
+    /// Creates the client of the member that `identity` belongs to. Only banks use `policy`.
+    pub fn new(
+        environment: E,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        policy: Policy,
+    ) -> Result<Self, ClientError> {
+        let member = roster.find_by_signing_key(&identity.get_public_keys().signing_key);
+        Ok(Self {
+            member: member.ok_or(ClientError::NotMember)?,
+            environment,
+            roster,
+            identity,
+            policy: Arc::new(policy),
+        })
+    }
+
+    /// Returns the deadline that is `timeout` from now. Several operations can share it.
+    pub fn compute_deadline(&self, timeout: Duration) -> Timestamp {
+        self.environment.get_time() + timeout
+    }
+
+    /// Returns all organizations.
+    pub fn get_roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// Returns the organization that the client acts for.
+    pub fn get_member(&self) -> MemberId {
+        self.member
+    }
+
+    pub(crate) fn get_quorum_size(&self) -> usize {
+        2 * self.roster.get_parameters().threshold + 1
+    }
+
+    pub(crate) async fn sleep_until(&self, time: Timestamp) {
+        let mut channel = self.environment.open_channel();
+        while channel.receive_event(time).await.is_some() {}
+    }
+}
+
+/// Returns the roster name of `member`.
+pub(crate) fn get_member_name(roster: &Roster, member: MemberId) -> String {
+    let entry = roster.get_member(member);
+    entry.map_or_else(
+        || format!("member index {}", member.0),
+        |entry| entry.name.clone(),
+    )
+}
+
+/// Returns the roster names of the banks with these indices.
+pub(crate) fn get_bank_names(
+    roster: &Roster,
+    banks: impl IntoIterator<Item = usize>,
+) -> Vec<String> {
+    let get_name = |bank| get_member_name(roster, PartyId(bank as u8).into());
+    banks.into_iter().map(get_name).collect()
+}

@@ -1,0 +1,143 @@
+//! The health of the cluster as one client sees it.
+
+use std::time::Duration;
+
+use quorate_protocol::directory::{PartyStatus, RequestBody, ResponseBody};
+use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_protocol::time::Timestamp;
+use serde::Serialize;
+
+use crate::client::{Client, get_bank_names, get_member_name};
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::Exchange;
+use crate::status::GRACE_PERIOD;
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The health of all parties.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ClusterStatus {
+    /// The number of parties that a job needs: 2t+1.
+    pub quorum_size: usize,
+    /// The number of parties that are ready.
+    pub ready_count: usize,
+    /// How many more parties can become unresponsive; negative below quorum.
+    pub slack: isize,
+    /// All parties, in roster order.
+    pub parties: Vec<PartyHealth>,
+}
+
+/// The health of one party.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PartyHealth {
+    /// The name of its bank.
+    pub name: String,
+    /// Whether it answered this client.
+    pub is_responsive: bool,
+    /// Whether it has recovered its state and keys, and is in contact with a quorum.
+    pub is_ready: bool,
+    /// Whether 2t+1 other parties are ready and hold every input.
+    pub is_safe_to_stop: bool,
+    /// The time from the request to its answer, including any connection set-up.
+    pub response_time_milliseconds: Option<u64>,
+    /// The banks whose parties it hears from.
+    pub responsive_peers: Vec<String>,
+    /// Its latest key epoch.
+    pub key_epoch: Option<u64>,
+    /// The number of jobs that are collecting inputs or running.
+    pub active_job_count: Option<usize>,
+    /// The number of blobs that it still has to fetch.
+    pub missing_blob_count: Option<usize>,
+}
+
+impl<E: Environment> Client<E> {
+    /// Asks every party for its health. It fails only if no party answers.
+    pub async fn get_cluster_status(
+        &self,
+        deadline: Timestamp,
+    ) -> Result<ClusterStatus, ClientError> {
+        let started_at = self.environment.get_time();
+        let accept = |answer| match answer {
+            ResponseBody::PartyStatus(status) => {
+                Some((status, self.environment.get_time() - started_at))
+            }
+            _ => None,
+        };
+        let parties = self.roster.get_parties();
+        let mut exchange = Exchange::start(
+            self,
+            "reading the cluster's status",
+            RequestBody::GetPartyStatus,
+            deadline,
+        );
+        let answers = exchange
+            .collect_available(parties.len(), accept, |_| GRACE_PERIOD)
+            .await?;
+        let ready = answers
+            .iter()
+            .filter(|(_, (status, _))| self.is_party_ready(status));
+        let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
+        let complete = ready.filter(|(_, (status, _))| status.missing_blob_count == 0);
+        let complete_parties: PartySet = complete.map(|(party, _)| *party).collect();
+        let quorum_size = self.get_quorum_size();
+        let build_health = |party: PartyId| {
+            let answer = answers.iter().find(|(other, _)| *other == party);
+            let (status, response_time) = answer.map(|(_, answer)| *answer).unzip();
+            let peers = status
+                .map(|status| status.responsive_peers)
+                .unwrap_or_default();
+            PartyHealth {
+                name: get_member_name(&self.roster, party.into()),
+                is_responsive: status.is_some(),
+                is_ready: ready_parties.contains(party),
+                is_safe_to_stop: complete_parties.without(party).len() >= quorum_size,
+                response_time_milliseconds: response_time.map(|time| time.as_millis() as u64),
+                responsive_peers: get_bank_names(&self.roster, peers.iter().map(PartyId::to_index)),
+                key_epoch: status.and_then(|status| status.key_epoch),
+                active_job_count: status.map(|status| status.active_job_count),
+                missing_blob_count: status.map(|status| status.missing_blob_count),
+            }
+        };
+        Ok(ClusterStatus {
+            quorum_size,
+            ready_count: ready_parties.len(),
+            slack: ready_parties.len() as isize - quorum_size as isize,
+            parties: parties.iter().map(build_health).collect(),
+        })
+    }
+
+    /// Waits until 2t+1 parties are ready, so that the cluster accepts and runs jobs.
+    pub async fn wait_until_ready(&self, deadline: Timestamp) -> Result<(), ClientError> {
+        self.wait_until_parties_ready(self.get_quorum_size(), deadline)
+            .await
+    }
+
+    /// Waits until `party_count` parties have reported that they are ready.
+    pub async fn wait_until_parties_ready(
+        &self,
+        party_count: usize,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        let mut exchange = Exchange::start(
+            self,
+            "waiting for the parties",
+            RequestBody::GetPartyStatus,
+            deadline,
+        );
+        let mut ready_count = 0;
+        while ready_count < party_count {
+            match exchange.receive_answer().await? {
+                (_, ResponseBody::PartyStatus(status)) if self.is_party_ready(&status) => {
+                    ready_count += 1
+                }
+                (party, _) => exchange.repeat_request(party, READINESS_POLL_INTERVAL),
+            }
+        }
+        Ok(())
+    }
+
+    fn is_party_ready(&self, status: &PartyStatus) -> bool {
+        status.is_ready && status.responsive_peers.len() + 1 >= self.get_quorum_size()
+    }
+}

@@ -1,0 +1,186 @@
+//! Creates and cancels jobs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_circuit::Program;
+use quorate_files::CounterpartyList;
+use quorate_protocol::content::ContentId;
+use quorate_protocol::directory::{
+    Definition, JobId, JobInstance, Recipient, Refusal, RequestBody, ResponseBody, Series,
+    Specification,
+};
+use quorate_protocol::ids::{MemberId, encode_value};
+use quorate_protocol::roster::Roster;
+use quorate_protocol::signed::Signed;
+use quorate_protocol::time::Timestamp;
+
+use crate::client::Client;
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::Exchange;
+use crate::job::Job;
+use crate::report;
+
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
+
+/// The parameters of a new job.
+#[derive(Clone, Debug)]
+pub struct JobParameters {
+    /// The name of the job or series.
+    pub id: JobId,
+    /// What it computes.
+    pub program: Program,
+    /// The counterparty list of a report.
+    pub counterparties: Option<Arc<CounterpartyList>>,
+    /// The roster names of the recipients. If empty, the creator is the only one.
+    pub recipients: Vec<String>,
+    /// The time from the opening of the job to its deadline.
+    pub deadline: Duration,
+    /// The job fails with fewer inputs. Any value up to t+2 means t+2.
+    pub min_bank_count: usize,
+    /// The ISO 4217 code of all amounts.
+    pub currency: Option<String>,
+    /// The time that the amounts refer to.
+    pub as_of: Option<Timestamp>,
+    /// Makes the job recur.
+    pub series: Option<Series>,
+}
+
+impl JobParameters {
+    /// Returns a single job for the creator, with a deadline of 10 minutes.
+    pub fn new(id: JobId, program: Program) -> Self {
+        Self {
+            id,
+            program,
+            counterparties: None,
+            recipients: Vec::new(),
+            deadline: DEFAULT_DEADLINE,
+            min_bank_count: 0,
+            currency: None,
+            as_of: None,
+            series: None,
+        }
+    }
+
+    /// Returns the validated specification, its program, and the blobs that it names.
+    fn build_specification(
+        mut self,
+        roster: &Roster,
+        creator: MemberId,
+    ) -> Result<(Specification, Program, Vec<Bytes>), ClientError> {
+        let find_member = |name: &String| {
+            (roster.find_by_name(name)).ok_or_else(|| ClientError::UnknownRecipient(name.clone()))
+        };
+        let mut members =
+            (self.recipients.iter().map(find_member)).collect::<Result<Vec<_>, _>>()?;
+        members.extend(members.is_empty().then_some(creator));
+        members.sort();
+        members.dedup();
+        let assign_view = |member| Recipient {
+            member,
+            view: match &mut self.program {
+                Program::Report(parameters) => {
+                    report::assign_view(parameters, roster.get_party(member).is_some())
+                }
+            },
+        };
+        let recipients = members.into_iter().map(assign_view).collect();
+        let program = Bytes::from(encode_value(&self.program));
+        let list = self
+            .counterparties
+            .map(|list| Bytes::from(encode_value(&list)));
+        let specification = Specification {
+            id: self.id,
+            program: ContentId::from_bytes(&program),
+            counterparties: list.as_deref().map(ContentId::from_bytes),
+            recipients,
+            deadline: self.deadline,
+            min_bank_count: self
+                .min_bank_count
+                .max(roster.get_parameters().threshold + 2),
+            currency: self.currency,
+            as_of: self.as_of,
+            series: self.series,
+        };
+        specification.validate(roster)?;
+        let validated = specification.decode_program(roster, &program)?;
+        Ok((
+            specification,
+            validated,
+            std::iter::once(program).chain(list).collect(),
+        ))
+    }
+}
+
+impl<E: Environment> Client<E> {
+    /// Creates a job or a series. Repeating the call with equal `parameters` is a success.
+    pub async fn create_job(
+        &self,
+        parameters: &JobParameters,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        if self.roster.get_party(self.member).is_some() {
+            return Err(Refusal::BankAsCreator.into());
+        }
+        let (owned, roster, creator) = (parameters.clone(), self.roster.clone(), self.member);
+        let build = move || owned.build_specification(&roster, creator);
+        let (specification, program, blobs) = self.environment.run_blocking(build).await?;
+        self.await_completion(
+            "storing the job's content",
+            RequestBody::StoreContent(blobs),
+            deadline,
+        )
+        .await?;
+
+        let definition = Definition {
+            specification: specification.clone(),
+            created_at: self.environment.get_time(),
+        };
+        let request =
+            RequestBody::CreateJob(Box::new(Signed::new(&self.identity, creator, definition)));
+        // After a quorum has learned the decision, every later quorum contains a party that knows it.
+        let mut answers = Exchange::start(self, "creating the job", request, deadline)
+            .collect_quorum(|_, answer| match answer {
+                ResponseBody::Definition(decided) if decided.verify(&self.roster).is_ok() => {
+                    Some(*decided)
+                }
+                _ => None,
+            })
+            .await?;
+        let instance = (answers.pop().map(|(_, decided)| decided))
+            .filter(|decided| {
+                decided.signer == creator && decided.value.specification == specification
+            })
+            .and_then(|decided| {
+                JobInstance::resolve(decided, &parameters.id, self.environment.get_time())
+            });
+        Ok(Job {
+            instance: Arc::new(instance.ok_or(Refusal::ConflictingJob(specification.id))?),
+            program: Arc::new(program),
+            counterparties: parameters.counterparties.clone(),
+        })
+    }
+
+    /// Cancels a job or one occurrence before it is due, or ends a series.
+    pub async fn cancel_job(&self, id: &JobId, deadline: Timestamp) -> Result<(), ClientError> {
+        self.await_completion(
+            "cancelling the job",
+            RequestBody::CancelJob(id.clone()),
+            deadline,
+        )
+        .await
+    }
+
+    async fn await_completion(
+        &self,
+        activity: &'static str,
+        request: RequestBody,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        let mut exchange = Exchange::start(self, activity, request, deadline);
+        let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
+        exchange.collect_quorum(accept).await.map(drop)
+    }
+}

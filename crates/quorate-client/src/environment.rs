@@ -1,0 +1,49 @@
+//! What a client needs from its surroundings: connections, a clock, randomness and threads.
+
+use quorate_protocol::directory::{RequestBody, ResponseBody};
+use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_protocol::time::Timestamp;
+
+/// The surroundings of a [`crate::Client`]. A deterministic environment gives a deterministic client.
+pub trait Environment: Send + Sync {
+    /// See [`Self::open_channel`].
+    type Channel: Channel;
+
+    /// Returns a channel with a request ID that no other channel of this environment has had.
+    fn open_channel(&self) -> Self::Channel;
+
+    /// Returns the current time.
+    fn get_time(&self) -> Timestamp;
+
+    /// Returns a new secret seed for a random generator.
+    fn generate_seed(&self) -> [u8; 32];
+
+    /// Runs a computation without blocking other operations.
+    fn run_blocking<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = T> + Send;
+}
+
+/// The requests and responses of one request ID.
+pub trait Channel: Send {
+    /// Sends `body` to those of `parties` that are connected.
+    fn send_request(&mut self, parties: PartySet, body: &RequestBody);
+
+    /// Returns the next event, or `None` once the time reaches `deadline`.
+    fn receive_event(
+        &mut self,
+        deadline: Timestamp,
+    ) -> impl Future<Output = Option<ChannelEvent>> + Send;
+}
+
+/// An event of a [`Channel`].
+#[derive(Clone, Debug)]
+pub enum ChannelEvent {
+    /// A party answered the channel's request.
+    Response(PartyId, ResponseBody),
+    /// A new connection to the party is ready. The party has forgotten all earlier requests.
+    Connected(PartyId),
+    /// The party rejected the client's key, roster or version, or the reverse, for this reason.
+    Refused(PartyId, String),
+}

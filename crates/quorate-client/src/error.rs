@@ -1,0 +1,97 @@
+//! Why an operation did not succeed.
+
+use quorate_circuit::ProgramError;
+use quorate_files::FileError;
+use quorate_protocol::bundle::BundleError;
+use quorate_protocol::directory::{JobFailure, JobId, Refusal, SpecificationError};
+use quorate_transport::TransportError;
+use quorate_transport::membership::ConfigError;
+
+use crate::policy::PolicyViolation;
+
+/// Why an operation did not succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The parties refused the request, or would refuse it.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The job is outside the bank's own policy. Nothing was sent.
+    #[error("job {0} is refused by this bank's policy: {1}")]
+    Policy(JobId, PolicyViolation),
+    /// The job has no result.
+    #[error("job {0} failed: {1}")]
+    JobFailed(JobId, JobFailure),
+    /// Too many parties rejected the connection.
+    #[error("the parties refused the connection: {0}")]
+    ConnectionRefused(String),
+    /// The client's key is not in its roster.
+    #[error("the identity key is not in the roster")]
+    NotMember,
+    /// The job's counterparty list is absent, malformed, or does not fit its program.
+    #[error("job {0} has no counterparty list that fits its program")]
+    InvalidCounterparties(JobId),
+    /// The program cannot be evaluated or its result cannot be decoded.
+    #[error(transparent)]
+    Program(ProgramError),
+    /// The input bundle cannot be created.
+    #[error(transparent)]
+    Bundle(#[from] BundleError),
+    /// The connections cannot be started.
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    /// A configuration file cannot be used.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The parameters of a new job are invalid. Nothing was sent.
+    #[error(transparent)]
+    Specification(#[from] SpecificationError),
+    /// A recipient's name is not in the roster. Nothing was sent.
+    #[error("recipient {0:?} is not in the roster")]
+    UnknownRecipient(String),
+    /// An input file is invalid. Nothing was sent.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The values do not fit the program. Nothing was sent.
+    #[error("invalid input: {0}")]
+    InvalidInput(String),
+    /// The job has not ended.
+    #[error("job {0} has not finished")]
+    Unfinished(JobId),
+    /// Too few parties answered before the deadline. The outcome is unknown.
+    #[error(
+        "timeout while {activity}: {answer_count} parties answered{}",
+        .refusal.as_ref().map(|refusal| format!(", and others refused: {refusal}")).unwrap_or_default()
+    )]
+    Timeout {
+        /// The step that did not complete.
+        activity: &'static str,
+        /// The number of parties that answered without refusing.
+        answer_count: usize,
+        /// The most frequent refusal.
+        refusal: Option<Refusal>,
+    },
+}
+
+impl ClientError {
+    /// Returns 1 for a failure or refusal, 2 for bad usage or input, and 3 for a timeout.
+    pub fn get_exit_status(&self) -> u8 {
+        match self {
+            Self::Config(_)
+            | Self::Specification(_)
+            | Self::UnknownRecipient(_)
+            | Self::File(_)
+            | Self::InvalidInput(_) => 2,
+            Self::Unfinished(_) | Self::Timeout { .. } => 3,
+            _ => 1,
+        }
+    }
+}
+
+impl From<ProgramError> for ClientError {
+    fn from(error: ProgramError) -> Self {
+        match error {
+            ProgramError::InvalidInput(cause) => Self::InvalidInput(cause),
+            error => Self::Program(error),
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! One request to many parties, repeated until each has answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorate_protocol::directory::{Refusal, RequestBody, ResponseBody};
+use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_protocol::time::Timestamp;
+
+use crate::client::Client;
+use crate::environment::{Channel, ChannelEvent, Environment};
+use crate::error::ClientError;
+
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// An unanswered request is repeated after this time plus [`estimate_transfer_time`], because an
+/// overflowing send queue drops messages without closing the connection.
+const RESEND_INTERVAL: Duration = Duration::from_secs(10);
+const SLOW_LINK_BYTES_PER_MILLISECOND: u64 = 2_000;
+
+pub(crate) struct Exchange<'a, E: Environment> {
+    client: &'a Client<E>,
+    channel: E::Channel,
+    body: RequestBody,
+    activity: &'static str,
+    deadline: Timestamp,
+    /// The parties that owe a final answer, with the time at which the request is repeated.
+    resend_times: BTreeMap<PartyId, Timestamp>,
+    answered_parties: PartySet,
+    refusals: BTreeMap<PartyId, Refusal>,
+    unreachable_parties: PartySet,
+}
+
+impl<'a, E: Environment> Exchange<'a, E> {
+    /// Prepares the request without sending it. `activity` names it in a timeout error.
+    pub(crate) fn new(
+        client: &'a Client<E>,
+        activity: &'static str,
+        body: RequestBody,
+        deadline: Timestamp,
+    ) -> Self {
+        Self {
+            client,
+            channel: client.environment.open_channel(),
+            body,
+            activity,
+            deadline,
+            resend_times: BTreeMap::new(),
+            answered_parties: PartySet::default(),
+            refusals: BTreeMap::new(),
+            unreachable_parties: PartySet::default(),
+        }
+    }
+
+    /// Sends the request to all parties.
+    pub(crate) fn start(
+        client: &'a Client<E>,
+        activity: &'static str,
+        body: RequestBody,
+        deadline: Timestamp,
+    ) -> Self {
+        let mut exchange = Self::new(client, activity, body, deadline);
+        exchange.send_request(client.roster.get_parties());
+        exchange
+    }
+
+    pub(crate) fn send_request(&mut self, parties: PartySet) {
+        let upload_bytes =
+            self.body.get_upload_size_bytes() * self.client.roster.get_parties().len();
+        let resend_at = self
+            .client
+            .compute_deadline(RESEND_INTERVAL + estimate_transfer_time(upload_bytes as u64));
+        self.resend_times
+            .extend(parties.iter().map(|party| (party, resend_at)));
+        self.channel.send_request(parties, &self.body);
+    }
+
+    /// Discards the answer of `party`, and asks it again after `delay`.
+    pub(crate) fn repeat_request(&mut self, party: PartyId, delay: Duration) {
+        self.answered_parties = self.answered_parties.without(party);
+        self.resend_times
+            .insert(party, self.client.compute_deadline(delay));
+    }
+
+    /// Returns the next answer. Fails at the deadline, or when the refusals are conclusive.
+    pub(crate) async fn receive_answer(&mut self) -> Result<(PartyId, ResponseBody), ClientError> {
+        let answer = self.receive_answer_before(self.deadline).await?;
+        answer.ok_or_else(|| self.build_timeout_error())
+    }
+
+    /// Like [`Self::receive_answer`], but returns `None` at `time` or at the deadline.
+    pub(crate) async fn receive_answer_before(
+        &mut self,
+        time: Timestamp,
+    ) -> Result<Option<(PartyId, ResponseBody)>, ClientError> {
+        let time = time.min(self.deadline);
+        loop {
+            let wake_at = self
+                .resend_times
+                .values()
+                .copied()
+                .fold(time, Timestamp::min);
+            match self.channel.receive_event(wake_at).await {
+                Some(event) => {
+                    if let Some(answer) = self.handle_event(event)? {
+                        return Ok(Some(answer));
+                    }
+                }
+                None if wake_at == time => return Ok(None),
+                None => {
+                    let overdue = self
+                        .resend_times
+                        .iter()
+                        .filter(|(_, time)| **time <= wake_at);
+                    self.send_request(overdue.map(|(party, _)| *party).collect());
+                }
+            }
+        }
+    }
+
+    /// Returns the first 2t+1 answers for which `accept` returns a value.
+    pub(crate) async fn collect_quorum<T>(
+        &mut self,
+        mut accept: impl FnMut(PartyId, ResponseBody) -> Option<T>,
+    ) -> Result<Vec<(PartyId, T)>, ClientError> {
+        let mut values = Vec::new();
+        while values.len() < self.client.get_quorum_size() {
+            let (party, answer) = self.receive_answer().await?;
+            values.extend(accept(party, answer).map(|value| (party, value)));
+        }
+        Ok(values)
+    }
+
+    /// Returns accepted answers until there are `count` of them, or until the time that
+    /// `get_grace_period` returns has passed since the first. There is at least one.
+    pub(crate) async fn collect_available<T>(
+        &mut self,
+        count: usize,
+        mut accept: impl FnMut(ResponseBody) -> Option<T>,
+        get_grace_period: impl Fn(&[(PartyId, T)]) -> Duration,
+    ) -> Result<Vec<(PartyId, T)>, ClientError> {
+        let mut values = Vec::new();
+        while values.is_empty() {
+            let (party, answer) = self.receive_answer().await?;
+            values.extend(accept(answer).map(|value| (party, value)));
+        }
+        let started_at = self.client.environment.get_time();
+        while values.len() < count && !self.resend_times.is_empty() {
+            let time = started_at + get_grace_period(&values);
+            let Some((party, answer)) = self.receive_answer_before(time).await? else {
+                break;
+            };
+            values.extend(accept(answer).map(|value| (party, value)));
+        }
+        Ok(values)
+    }
+
+    pub(crate) fn build_timeout_error(&self) -> ClientError {
+        ClientError::Timeout {
+            activity: self.activity,
+            answer_count: self.answered_parties.len(),
+            refusal: self.find_common_refusal(),
+        }
+    }
+
+    fn handle_event(
+        &mut self,
+        event: ChannelEvent,
+    ) -> Result<Option<(PartyId, ResponseBody)>, ClientError> {
+        let quorum_size = self.client.get_quorum_size();
+        let blocking_count = self.client.roster.get_parties().len() + 1 - quorum_size;
+        match event {
+            ChannelEvent::Refused(party, reason) => {
+                self.unreachable_parties.insert(party);
+                if self.unreachable_parties.len() >= blocking_count {
+                    return Err(ClientError::ConnectionRefused(reason));
+                }
+            }
+            ChannelEvent::Connected(party) | ChannelEvent::Response(party, _)
+                if !self.resend_times.contains_key(&party) => {}
+            ChannelEvent::Connected(party) => {
+                self.unreachable_parties = self.unreachable_parties.without(party);
+                self.send_request(PartySet::from_iter([party]));
+            }
+            ChannelEvent::Response(party, ResponseBody::Busy) => {
+                let delay = BUSY_RETRY_DELAY
+                    + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
+                self.repeat_request(party, delay);
+            }
+            ChannelEvent::Response(party, ResponseBody::Refused(refusal)) => {
+                // A party that lags learns of the job soon, and a quorum may need its answer.
+                if matches!(refusal, Refusal::UnknownJob(_)) {
+                    self.repeat_request(party, BUSY_RETRY_DELAY);
+                } else {
+                    self.resend_times.remove(&party);
+                }
+                self.refusals.insert(party, refusal);
+                // An upload needs a quorum. Any other request can take effect through one party,
+                // and a lagging party may refuse it wrongly, so only a quorum's refusal counts.
+                let required_count = if self.body.is_upload() {
+                    blocking_count
+                } else {
+                    quorum_size
+                };
+                if let Some(refusal) = self
+                    .find_common_refusal()
+                    .filter(|_| self.refusals.len() >= required_count)
+                {
+                    return Err(refusal.into());
+                }
+            }
+            ChannelEvent::Response(party, answer) => {
+                if !matches!(
+                    answer,
+                    ResponseBody::Unfinished | ResponseBody::ResultShare(_)
+                ) {
+                    self.resend_times.remove(&party);
+                }
+                self.refusals.remove(&party);
+                self.answered_parties.insert(party);
+                return Ok(Some((party, answer)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_common_refusal(&self) -> Option<Refusal> {
+        let count_equal = |refusal: &&Refusal| {
+            self.refusals
+                .values()
+                .filter(|other| other == refusal)
+                .count()
+        };
+        self.refusals.values().max_by_key(count_equal).cloned()
+    }
+}
+
+impl<E: Environment> Drop for Exchange<'_, E> {
+    fn drop(&mut self) {
+        if !self.body.is_upload() {
+            let parties = self.resend_times.keys().copied().collect();
+            self.channel.send_request(parties, &RequestBody::Withdraw);
+        }
+    }
+}
+
+/// Returns how long `size_bytes` take on a slow link.
+pub(crate) fn estimate_transfer_time(size_bytes: u64) -> Duration {
+    Duration::from_millis(size_bytes / SLOW_LINK_BYTES_PER_MILLISECOND)
+}

@@ -1,0 +1,140 @@
+//! Reads a job's definition, program and counterparty list from the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_circuit::Program;
+use quorate_files::CounterpartyList;
+use quorate_protocol::content::ContentId;
+use quorate_protocol::directory::{JobId, JobInstance, Refusal, RequestBody, ResponseBody};
+use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_protocol::time::Timestamp;
+
+use crate::client::Client;
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::{Exchange, estimate_transfer_time};
+
+/// A download is also requested from the next party after this time plus its transfer time.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+
+/// The public description of one job. Clones are cheap, and any client can use them.
+#[derive(Clone, Debug)]
+pub struct Job {
+    /// The signed definition and the occurrence.
+    pub instance: Arc<JobInstance>,
+    /// What the job computes.
+    pub program: Arc<Program>,
+    /// The counterparty list of a report.
+    pub counterparties: Option<Arc<CounterpartyList>>,
+}
+
+impl Job {
+    /// Returns the ID, with the occurrence.
+    pub fn get_id(&self) -> JobId {
+        self.instance.get_id()
+    }
+
+    /// Returns another one-based `occurrence` of the same series, or `None` for any other job.
+    pub fn with_occurrence(&self, occurrence: u32) -> Option<Self> {
+        let instance = JobInstance {
+            definition: self.instance.definition.clone(),
+            occurrence: Some(
+                self.instance
+                    .occurrence
+                    .and(Some(occurrence))
+                    .filter(|&number| number > 0)?,
+            ),
+        };
+        Some(Self {
+            instance: Arc::new(instance),
+            ..self.clone()
+        })
+    }
+}
+
+impl<E: Environment> Client<E> {
+    /// Reads the job `id`. The ID of a series names its occurrence that opened last.
+    pub async fn get_job(&self, id: &JobId, deadline: Timestamp) -> Result<Job, ClientError> {
+        let (party, instance) = self.read_instance(id, deadline).await?;
+        let specification = instance.get_specification().clone();
+        let download_list = async {
+            match specification.counterparties {
+                Some(list) => self
+                    .download_content(id, list, party, deadline)
+                    .await
+                    .map(Some),
+                None => Ok(None),
+            }
+        };
+        let download_program = self.download_content(id, specification.program, party, deadline);
+        let (program, list) = tokio::try_join!(download_program, download_list)?;
+        let roster = self.roster.clone();
+        let decode_job = move || {
+            let program = specification.decode_program(&roster, &program);
+            let list = list.map(|list| postcard::from_bytes(&list)).transpose();
+            Ok(Job {
+                program: Arc::new(program.map_err(Refusal::Specification)?),
+                counterparties: list
+                    .map_err(|_| ClientError::InvalidCounterparties(instance.get_id()))?,
+                instance: Arc::new(instance),
+            })
+        };
+        self.environment.run_blocking(decode_job).await
+    }
+
+    /// A decided definition is final and signed, so the first answer suffices.
+    async fn read_instance(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<(PartyId, JobInstance), ClientError> {
+        let request = RequestBody::GetDefinition(id.clone());
+        let mut exchange = Exchange::start(self, "reading the job", request, deadline);
+        loop {
+            if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
+                && definition.value.specification.id == id.with_occurrence(None)
+                && definition.verify(&self.roster).is_ok()
+            {
+                let instance = JobInstance::resolve(*definition, id, self.environment.get_time());
+                return Ok((
+                    party,
+                    instance.ok_or_else(|| Refusal::UnknownJob(id.clone()))?,
+                ));
+            }
+        }
+    }
+
+    async fn download_content(
+        &self,
+        job: &JobId,
+        content: ContentId,
+        first_party: PartyId,
+        deadline: Timestamp,
+    ) -> Result<Bytes, ClientError> {
+        let request = RequestBody::GetContent(job.clone(), content.digest);
+        let mut exchange = Exchange::new(self, "downloading the job's content", request, deadline);
+        let others = self.roster.get_parties().without(first_party);
+        let mut parties = std::iter::once(first_party).chain(others.iter());
+        let mut party_count = 1;
+        loop {
+            // The number of parties doubles, so that a run of unresponsive ones costs few delays.
+            let next_parties: PartySet = parties.by_ref().take(party_count).collect();
+            party_count = (2 * party_count).min(others.len());
+            exchange.send_request(next_parties);
+            let hedge_at =
+                self.compute_deadline(HEDGE_DELAY + estimate_transfer_time(content.size_bytes));
+            match exchange.receive_answer_before(hedge_at).await? {
+                Some((_, ResponseBody::Content(data))) => {
+                    let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
+                    if let Some(data) = self.environment.run_blocking(verify).await {
+                        return Ok(data);
+                    }
+                }
+                None if hedge_at >= deadline => return Err(exchange.build_timeout_error()),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! The production environment: TLS connections, the system clock and tokio.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use quorate_protocol::directory::{Request, RequestBody, Response};
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::{PartySet, encode_value};
+use quorate_protocol::roster::Roster;
+use quorate_protocol::time::Timestamp;
+use quorate_transport::membership::{MembershipConfig, read_toml_file};
+use quorate_transport::{ClientEndpoint, ClientEvent, Traffic, TransportConfig};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::client::Client;
+use crate::environment::{Channel, ChannelEvent, Environment};
+use crate::error::ClientError;
+use crate::policy::Policy;
+
+/// How long [`NetworkClient::close`] waits for uploads. Parties fetch the rest from each other.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The content of `client.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The organization's key and the roster.
+    pub membership: MembershipConfig,
+    /// The jobs that a bank submits to.
+    #[serde(default)]
+    pub policy: Policy,
+}
+
+/// A client with one persistent connection to each party. Clones share the connections.
+pub type NetworkClient = Client<NetworkEnvironment>;
+
+impl NetworkClient {
+    /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
+    pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
+        let config: ClientConfig = read_toml_file(path)?;
+        let membership = config.membership.load(path.parent().unwrap_or(path))?;
+        Self::connect(
+            membership.transport,
+            membership.roster,
+            membership.identity,
+            config.policy,
+        )
+    }
+
+    /// Starts to connect to all parties. Needs a tokio runtime.
+    pub fn connect(
+        transport: TransportConfig,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        policy: Policy,
+    ) -> Result<Self, ClientError> {
+        let (endpoint, events) = ClientEndpoint::start(transport)?;
+        let channels = Arc::new(ChannelTable::default());
+        tokio::spawn(route_events(events, channels.clone()));
+        let environment = NetworkEnvironment {
+            endpoint: Arc::new(endpoint),
+            channels,
+        };
+        Self::new(environment, roster, identity, policy)
+    }
+
+    /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.
+    pub async fn close(self) {
+        let drained = self.environment.endpoint.wait_until_drained();
+        if tokio::time::timeout(DRAIN_TIMEOUT, drained).await.is_err() {
+            tracing::debug!("some parties have not received every upload");
+        }
+    }
+
+    /// Returns the traffic with all parties.
+    pub fn get_traffic(&self) -> Traffic {
+        self.environment.endpoint.get_traffic()
+    }
+}
+
+/// The [`Environment`] of a [`NetworkClient`].
+#[derive(Clone)]
+pub struct NetworkEnvironment {
+    endpoint: Arc<ClientEndpoint>,
+    channels: Arc<ChannelTable>,
+}
+
+#[derive(Default)]
+struct ChannelTable {
+    next_id: AtomicU64,
+    senders: Mutex<HashMap<u64, UnboundedSender<ChannelEvent>>>,
+}
+
+impl ChannelTable {
+    fn lock_senders(&self) -> MutexGuard<'_, HashMap<u64, UnboundedSender<ChannelEvent>>> {
+        self.senders.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Delivers `event` to the channel `id`, or to all channels.
+    fn deliver_event(&self, id: Option<u64>, event: ChannelEvent) {
+        let senders = self.lock_senders();
+        // A channel removes its sender before it drops its receiver, so sending cannot fail.
+        match id {
+            Some(id) => drop(senders.get(&id).map(|sender| sender.send(event))),
+            None => senders
+                .values()
+                .for_each(|sender| drop(sender.send(event.clone()))),
+        }
+    }
+}
+
+async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<ChannelTable>) {
+    while let Some(event) = events.recv().await {
+        match event {
+            ClientEvent::Connected(party) => {
+                channels.deliver_event(None, ChannelEvent::Connected(party))
+            }
+            ClientEvent::Refused { party, reason } => {
+                channels.deliver_event(None, ChannelEvent::Refused(party, reason))
+            }
+            ClientEvent::Disconnected(_) => {}
+            ClientEvent::Response { party, frame } => {
+                match postcard::from_bytes(&frame.into_bytes()) {
+                    Ok(Response { id, body }) => {
+                        channels.deliver_event(Some(id), ChannelEvent::Response(party, body))
+                    }
+                    Err(error) => tracing::warn!(%party, %error, "a response does not decode"),
+                }
+            }
+        }
+    }
+}
+
+impl Environment for NetworkEnvironment {
+    type Channel = NetworkChannel;
+
+    fn open_channel(&self) -> NetworkChannel {
+        let id = self.channels.next_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, events) = unbounded_channel();
+        self.channels.lock_senders().insert(id, sender);
+        NetworkChannel {
+            id,
+            environment: self.clone(),
+            events,
+        }
+    }
+
+    fn get_time(&self) -> Timestamp {
+        Timestamp::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match tokio::task::spawn_blocking(compute)
+            .await
+            .map_err(|error| error.try_into_panic())
+        {
+            Ok(output) => output,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down and is about to drop the caller.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+}
+
+/// The [`Channel`] of a [`NetworkEnvironment`].
+pub struct NetworkChannel {
+    id: u64,
+    environment: NetworkEnvironment,
+    events: UnboundedReceiver<ChannelEvent>,
+}
+
+impl Channel for NetworkChannel {
+    fn send_request(&mut self, parties: PartySet, body: &RequestBody) {
+        let request = Request {
+            id: self.id,
+            body: body.clone(),
+        };
+        let frame = Bytes::from(encode_value(&request));
+        let endpoint = &self.environment.endpoint;
+        for party in parties.iter() {
+            if request.is_upload() {
+                endpoint.send_upload(party, vec![frame.clone()]);
+            } else {
+                endpoint.send_request(party, vec![frame.clone()]);
+            }
+        }
+    }
+
+    async fn receive_event(&mut self, deadline: Timestamp) -> Option<ChannelEvent> {
+        let timeout = deadline - self.environment.get_time();
+        tokio::time::timeout(timeout, self.events.recv())
+            .await
+            .ok()
+            .flatten()
+    }
+}
+
+impl Drop for NetworkChannel {
+    fn drop(&mut self) {
+        self.environment.channels.lock_senders().remove(&self.id);
+    }
+}

@@ -1,0 +1,121 @@
+//! A bank's own rules for the jobs that it submits to.
+
+use quorate_circuit::Program;
+use quorate_protocol::roster::Roster;
+use serde::{Deserialize, Serialize};
+
+use crate::client::get_member_name;
+use crate::job::Job;
+
+const RISK_DESK_NAME: &str = "risk-desk";
+
+/// The `[policy]` table of a bank's `client.toml`. It is checked before any input leaves the bank.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// The members whose jobs the bank submits to.
+    pub creators: Vec<String>,
+    /// The members that may get results.
+    pub recipients: Vec<String>,
+    /// The largest number of rows that a report may ask for.
+    pub max_top_count: usize,
+    /// Whether a report may release the totals of all counterparties, beyond `max_top_count`.
+    pub allow_all_totals: bool,
+    /// A job must fail with fewer banks than this. Every job fails with fewer than t+2.
+    pub min_bank_count: usize,
+    /// The longest time for which a series may carry the bank's input forward.
+    pub max_input_age_seconds: Option<u64>,
+    /// The currencies that a job may name. If empty, any currency and none are accepted.
+    pub currencies: Vec<String>,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            creators: vec![RISK_DESK_NAME.to_owned()],
+            recipients: vec![RISK_DESK_NAME.to_owned()],
+            max_top_count: 1000,
+            allow_all_totals: false,
+            min_bank_count: 0,
+            max_input_age_seconds: None,
+            currencies: Vec::new(),
+        }
+    }
+}
+
+/// The rule of a [`Policy`] that a job breaks.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PolicyViolation {
+    /// See [`Policy::creators`].
+    #[error("its creator {0} is not in `creators`")]
+    Creator(String),
+    /// See [`Policy::recipients`].
+    #[error("its recipient {0} is not in `recipients`")]
+    Recipient(String),
+    /// See [`Policy::max_top_count`].
+    #[error("it asks for the top {0}, and `max_top_count` is {1}")]
+    TopCount(usize, usize),
+    /// See [`Policy::allow_all_totals`].
+    #[error(
+        "it asks for more rows than `max_top_count` and so for all totals, and `allow_all_totals` is false"
+    )]
+    AllTotals,
+    /// See [`Policy::min_bank_count`].
+    #[error("it runs with {0} banks, and `min_bank_count` is {1}")]
+    BankCount(usize, usize),
+    /// See [`Policy::max_input_age_seconds`].
+    #[error("it carries inputs forward for {0} s, and `max_input_age_seconds` is {1}")]
+    InputAge(u64, u64),
+    /// See [`Policy::currencies`].
+    #[error("its currency is not in `currencies`")]
+    Currency,
+}
+
+impl Policy {
+    /// Returns the first rule that `job` breaks.
+    pub fn check_job(&self, roster: &Roster, job: &Job) -> Result<(), PolicyViolation> {
+        let specification = job.instance.get_specification();
+        let creator = get_member_name(roster, job.instance.definition.signer);
+        if !self.creators.contains(&creator) {
+            return Err(PolicyViolation::Creator(creator));
+        }
+        let mut recipients =
+            (specification.recipients.iter()).map(|entry| get_member_name(roster, entry.member));
+        if let Some(name) = recipients.find(|name| !self.recipients.contains(name)) {
+            return Err(PolicyViolation::Recipient(name));
+        }
+        let bank_count = specification
+            .min_bank_count
+            .max(roster.get_parameters().threshold + 2);
+        if bank_count < self.min_bank_count {
+            return Err(PolicyViolation::BankCount(bank_count, self.min_bank_count));
+        }
+        if let (Some(series), Some(limit)) = (specification.series, self.max_input_age_seconds)
+            && series.max_input_age.as_secs() > limit
+        {
+            return Err(PolicyViolation::InputAge(
+                series.max_input_age.as_secs(),
+                limit,
+            ));
+        }
+        let is_listed = |currency: &String| self.currencies.contains(currency);
+        if !self.currencies.is_empty() && !specification.currency.as_ref().is_some_and(is_listed) {
+            return Err(PolicyViolation::Currency);
+        }
+        self.check_program(&job.program)
+    }
+
+    fn check_program(&self, program: &Program) -> Result<(), PolicyViolation> {
+        match program {
+            Program::Report(report) if report.top_count <= self.max_top_count => Ok(()),
+            Program::Report(report) if report.has_all_rows() => self
+                .allow_all_totals
+                .then_some(())
+                .ok_or(PolicyViolation::AllTotals),
+            Program::Report(report) => Err(PolicyViolation::TopCount(
+                report.top_count,
+                self.max_top_count,
+            )),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Connects the concentration report's files to jobs, inputs and results.
+
+use std::sync::Arc;
+
+use quorate_circuit::Program;
+use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView};
+use quorate_files::{CounterpartyList, Exposures, Groups, Report, ReportRow};
+use quorate_protocol::directory::{JobId, SpecificationError};
+
+use crate::creation::JobParameters;
+use crate::error::ClientError;
+use crate::job::Job;
+use crate::result::JobResult;
+
+const DEFAULT_TOP_COUNT: usize = 200;
+
+/// What a report discloses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReportOptions {
+    /// The number of rows.
+    pub top_count: usize,
+    /// Releases every total instead of the largest `top_count`.
+    pub has_all_totals: bool,
+    /// Totals are rounded to a multiple of this unit; 1 keeps them exact.
+    pub rounding_unit_hundredths: u64,
+    /// Whether each bank's negative net amounts count as zero.
+    pub is_floored: bool,
+}
+
+impl Default for ReportOptions {
+    fn default() -> Self {
+        Self {
+            top_count: DEFAULT_TOP_COUNT,
+            has_all_totals: false,
+            rounding_unit_hundredths: 1,
+            is_floored: false,
+        }
+    }
+}
+
+impl JobParameters {
+    /// Returns a concentration report with one row per group of `list`.
+    pub fn new_report(
+        id: JobId,
+        list: CounterpartyList,
+        options: &ReportOptions,
+    ) -> Result<Self, ClientError> {
+        let top_count = if options.has_all_totals {
+            MAX_COUNTERPARTY_COUNT
+        } else {
+            options.top_count
+        };
+        let row_count = find_groups(&list).map_or(list.len(), |groups| groups.ids.len());
+        let parameters = ReportParameters {
+            rounding_unit_hundredths: options.rounding_unit_hundredths,
+            is_floored: options.is_floored,
+            ..ReportParameters::new(row_count, top_count)
+        };
+        parameters
+            .validate()
+            .map_err(|error| SpecificationError::Program(error.to_string()))?;
+        Ok(Self {
+            counterparties: Some(Arc::new(list)),
+            ..Self::new(id, Program::Report(parameters))
+        })
+    }
+}
+
+impl Job {
+    /// Returns the values that a bank submits to a report: its net amount per group, in hundredths.
+    pub fn compute_values(&self, exposures: &Exposures) -> Result<Vec<i64>, ClientError> {
+        let (_, list, groups) = self.get_report_parts()?;
+        let amounts = exposures.compute_net_amounts(list)?;
+        let Some(groups) = groups else {
+            return Ok(amounts);
+        };
+        let mut totals = vec![0i128; groups.ids.len()];
+        for (&index, amount) in groups.indices.iter().zip(amounts) {
+            totals[index] += i128::from(amount);
+        }
+        let check_range = |(total, id): (i128, &String)| {
+            let is_in_range = total.abs() < quorate_files::AMOUNT_LIMIT_HUNDREDTHS.into();
+            let cause =
+                || format!("the net amount of group {id:?} is not below 10^13 in absolute value");
+            is_in_range
+                .then_some(total as i64)
+                .ok_or_else(|| ClientError::InvalidInput(cause()))
+        };
+        totals
+            .into_iter()
+            .zip(&groups.ids)
+            .map(check_range)
+            .collect()
+    }
+
+    fn get_report_parts(
+        &self,
+    ) -> Result<(&ReportParameters, &CounterpartyList, Option<Groups>), ClientError> {
+        if let (Program::Report(parameters), Some(list)) = (&*self.program, &self.counterparties) {
+            let groups = find_groups(list);
+            if groups
+                .as_ref()
+                .map_or(list.len(), |groups| groups.ids.len())
+                == parameters.counterparty_count
+            {
+                return Ok((parameters, list, groups));
+            }
+        }
+        Err(ClientError::InvalidCounterparties(self.get_id()))
+    }
+}
+
+impl JobResult {
+    /// Decodes the result of a concentration report.
+    pub fn to_report(&self) -> Result<Report, ClientError> {
+        let (parameters, list, groups) = self.job.get_report_parts()?;
+        let has_totals = self.view == ReportView::Totals.get_index();
+        let view = if has_totals {
+            ReportView::Totals
+        } else {
+            ReportView::Ranks
+        };
+        let labels = groups.map(|groups| build_group_labels(list, groups));
+        let rows = parameters
+            .decode_output(view, &self.output)?
+            .into_iter()
+            .zip(1..)
+            .map(|(row, rank)| {
+                let (counterparty_id, name) = match &labels {
+                    Some(labels) => labels[row.counterparty_index].clone(),
+                    None => {
+                        let counterparty = &list.get_counterparties()[row.counterparty_index];
+                        (counterparty.id.clone(), counterparty.name.clone())
+                    }
+                };
+                ReportRow {
+                    rank,
+                    counterparty_id,
+                    name,
+                    total_exposure: row.total_hundredths.map(i128::from),
+                }
+            });
+        Ok(Report {
+            rows: rows.collect(),
+            included_banks: self.included_banks.clone(),
+            absent_banks: self.absent_banks.clone(),
+            stale_banks: self.stale_banks.clone(),
+        })
+    }
+}
+
+/// Returns the view that a recipient is entitled to, and adds it to the program.
+pub(crate) fn assign_view(parameters: &mut ReportParameters, is_bank: bool) -> usize {
+    parameters.has_ranks_view |= is_bank;
+    if is_bank {
+        ReportView::Ranks
+    } else {
+        ReportView::Totals
+    }
+    .get_index()
+}
+
+fn find_groups(list: &CounterpartyList) -> Option<Groups> {
+    let mut counterparties = list.get_counterparties().iter();
+    (counterparties.any(|counterparty| counterparty.group_id.is_some())).then(|| list.get_groups())
+}
+
+/// Returns the ID of each group, with the name of its first counterparty.
+fn build_group_labels(list: &CounterpartyList, groups: Groups) -> Vec<(String, String)> {
+    let mut names = vec![""; groups.ids.len()];
+    for (&index, counterparty) in groups.indices.iter().zip(list.get_counterparties()).rev() {
+        names[index] = &counterparty.name;
+    }
+    groups
+        .ids
+        .into_iter()
+        .zip(names.into_iter().map(str::to_owned))
+        .collect()
+}

@@ -1,0 +1,202 @@
+//! Collects the sealed shares of a result and reconstructs it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use quorate_math::Field;
+use quorate_protocol::directory::{
+    Participation, Plan, PlanFinished, Refusal, RequestBody, ResponseBody, ResultCertificate,
+    ResultShare, Signatures, verify_statement,
+};
+use quorate_protocol::identity::Signature;
+use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_protocol::time::Timestamp;
+use zeroize::Zeroizing;
+
+use crate::client::{Client, get_bank_names};
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::Exchange;
+use crate::job::Job;
+use crate::reconstruction::reconstruct_robustly;
+
+/// How long a request that does not wait listens for a share after the first `Unfinished`.
+const GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// The same, after a quorum has answered `Unfinished`.
+const QUORUM_GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+/// One recipient's view of a result.
+#[derive(Clone)]
+pub struct JobResult {
+    /// The job.
+    pub job: Job,
+    /// The index of the view.
+    pub view: usize,
+    /// The field elements of the view.
+    pub output: Zeroizing<Vec<u8>>,
+    /// The plan, signed by 2t+1 parties.
+    pub certificate: ResultCertificate,
+    /// The banks with a fresh or carried input.
+    pub included_banks: Vec<String>,
+    /// The banks whose input was carried forward.
+    pub stale_banks: Vec<String>,
+    /// The banks without an input.
+    pub absent_banks: Vec<String>,
+}
+
+impl fmt::Debug for JobResult {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "JobResult({}, <redacted>)", self.job.get_id())
+    }
+}
+
+/// Only shares with equal keys are combined.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ShareKey {
+    plan: Digest,
+    attempt: u32,
+    field: Field,
+    size_bytes: usize,
+}
+
+struct OpenedShare {
+    party: PartyId,
+    key: ShareKey,
+    signature: Signature,
+    elements: Zeroizing<Vec<u8>>,
+}
+
+impl<E: Environment> Client<E> {
+    /// Returns this member's view of the result. With `should_wait`, the parties send their shares
+    /// as soon as the job finishes; without, an unfinished job is an error.
+    pub async fn get_result(
+        &self,
+        job: &Job,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<JobResult, ClientError> {
+        let id = job.get_id();
+        let view = job.instance.get_specification().find_view(self.member);
+        let view = view.ok_or_else(|| Refusal::NotRecipient(id.clone()))?;
+        let mut exchange = Exchange::start(
+            self,
+            "waiting for the result",
+            RequestBody::GetResult(id.clone()),
+            deadline,
+        );
+        let mut shares: Vec<OpenedShare> = Vec::new();
+        let mut failures = BTreeMap::new();
+        let mut unfinished_parties = PartySet::default();
+        let mut unfinished_at = deadline;
+        loop {
+            let has_ended = !(shares.is_empty() && failures.is_empty());
+            let time = if should_wait || has_ended {
+                deadline
+            } else {
+                unfinished_at
+            };
+            match exchange.receive_answer_before(time).await? {
+                Some((party, ResponseBody::ResultShare(share))) => {
+                    let Some(opened) = self.open_share(job, view, party, &share) else {
+                        tracing::warn!(%party, "a result share is corrupted");
+                        continue;
+                    };
+                    let key = opened.key;
+                    shares.retain(|other| (other.party, other.key.attempt) != (party, key.attempt));
+                    shares.push(opened);
+                    if let Some(result) = self.combine_shares(job, view, share.plan, key, &shares) {
+                        return Ok(result);
+                    }
+                }
+                Some((party, ResponseBody::Failed(failure))) => {
+                    failures.insert(party, failure.clone());
+                    // Up to t parties may fail alone, through a corrupted disk or memory.
+                    if failures.len() > self.roster.get_parameters().threshold {
+                        return Err(ClientError::JobFailed(id, failure));
+                    }
+                }
+                Some((party, _)) => {
+                    unfinished_parties.insert(party);
+                    let has_quorum = unfinished_parties.len() >= self.get_quorum_size();
+                    let grace_period = if has_quorum {
+                        QUORUM_GRACE_PERIOD
+                    } else {
+                        GRACE_PERIOD
+                    };
+                    unfinished_at = unfinished_at.min(self.compute_deadline(grace_period));
+                }
+                None if has_ended || unfinished_parties.is_empty() => {
+                    return Err(exchange.build_timeout_error());
+                }
+                None => return Err(ClientError::Unfinished(id)),
+            }
+        }
+    }
+
+    fn open_share(
+        &self,
+        job: &Job,
+        view: usize,
+        party: PartyId,
+        share: &ResultShare,
+    ) -> Option<OpenedShare> {
+        let plan = (share.plan.job == *job.instance).then(|| share.plan.compute_digest())?;
+        verify_statement(
+            &self.roster,
+            party,
+            &PlanFinished { plan },
+            &share.signature,
+        )
+        .ok()?;
+        let context = ResultShare::compute_sealing_context(plan, share.attempt, view, party);
+        let elements = share.share.open(&self.identity, context).ok()?;
+        let key = ShareKey {
+            plan,
+            attempt: share.attempt,
+            field: share.field,
+            size_bytes: elements.len(),
+        };
+        Some(OpenedShare {
+            party,
+            key,
+            signature: share.signature,
+            elements,
+        })
+    }
+
+    fn combine_shares(
+        &self,
+        job: &Job,
+        view: usize,
+        plan: Plan,
+        key: ShareKey,
+        shares: &[OpenedShare],
+    ) -> Option<JobResult> {
+        let matching = shares.iter().filter(|share| share.key == key);
+        let vectors = matching
+            .clone()
+            .map(|share| (share.party.to_index(), &share.elements[..]));
+        let output = reconstruct_robustly(
+            key.field,
+            self.roster.get_parameters().threshold,
+            vectors.collect(),
+        )?;
+        Some(JobResult {
+            job: job.clone(),
+            view,
+            output: Zeroizing::new(output),
+            included_banks: get_bank_names(&self.roster, plan.get_included_banks()),
+            stale_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Stale])),
+            absent_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Absent])),
+            certificate: ResultCertificate {
+                plan,
+                signatures: Signatures(
+                    matching
+                        .map(|share| (share.party, share.signature))
+                        .collect(),
+                ),
+            },
+        })
+    }
+}

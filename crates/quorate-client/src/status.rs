@@ -1,0 +1,223 @@
+//! Merges the parties' views of jobs.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use quorate_protocol::directory::{
+    JobFailure, JobId, JobState, JobView, Participation, RequestBody, ResponseBody,
+};
+use quorate_protocol::ids::PartyId;
+use quorate_protocol::time::Timestamp;
+use serde::{Serialize, Serializer};
+
+use crate::client::{Client, get_bank_names};
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::Exchange;
+
+/// How long the client waits for a quorum after the first answer.
+pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The same, if a party reports that it is in contact with a quorum.
+const RUNNING_GRACE_PERIOD: Duration = Duration::from_secs(5);
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The state of a job. Its JSON form has times in RFC 3339.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct JobStatus {
+    /// The job, with the occurrence.
+    pub id: JobId,
+    /// Its phase.
+    pub state: JobState,
+    /// Why it failed.
+    pub failure: Option<String>,
+    /// The number of layers that have been opened.
+    pub layer: u32,
+    /// The number of layers that are durable at 2t+1 parties.
+    pub committed_layer: u32,
+    /// The banks whose parties hold the live state.
+    pub committee: Vec<String>,
+    /// How often a party took over the state from a checkpoint.
+    pub handoff_count: u32,
+    /// The banks with a saved input.
+    pub submitted_banks: Vec<String>,
+    /// The banks whose earlier input was carried forward.
+    pub stale_banks: Vec<String>,
+    /// The digest of the decided plan, in hexadecimal.
+    pub plan_digest: Option<String>,
+    /// When the job opened.
+    #[serde(serialize_with = "serialize_time")]
+    pub opened_at: Timestamp,
+    /// Its deadline.
+    #[serde(serialize_with = "serialize_time")]
+    pub deadline_at: Timestamp,
+    /// When it became due.
+    #[serde(serialize_with = "serialize_time")]
+    pub due_at: Option<Timestamp>,
+    /// When it finished or failed.
+    #[serde(serialize_with = "serialize_time")]
+    pub finished_at: Option<Timestamp>,
+}
+
+fn serialize_time<S: Serializer>(
+    time: &(impl Into<Option<Timestamp>> + Copy),
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let format_time = |time: Timestamp| {
+        humantime::format_rfc3339_micros(SystemTime::UNIX_EPOCH + Duration::from_micros(time.0))
+            .to_string()
+    };
+    (*time).into().map(format_time).serialize(serializer)
+}
+
+impl<E: Environment> Client<E> {
+    /// Returns the status of a job. Below quorum it comes from the parties that answer.
+    pub async fn get_status(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<JobStatus, ClientError> {
+        let mut exchange = Exchange::start(
+            self,
+            "reading the job's status",
+            RequestBody::GetStatus(id.clone()),
+            deadline,
+        );
+        let accept = |answer| match answer {
+            ResponseBody::Status(view) => Some(*view),
+            _ => None,
+        };
+        let get_grace_period = |views: &[(PartyId, JobView)]| {
+            let is_running = views
+                .iter()
+                .any(|(_, view)| view.state == JobState::Running);
+            if is_running {
+                RUNNING_GRACE_PERIOD
+            } else {
+                GRACE_PERIOD
+            }
+        };
+        let answers = exchange
+            .collect_available(self.get_quorum_size(), accept, get_grace_period)
+            .await?;
+        let answer_count = answers.len();
+        let statuses = self.merge_jobs(answers.into_iter().map(|(_, view)| view), answer_count);
+        statuses
+            .into_iter()
+            .next()
+            .ok_or_else(|| exchange.build_timeout_error())
+    }
+
+    /// Passes the status to `report_progress` repeatedly, and returns it once the job has ended.
+    pub async fn watch_status(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+        mut report_progress: impl FnMut(&JobStatus) + Send,
+    ) -> Result<JobStatus, ClientError> {
+        let mut id = id.clone();
+        loop {
+            let status = self.get_status(&id, deadline).await?;
+            report_progress(&status);
+            if matches!(status.state, JobState::Finished | JobState::Failed) {
+                return Ok(status);
+            }
+            id = status.id;
+            let next_at = self.compute_deadline(WATCH_INTERVAL);
+            if next_at >= deadline {
+                return Err(ClientError::Unfinished(id));
+            }
+            self.sleep_until(next_at).await;
+        }
+    }
+
+    /// Returns the most recently opened jobs, newest first.
+    pub async fn list_jobs(&self, deadline: Timestamp) -> Result<Vec<JobStatus>, ClientError> {
+        let mut exchange =
+            Exchange::start(self, "listing the jobs", RequestBody::ListJobs, deadline);
+        let accept = |answer| match answer {
+            ResponseBody::Jobs(views) => Some(views),
+            _ => None,
+        };
+        let answers = exchange
+            .collect_available(self.get_quorum_size(), accept, |_| GRACE_PERIOD)
+            .await?;
+        let answer_count = answers.len();
+        Ok(self.merge_jobs(
+            answers.into_iter().flat_map(|(_, views)| views),
+            answer_count,
+        ))
+    }
+
+    /// Returns one status per job ID in `views`, newest first.
+    fn merge_jobs(
+        &self,
+        views: impl Iterator<Item = JobView>,
+        answer_count: usize,
+    ) -> Vec<JobStatus> {
+        let mut jobs: BTreeMap<JobId, Vec<JobView>> = BTreeMap::new();
+        for view in views {
+            jobs.entry(view.id.clone()).or_default().push(view);
+        }
+        let mut statuses: Vec<_> = jobs
+            .values()
+            .filter_map(|views| self.merge_views(views, answer_count))
+            .collect();
+        statuses.sort_by_key(|status| Reverse(status.opened_at));
+        statuses
+    }
+
+    fn merge_views(&self, views: &[JobView], answer_count: usize) -> Option<JobStatus> {
+        // Up to t parties may fail alone, through a corrupted disk or memory.
+        let failure_count = views.iter().filter(|view| view.failure.is_some()).count();
+        let is_local_failure = |view: &&JobView| {
+            matches!(view.failure, Some(JobFailure::Execution(_)))
+                && failure_count <= self.roster.get_parameters().threshold
+                && failure_count < views.len()
+        };
+        let trusted = views.iter().filter(|view| !is_local_failure(view));
+        let latest = trusted
+            .clone()
+            .max_by_key(|view| (view.state, view.layer))?;
+        let state = match latest.state {
+            JobState::Running | JobState::Paused if answer_count < self.get_quorum_size() => {
+                JobState::Paused
+            }
+            state => state,
+        };
+        let banks = 0..self.roster.get_parties().len();
+        let find_banks = |kind: Participation| {
+            let has_kind = |bank: &usize| {
+                views
+                    .iter()
+                    .any(|view| view.participation.get(*bank) == Some(&kind))
+            };
+            get_bank_names(&self.roster, banks.clone().filter(has_kind))
+        };
+        let count_handoffs = |party| {
+            views
+                .iter()
+                .filter_map(|view| view.handoff_counts.get(party))
+                .max()
+        };
+        Some(JobStatus {
+            id: latest.id.clone(),
+            state,
+            failure: latest.failure.as_ref().map(JobFailure::to_string),
+            layer: views.iter().map(|view| view.layer).max()?,
+            committed_layer: views.iter().map(|view| view.committed_layer).max()?,
+            committee: get_bank_names(&self.roster, latest.committee.iter().map(PartyId::to_index)),
+            handoff_count: banks.clone().filter_map(count_handoffs).sum(),
+            submitted_banks: find_banks(Participation::Fresh),
+            stale_banks: find_banks(Participation::Stale),
+            plan_digest: views
+                .iter()
+                .find_map(|view| view.plan)
+                .map(|digest| digest.to_string()),
+            opened_at: latest.opened_at,
+            deadline_at: latest.deadline_at,
+            due_at: latest.due_at,
+            finished_at: trusted.filter_map(|view| view.finished_at).min(),
+        })
+    }
+}

@@ -1,0 +1,217 @@
+//! Hands plans and their inputs to the engine.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::stage::InputId;
+use quorate_circuit::{Program, ProgramContext};
+
+use super::Directory;
+use super::job::HashedPlan;
+use super::job_id::JobId;
+use super::opener::BundleOpener;
+use super::plan::{JobFailure, Participation};
+use super::slot::Certainty;
+use super::specification::SpecificationError;
+use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
+use crate::context::Context;
+use crate::engine::{Assignment, Engine, RunState};
+use crate::ids::{Digest, PartyId};
+
+/// The input parts that the engine waits for, by plan.
+pub(super) type InputLoads = BTreeMap<(Digest, InputId), InputLoad>;
+
+pub(super) struct InputLoad {
+    opener: BundleOpener,
+    priority: u64,
+    /// The header and the part, with their data once it is loaded.
+    blobs: [(Digest, Option<Bytes>); 2],
+}
+
+impl Directory {
+    /// Starts the decided plan, or the probable one while the job closes.
+    pub(super) fn start_run(&mut self, context: &mut Context, engine: &mut Engine, id: &JobId) {
+        let Some(job) = self.jobs.get(id) else {
+            return;
+        };
+        if !job.is_closing || job.is_started_final || job.ended_at.is_some() {
+            return;
+        }
+        let is_final = job.plan.is_some();
+        let plan = job.plan.clone();
+        let Some(plan) = plan.or_else(|| job.build_plan(Certainty::Probable).map(HashedPlan::from))
+        else {
+            return;
+        };
+        let is_started = self.started_plans.contains_key(&plan.digest);
+        if is_started && !is_final {
+            return;
+        }
+        let program = job.program.clone();
+        let threshold = self.roster.get_parameters().threshold;
+        let key_epoch = match job.failure.clone() {
+            Some(failure) => Err(failure),
+            None => plan.value.check_runnable(threshold),
+        };
+        if !is_started {
+            self.stop_run(context, engine, id);
+        }
+        let keys = key_epoch.and_then(|epoch| self.keys.find_keys(&self.registers, epoch));
+        let Some(job) = self.jobs.get_mut(id) else {
+            return;
+        };
+        match (keys, program) {
+            (Err(failure), _) if is_final => {
+                tracing::info!(job = %id, %failure, "the job failed");
+                job.failure = Some(failure);
+                job.ended_at = Some(context.now);
+            }
+            (Ok(Some(keys)), Some(program)) => {
+                let assignment = Assignment {
+                    plan: plan.digest,
+                    due_at: plan.value.get_due_time(),
+                    program,
+                    program_context: ProgramContext {
+                        threshold,
+                        included_banks: plan.value.get_included_banks(),
+                        fresh_banks: plan.value.find_banks(&[Participation::Fresh]),
+                    },
+                    keys,
+                    is_final,
+                };
+                self.started_plans.insert(plan.digest, id.clone());
+                job.started_plan = Some(plan);
+                job.is_started_final = is_final;
+                engine.start_job(context, assignment);
+            }
+            _ => {}
+        }
+    }
+
+    /// Removes the job's plan from the engine.
+    pub(super) fn stop_run(&mut self, context: &mut Context, engine: &mut Engine, id: &JobId) {
+        if let Some(plan) = self
+            .jobs
+            .get_mut(id)
+            .and_then(|job| job.started_plan.take())
+        {
+            self.started_plans.remove(&plan.digest);
+            self.input_loads
+                .retain(|(digest, _), _| *digest != plan.digest);
+            engine.remove_job(context, plan.digest);
+        }
+    }
+
+    pub(super) fn end_job(&mut self, context: &Context, engine: &Engine, plan: Digest) {
+        let Some(id) = self.started_plans.get(&plan) else {
+            return;
+        };
+        let (Some(job), Some(status)) = (self.jobs.get_mut(id), engine.get_status(context, plan))
+        else {
+            return;
+        };
+        job.failure = match status.state {
+            RunState::Failed(cause) => Some(JobFailure::Execution(cause)),
+            _ => None,
+        };
+        tracing::info!(job = %id, failure = ?job.failure, "the job ended");
+        if job.ended_at.is_some() {
+            self.requests.restart_requests(id);
+        }
+        job.ended_at.get_or_insert(context.now);
+        self.input_loads.retain(|(digest, _), _| *digest != plan);
+        self.changed_jobs.insert(id.clone());
+    }
+
+    pub(super) fn decode_programs(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        for id in self.program_loads.remove(&digest).unwrap_or_default() {
+            let Some(job) = self.jobs.get(&id) else {
+                continue;
+            };
+            let specification = job.instance.get_specification().clone();
+            let (roster, data) = (self.roster.clone(), data.clone());
+            spawn_task(context, CLIENT_PRIORITY, move || {
+                Computed::Program(id, specification.decode_program(&roster, &data))
+            });
+        }
+    }
+
+    pub(super) fn install_program(
+        &mut self,
+        id: JobId,
+        program: Result<Program, SpecificationError>,
+    ) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            match program {
+                Ok(program) => job.program = Some(Arc::new(program)),
+                Err(error) => job.failure = Some(JobFailure::Execution(error.to_string())),
+            }
+            self.changed_jobs.insert(id);
+        }
+    }
+
+    pub(super) fn load_input(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        input: InputId,
+        priority: u64,
+    ) {
+        let Some(load) = self.build_input_load(context.party, plan, input, priority) else {
+            return;
+        };
+        for (digest, _) in &load.blobs {
+            self.content.load_blob(context, *digest, priority);
+        }
+        self.input_loads.insert((plan, input), load);
+    }
+
+    /// Opens the input parts that the blob `digest` completes.
+    pub(super) fn open_inputs(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        self.input_loads.retain(|&(plan, input), load| {
+            for blob in load.blobs.iter_mut().filter(|blob| blob.0 == digest) {
+                blob.1 = Some(data.clone());
+            }
+            let [(_, Some(header)), (_, Some(part))] = &load.blobs else {
+                return true;
+            };
+            let (opener, header, part) = (load.opener.clone(), header.clone(), part.clone());
+            spawn_task(context, load.priority, move || {
+                Computed::Input(plan, input, opener.open_part(&header, input.part, part))
+            });
+            false
+        });
+    }
+
+    fn build_input_load(
+        &self,
+        party: PartyId,
+        plan: Digest,
+        input: InputId,
+        priority: u64,
+    ) -> Option<InputLoad> {
+        let job = self.jobs.get(self.started_plans.get(&plan)?)?;
+        let record = job
+            .started_plan
+            .as_ref()?
+            .value
+            .inputs
+            .get(input.bank)?
+            .as_ref()?;
+        let part = record.bundle.parts.get(input.part)?;
+        let opener = BundleOpener {
+            roster: self.roster.clone(),
+            identity: self.identity.clone(),
+            party,
+            program: job.program.clone()?,
+            bank: PartyId(input.bank as u8),
+            job: job.instance.compute_occurrence_digest(record.occurrence),
+        };
+        Some(InputLoad {
+            opener,
+            priority,
+            blobs: [(record.bundle.header.digest, None), (part.digest, None)],
+        })
+    }
+}

@@ -1,0 +1,153 @@
+//! The PRSS key epochs of a party.
+//!
+//! An epoch is numbered by the start of its rotation period in seconds since the Unix epoch, so
+//! all parties ask for the same one without any coordination. Each epoch has one register.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_math::PrssKeys;
+
+use super::Message;
+use super::plan::JobFailure;
+use crate::action::Delivery;
+use crate::context::Context;
+use crate::identity::Identity;
+use crate::ids::PartyId;
+use crate::key_setup::{self, KeySetup, Output};
+use crate::message;
+use crate::register::{RegisterKey, Registers};
+use crate::roster::Roster;
+use crate::time::Timestamp;
+
+const GROUP_PREFIX: &[u8] = b"k";
+
+pub(super) struct KeyEpochs {
+    setup: KeySetup,
+    installed_at: BTreeMap<u64, Timestamp>,
+}
+
+impl KeyEpochs {
+    pub(super) fn new(
+        party: PartyId,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        seed: [u8; 32],
+    ) -> Self {
+        Self {
+            setup: KeySetup::new(party, roster, identity, seed),
+            installed_at: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn restore_epochs(&mut self, now: Timestamp, registers: &Registers) {
+        for (key, value) in registers.iter_decisions(GROUP_PREFIX) {
+            self.handle_decision(now, key, value);
+        }
+    }
+
+    pub(super) fn get_latest_epoch(&self) -> Option<u64> {
+        self.setup.get_latest_epoch()
+    }
+
+    /// Returns the keys of `epoch`, or `None` if this party has not learned them yet.
+    pub(super) fn find_keys(
+        &self,
+        registers: &Registers,
+        epoch: u64,
+    ) -> Result<Option<Arc<PrssKeys>>, JobFailure> {
+        match registers.get_tombstone(&encode_group(epoch)) {
+            Some(_) => Err(JobFailure::Execution(format!(
+                "key epoch {epoch} was deleted"
+            ))),
+            None => Ok(self.setup.get_keys(epoch)),
+        }
+    }
+
+    pub(super) fn handle_message(&mut self, peer: PartyId, message: key_setup::Message) {
+        self.setup.handle_message(peer, message);
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &Context, rotation_period: Option<Duration>) {
+        let current_epoch = rotation_period.map_or(0, |period| {
+            let seconds = (context.now - Timestamp::default()).as_secs();
+            seconds - seconds % period.as_secs().max(1)
+        });
+        if self.get_latest_epoch() < Some(current_epoch) {
+            self.setup.request_epoch(context.now, current_epoch);
+        }
+        self.setup
+            .handle_tick(context.now, context.responsive_peers);
+    }
+
+    /// Installs the keys if `key` is the register of an epoch, and returns whether it did.
+    pub(super) fn handle_decision(
+        &mut self,
+        now: Timestamp,
+        key: &RegisterKey,
+        value: &Bytes,
+    ) -> bool {
+        let Some(epoch) = decode_group(&key.group) else {
+            return false;
+        };
+        if let Err(error) = self.setup.install_epoch(epoch, value) {
+            tracing::error!(epoch, %error, "the PRSS keys of an epoch do not open");
+            return false;
+        }
+        tracing::info!(epoch, "PRSS keys are installed");
+        self.installed_at.insert(epoch, now);
+        true
+    }
+
+    pub(super) fn handle_deletion(&mut self, group: &[u8]) {
+        if let Some(epoch) = decode_group(group) {
+            self.setup.remove_epoch(epoch);
+            self.installed_at.remove(&epoch);
+        }
+    }
+
+    pub(super) fn flush_outputs(&mut self, context: &mut Context, registers: &mut Registers) {
+        while let Some(output) = self.setup.poll_output() {
+            match output {
+                Output::Send { receivers, message } => {
+                    let message = message::Message::Directory(Message::KeySetup(message));
+                    context
+                        .outbox
+                        .send_message(receivers, message, Delivery::Control);
+                }
+                Output::Propose { epoch, value } => {
+                    let key = RegisterKey::new(&encode_group(epoch), 0);
+                    if let Err(error) = registers.propose(key, value) {
+                        tracing::warn!(epoch, %error, "a key proposal was refused");
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the register groups of the epochs outside `used_epochs` that were superseded before
+    /// `superseded_before`.
+    pub(super) fn find_expired_groups(
+        &self,
+        used_epochs: &BTreeSet<u64>,
+        superseded_before: Timestamp,
+    ) -> Vec<Vec<u8>> {
+        let successor_times = self.installed_at.values().skip(1);
+        (self.installed_at.keys().zip(successor_times))
+            .filter(|(epoch, time)| **time < superseded_before && !used_epochs.contains(epoch))
+            .map(|(epoch, _)| encode_group(*epoch))
+            .collect()
+    }
+}
+
+fn encode_group(epoch: u64) -> Vec<u8> {
+    [GROUP_PREFIX, &epoch.to_be_bytes()].concat()
+}
+
+fn decode_group(group: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(
+        group.strip_prefix(GROUP_PREFIX)?.try_into().ok()?,
+    ))
+}

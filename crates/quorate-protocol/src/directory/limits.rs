@@ -1,0 +1,32 @@
+//! The limits that parties and clients enforce. `docs/jobs.md` lists them.
+
+use std::time::Duration;
+
+/// The longest job name.
+pub const MAX_JOB_NAME_BYTES: usize = 64;
+/// The most recipients of one job.
+pub const MAX_RECIPIENT_COUNT: usize = 128;
+/// The largest encoded program.
+pub const MAX_PROGRAM_BYTES: u64 = 64 << 20;
+/// The largest encoded counterparty list.
+pub const MAX_COUNTERPARTY_LIST_BYTES: u64 = 192 << 20;
+/// The largest input bundle, all parts together.
+pub const MAX_BUNDLE_BYTES: u64 = 192 << 20;
+/// The most parts of one input bundle.
+pub const MAX_BUNDLE_PART_COUNT: usize = 256;
+/// The most inputs that one bank can save for one job, replacements included.
+pub const MAX_REVISION_COUNT: u32 = 16;
+/// The most bundles that one bank can upload for one job, abandoned ones included.
+pub const MAX_UPLOAD_COUNT: usize = 64;
+/// The most jobs that are collecting inputs or running.
+pub const MAX_ACTIVE_JOB_COUNT: usize = 1024;
+/// The most unanswered requests of one client connection.
+pub const MAX_PENDING_REQUEST_COUNT: usize = 4096;
+/// The most jobs in one answer to a list request.
+pub const MAX_LISTED_JOB_COUNT: usize = 1000;
+/// The longest deadline, period or input age.
+pub const MAX_DURATION: Duration = Duration::from_secs(366 * 24 * 3600);
+/// The shortest period of a series.
+pub const MIN_PERIOD: Duration = Duration::from_secs(1);
+/// The largest difference between the clocks of a job's creator and a party.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(300);

@@ -1,0 +1,193 @@
+//! The values of a job's registers, and the plan that they form.
+
+use serde::{Deserialize, Serialize};
+
+use super::specification::JobInstance;
+use crate::content::ContentId;
+use crate::ids::Digest;
+use crate::time::Timestamp;
+
+/// The blobs of one input bundle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BundleId {
+    /// The postcard encoding of the signed header.
+    pub header: ContentId,
+    /// The masked parts.
+    pub parts: Vec<ContentId>,
+}
+
+impl BundleId {
+    /// Returns the header and the parts.
+    pub fn iter_content(&self) -> impl Iterator<Item = ContentId> {
+        std::iter::once(self.header).chain(self.parts.iter().copied())
+    }
+}
+
+/// One input of one bank.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputRecord {
+    /// The bundle, which 2t+1 parties have stored.
+    pub bundle: BundleId,
+    /// A hash of the amounts under a key that only the bank has. It detects a repeated submission.
+    pub amounts_tag: Digest,
+    /// When the bank's client proposed the input.
+    pub committed_at: Timestamp,
+    /// The occurrence that the input was submitted to.
+    pub occurrence: Option<u32>,
+}
+
+/// What one revision of a slot decides.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum SlotValue {
+    /// The bank submitted this input. The next revision may replace it.
+    Fresh(InputRecord),
+    /// Only in revision 0: the bank missed the deadline, and its earlier input is used.
+    Carried(InputRecord),
+    /// The slot ends with the previous revision. In revision 0 the bank is absent.
+    Closed,
+}
+
+impl SlotValue {
+    pub(super) fn get_record(&self) -> Option<&InputRecord> {
+        match self {
+            Self::Fresh(record) | Self::Carried(record) => Some(record),
+            Self::Closed => None,
+        }
+    }
+}
+
+/// Whether a job runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Closing {
+    /// The job runs with the PRSS keys of this epoch.
+    Run {
+        /// The key epoch.
+        key_epoch: u64,
+    },
+    /// The creator cancelled the job.
+    Cancelled {
+        /// Whether the series has no later occurrence.
+        ends_series: bool,
+    },
+}
+
+/// Everything that the result is a function of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The job.
+    pub job: JobInstance,
+    /// Whether it runs.
+    pub closing: Closing,
+    /// The input of each bank, or `None` if the bank is absent.
+    pub inputs: Vec<Option<InputRecord>>,
+}
+
+/// How a bank takes part in a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Participation {
+    /// It submitted to this job.
+    Fresh,
+    /// Its input was carried forward from an earlier occurrence.
+    Stale,
+    /// It has no input.
+    Absent,
+}
+
+/// Why a job has no result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum JobFailure {
+    /// The creator cancelled it.
+    #[error("the job was cancelled")]
+    Cancelled,
+    /// Fewer than t+2 banks submitted.
+    #[error("{count} banks submitted an input; at least {required_count} are required")]
+    TooFewFreshInputs {
+        /// The number of fresh inputs.
+        count: usize,
+        /// t+2.
+        required_count: usize,
+    },
+    /// Fewer banks are included than the specification requires.
+    #[error("{count} banks are included; the specification requires {required_count}")]
+    TooFewBanks {
+        /// The number of fresh and carried inputs.
+        count: usize,
+        /// The specification's minimum.
+        required_count: usize,
+    },
+    /// The program or an input is invalid, or the integrity check failed repeatedly.
+    #[error("{0}")]
+    Execution(String),
+}
+
+impl Plan {
+    /// Returns the digest that names the plan in the engine and in certificates.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::from_value("quorate v1 plan", self)
+    }
+
+    /// Returns the participation of each bank.
+    pub fn iter_participation(&self) -> impl Iterator<Item = Participation> {
+        self.inputs.iter().map(|input| match input {
+            Some(record) if record.occurrence == self.job.occurrence => Participation::Fresh,
+            Some(_) => Participation::Stale,
+            None => Participation::Absent,
+        })
+    }
+
+    /// Returns the indices of the banks whose participation is one of `kinds`.
+    pub fn find_banks(&self, kinds: &[Participation]) -> Vec<usize> {
+        (self.iter_participation().enumerate())
+            .filter_map(|(bank, kind)| kinds.contains(&kind).then_some(bank))
+            .collect()
+    }
+
+    /// Returns the indices of the banks with a fresh or carried input.
+    pub fn get_included_banks(&self) -> Vec<usize> {
+        self.find_banks(&[Participation::Fresh, Participation::Stale])
+    }
+
+    /// Returns the time of the last input if every bank submitted, and otherwise the deadline.
+    pub fn get_due_time(&self) -> Timestamp {
+        let deadline = self.job.get_deadline();
+        if self
+            .iter_participation()
+            .any(|kind| kind != Participation::Fresh)
+        {
+            return deadline;
+        }
+        (self.inputs.iter().flatten())
+            .map(|record| record.committed_at)
+            .fold(self.job.get_opening_time(), Timestamp::max)
+            .min(deadline)
+    }
+
+    /// Returns the key epoch that the plan runs with, or why it does not run.
+    pub fn check_runnable(&self, threshold: usize) -> Result<u64, JobFailure> {
+        let Closing::Run { key_epoch } = self.closing else {
+            return Err(JobFailure::Cancelled);
+        };
+        let fresh_count = self.find_banks(&[Participation::Fresh]).len();
+        if fresh_count < threshold + 2 {
+            return Err(JobFailure::TooFewFreshInputs {
+                count: fresh_count,
+                required_count: threshold + 2,
+            });
+        }
+        let count = self.inputs.iter().flatten().count();
+        let required_count = self.job.get_specification().min_bank_count;
+        if count < required_count {
+            return Err(JobFailure::TooFewBanks {
+                count,
+                required_count,
+            });
+        }
+        Ok(key_epoch)
+    }
+}
+
+impl Closing {
+    pub(super) fn is_end_of_series(self) -> bool {
+        self == Self::Cancelled { ends_series: true }
+    }
+}

@@ -1,0 +1,169 @@
+//! The client requests that propose a register value: creation, input and cancellation.
+
+use super::Directory;
+use super::job_id::{JobId, JobRegister};
+use super::lifecycle::ProposalKind;
+use super::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT};
+use super::plan::{Closing, InputRecord, SlotValue};
+use super::refusal::Refusal;
+use super::request::ResponseBody;
+use super::serving::Outcome;
+use super::slot::Certainty;
+use super::specification::Definition;
+use super::statement::{BundleStored, InputSaved, Signatures, sign_statement};
+use crate::context::Context;
+use crate::ids::MemberId;
+use crate::signed::Signed;
+
+impl Directory {
+    pub(super) fn create_job(
+        &mut self,
+        context: &Context,
+        member: MemberId,
+        definition: &Signed<Definition>,
+        is_started: &mut bool,
+    ) -> Outcome {
+        let specification = &definition.value.specification;
+        let id = &specification.id;
+        if self.roster.get_party(member).is_some() {
+            return Err(Refusal::BankAsCreator);
+        }
+        self.check_not_deleted(id)?;
+        if let Some(decided) = self.get_definition(id) {
+            return Ok(Some(ResponseBody::Definition(Box::new(decided))));
+        }
+        if !self.registers.is_synced() || std::mem::replace(is_started, true) {
+            return Ok(None);
+        }
+        if definition.signer != member || definition.verify(&self.roster).is_err() {
+            return Err(Refusal::NotCreator(id.clone()));
+        }
+        specification.validate(&self.roster)?;
+        let created_at = definition.value.created_at;
+        if (created_at - context.now).max(context.now - created_at) > MAX_CLOCK_SKEW {
+            return Err(Refusal::ClockSkew);
+        }
+        if self.count_active_jobs() >= MAX_ACTIVE_JOB_COUNT {
+            return Err(Refusal::TooManyJobs);
+        }
+        self.propose_value(
+            context,
+            id,
+            JobRegister::Definition,
+            definition,
+            ProposalKind::Requested,
+        );
+        Ok(None)
+    }
+
+    /// Answers once `revision` of the member's slot is decided. Takes `proposal` when it is used.
+    pub(super) fn commit_input(
+        &mut self,
+        context: &Context,
+        member: MemberId,
+        id: &JobId,
+        revision: u32,
+        proposal: &mut Option<Box<(InputRecord, Signatures)>>,
+    ) -> Outcome {
+        let bank = self.get_bank(member)?;
+        if revision >= MAX_REVISION_COUNT {
+            return Err(Refusal::TooManyRevisions);
+        }
+        let Some(job) = self.find_opened_job(context.now, id)? else {
+            return Ok(None);
+        };
+        let slot = &job.slots[bank.to_index()];
+        let end = slot.find_end(Certainty::Decided);
+        match slot.get_value(revision, Certainty::Decided) {
+            Some(SlotValue::Fresh(record)) if revision < end.fresh_count => {
+                let statement = InputSaved {
+                    job: job.digest,
+                    bank,
+                    revision,
+                    record,
+                };
+                let signature = sign_statement(&self.identity, &statement);
+                return Ok(Some(ResponseBody::InputSaved(
+                    Box::new(record.clone()),
+                    signature,
+                )));
+            }
+            _ if end.is_closed => return Err(Refusal::JobClosed(id.clone())),
+            _ if end.fresh_count < revision => return Ok(None),
+            _ => {}
+        }
+        // A closing party still supports an input that a peer has proposed, through the register.
+        let is_closing = job.is_closing || job.should_close(context.now);
+        let Some((record, receipts)) = proposal.take().filter(|_| !is_closing).map(|boxed| *boxed)
+        else {
+            return Ok(None);
+        };
+        if record.occurrence != id.get_occurrence() {
+            let cause = "the input names another occurrence".to_owned();
+            return Err(Refusal::InvalidRequest(cause));
+        }
+        let statement = BundleStored {
+            job: job.digest,
+            bank,
+            bundle: &record.bundle,
+        };
+        (receipts.verify_quorum(&self.roster, &statement))
+            .map_err(|error| Refusal::InvalidRequest(format!("storage receipts: {error}")))?;
+        let bank = bank.to_index();
+        let register = JobRegister::Slot { bank, revision };
+        self.propose_value(
+            context,
+            id,
+            register,
+            &SlotValue::Fresh(record),
+            ProposalKind::Requested,
+        );
+        Ok(None)
+    }
+
+    /// Cancels a job or an occurrence. For a series, cancels its first occurrence that is not due.
+    pub(super) fn cancel_job(
+        &mut self,
+        context: &Context,
+        member: MemberId,
+        id: &JobId,
+    ) -> Outcome {
+        let Some(ResponseBody::Definition(definition)) = self.read_definition(id)? else {
+            return Ok(None);
+        };
+        if definition.signer != member {
+            return Err(Refusal::NotCreator(id.clone()));
+        }
+        let is_series = definition.value.specification.series.is_some();
+        let ends_series = is_series && id.get_occurrence().is_none();
+        let job = match self.find_job(id) {
+            _ if ends_series => self.iter_occurrences(id).next_back().map(|(_, job)| job),
+            Ok(None) if !is_series => return Err(Refusal::UnknownJob(id.clone())),
+            Ok(None) => self.find_opened_job(context.now, id)?,
+            found => found?,
+        };
+        let Some(job) = job.filter(|_| self.registers.is_synced()) else {
+            return Ok(None);
+        };
+        match job.get_decided_closing() {
+            Some(closing) if ends_series => {
+                Ok(closing.is_end_of_series().then_some(ResponseBody::Done))
+            }
+            Some(Closing::Cancelled { .. }) => Ok(Some(ResponseBody::Done)),
+            Some(Closing::Run { .. }) => Err(Refusal::AlreadyDue(id.clone())),
+            None => {
+                if job.closing.is_none() && !job.should_close(context.now) {
+                    let (id, closing) = (job.instance.get_id(), Closing::Cancelled { ends_series });
+                    self.propose_value(
+                        context,
+                        &id,
+                        JobRegister::Closing,
+                        &closing,
+                        ProposalKind::Requested,
+                    );
+                }
+                Ok(None)
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Why a party refuses a request.
+
+use serde::{Deserialize, Serialize};
+
+use super::job_id::JobId;
+use super::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT, MAX_UPLOAD_COUNT};
+use super::specification::SpecificationError;
+
+/// Why a party refuses a request. A refused request changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The party knows no such job.
+    #[error("job {0} does not exist")]
+    UnknownJob(JobId),
+    /// The job's retention period has ended.
+    #[error("job {0} was deleted after its retention period, and its ID cannot be reused")]
+    DeletedJob(JobId),
+    /// The ID belongs to a job with another specification or creator.
+    #[error("job {0} already exists with other parameters")]
+    ConflictingJob(JobId),
+    /// The occurrence opens in the future.
+    #[error("job {0} has not opened yet")]
+    NotOpen(JobId),
+    /// The job's inputs are fixed.
+    #[error("job {0} is closed and accepts no further input")]
+    JobClosed(JobId),
+    /// The slot holds other amounts.
+    #[error("this bank already submitted other amounts to job {0}; use --replace to correct them")]
+    AlreadySubmitted(JobId),
+    /// The job became due before the cancellation was decided.
+    #[error("job {0} is already due and cannot be cancelled")]
+    AlreadyDue(JobId),
+    /// A bank tried to create a job.
+    #[error("banks cannot create jobs")]
+    BankAsCreator,
+    /// The client is not the job's creator.
+    #[error("only the creator of job {0} can do this")]
+    NotCreator(JobId),
+    /// The client has no slot.
+    #[error("only banks can submit inputs")]
+    NotBank,
+    /// The client is not a recipient.
+    #[error("this organization is not a recipient of job {0}")]
+    NotRecipient(JobId),
+    /// The specification is invalid.
+    #[error(transparent)]
+    Specification(#[from] SpecificationError),
+    /// The creation time is far from the party's clock.
+    #[error("the client's clock differs from the parties' by more than {MAX_CLOCK_SKEW:?}")]
+    ClockSkew,
+    /// A signature, receipt, bundle or size is wrong.
+    #[error("the request is invalid: {0}")]
+    InvalidRequest(String),
+    /// Too many jobs are collecting inputs or running.
+    #[error("the cluster already has {MAX_ACTIVE_JOB_COUNT} active jobs")]
+    TooManyJobs,
+    /// The bank has replaced its input too often.
+    #[error("a bank can save at most {MAX_REVISION_COUNT} inputs per job")]
+    TooManyRevisions,
+    /// The bank has uploaded too many bundles.
+    #[error("a bank can upload at most {MAX_UPLOAD_COUNT} bundles per job")]
+    TooManyUploads,
+    /// The upload is not durable.
+    #[error("the upload was not saved: {0}")]
+    Storage(String),
+}

@@ -1,0 +1,252 @@
+//! The wire format between clients and parties.
+//!
+//! Every request is idempotent, so a client repeats it after a reconnect. A party holds a request
+//! until it can answer it.
+
+use bytes::Bytes;
+use quorate_math::Field;
+use serde::{Deserialize, Serialize};
+
+use super::job_id::JobId;
+use super::plan::{InputRecord, JobFailure, Participation, Plan};
+use super::refusal::Refusal;
+use super::specification::Definition;
+use super::statement::Signatures;
+use crate::identity::Signature;
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::sealing::Sealed;
+use crate::signed::Signed;
+use crate::time::Timestamp;
+
+/// A request from a client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Chosen by the client. A request replaces an unanswered one with the same ID.
+    pub id: u64,
+    /// What the client asks for.
+    pub body: RequestBody,
+}
+
+impl Request {
+    /// Returns whether the request is large, so that other requests should overtake it.
+    pub fn is_upload(&self) -> bool {
+        self.body.is_upload()
+    }
+}
+
+/// A response to the [`Request`] with the same ID.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response {
+    /// [`Request::id`].
+    pub id: u64,
+    /// The answer.
+    pub body: ResponseBody,
+}
+
+/// What a client asks for. Any request can be answered with `Refused` or `Busy`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RequestBody {
+    /// Drops the unanswered request with the same ID. It has no response.
+    Withdraw,
+    /// Stores the program and counterparty list of a new job. Answered with `Done`.
+    StoreContent(Vec<Bytes>),
+    /// Proposes a job whose content 2t+1 parties have stored. Answered with the decided `Definition`.
+    CreateJob(Box<Signed<Definition>>),
+    /// Answered with `Definition`.
+    GetDefinition(JobId),
+    /// Reads the program or counterparty list of a job. Answered with `Content`.
+    GetContent(JobId, Digest),
+    /// Reads the client's own slot. Answered with `Slot` when no revision is being decided.
+    GetSlot(JobId),
+    /// Stores a bundle. Answered with `BundleStored`.
+    StoreBundle {
+        /// The job.
+        job: JobId,
+        /// The postcard encoding of the signed header.
+        header: Bytes,
+        /// The masked parts.
+        parts: Vec<Bytes>,
+    },
+    /// Waits for one revision of the client's own slot. Answered with `InputSaved`.
+    CommitInput {
+        /// The job.
+        job: JobId,
+        /// The zero-based revision.
+        revision: u32,
+        /// An input to propose for it, with 2t+1 storage receipts.
+        proposal: Option<Box<(InputRecord, Signatures)>>,
+    },
+    /// Cancels a job or one occurrence, or ends a series. Answered with `Done`.
+    CancelJob(JobId),
+    /// Answered with `Status`, also below quorum.
+    GetStatus(JobId),
+    /// Answered with `ResultShare` or `Failed`, preceded by `Unfinished` if the job has not ended.
+    GetResult(JobId),
+    /// Answered with `Jobs`: the most recently opened ones, also below quorum.
+    ListJobs,
+    /// Answered with `PartyStatus`, also below quorum.
+    GetPartyStatus,
+}
+
+impl RequestBody {
+    /// Returns whether the request carries blobs.
+    pub fn is_upload(&self) -> bool {
+        matches!(self, Self::StoreContent(_) | Self::StoreBundle { .. })
+    }
+
+    /// Returns the total size of the blobs that the request carries.
+    pub fn get_upload_size_bytes(&self) -> usize {
+        let add_sizes = |blobs: &[Bytes]| blobs.iter().map(Bytes::len).sum::<usize>();
+        match self {
+            Self::StoreContent(blobs) => add_sizes(blobs),
+            Self::StoreBundle { header, parts, .. } => header.len() + add_sizes(parts),
+            _ => 0,
+        }
+    }
+}
+
+/// A party's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ResponseBody {
+    /// The party will not serve the request.
+    Refused(Refusal),
+    /// The party has no capacity now; the client repeats the request later.
+    Busy,
+    /// The request has taken effect.
+    Done,
+    /// The decided definition.
+    Definition(Box<Signed<Definition>>),
+    /// A blob.
+    Content(Bytes),
+    /// The client's own slot.
+    Slot(SlotStatus),
+    /// The party's signature on [`super::BundleStored`].
+    BundleStored(Signature),
+    /// The decided input, which may differ from the proposal, and a signature on
+    /// [`super::InputSaved`].
+    InputSaved(Box<InputRecord>, Signature),
+    /// The party's view of a job.
+    Status(Box<JobView>),
+    /// The job has not ended at this party; another response follows when it has.
+    Unfinished,
+    /// The party's share of the result.
+    ResultShare(Box<ResultShare>),
+    /// The job has no result.
+    Failed(JobFailure),
+    /// The party's view of several jobs.
+    Jobs(Vec<JobView>),
+    /// The party's view of the cluster.
+    PartyStatus(PartyStatus),
+}
+
+/// The decided revisions of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotStatus {
+    /// The number of inputs that the bank has saved.
+    pub revision_count: u32,
+    /// [`InputRecord::amounts_tag`] of the last one.
+    pub amounts_tag: Option<Digest>,
+    /// Whether the slot accepts no further input.
+    pub is_closed: bool,
+}
+
+/// One party's degree-t share of one view of a result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResultShare {
+    /// The plan.
+    pub plan: Plan,
+    /// The party's signature on [`super::PlanFinished`].
+    pub signature: Signature,
+    /// The attempt that the share belongs to.
+    pub attempt: u32,
+    /// The field of the share.
+    pub field: Field,
+    /// The share, sealed to the recipient under [`Self::compute_sealing_context`].
+    pub share: Sealed,
+}
+
+impl ResultShare {
+    /// Binds a sealed share to its plan, attempt, view and sender.
+    pub fn compute_sealing_context(
+        plan: Digest,
+        attempt: u32,
+        view: usize,
+        party: PartyId,
+    ) -> Digest {
+        Digest::from_value("quorate v1 result share", &(plan, attempt, view, party))
+    }
+}
+
+/// The phase of a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum JobState {
+    /// It accepts inputs.
+    Collecting,
+    /// It is due, but fewer than 2t+1 parties respond.
+    Paused,
+    /// It is due.
+    Running,
+    /// It has no result.
+    Failed,
+    /// Its result is available.
+    Finished,
+}
+
+impl std::fmt::Display for JobState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(match self {
+            Self::Collecting => "collecting",
+            Self::Paused => "paused",
+            Self::Running => "running",
+            Self::Failed => "failed",
+            Self::Finished => "finished",
+        })
+    }
+}
+
+/// What one party knows about a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobView {
+    /// The job.
+    pub id: JobId,
+    /// Its phase.
+    pub state: JobState,
+    /// Why it failed.
+    pub failure: Option<JobFailure>,
+    /// The digest of the decided plan.
+    pub plan: Option<Digest>,
+    /// The number of layers that the party has computed.
+    pub layer: u32,
+    /// The number of layers that are durable at 2t+1 parties.
+    pub committed_layer: u32,
+    /// The parties that hold the live state.
+    pub committee: PartySet,
+    /// Per party, how often it took over the state from a checkpoint.
+    pub handoff_counts: Vec<u32>,
+    /// Per bank, its decided input so far.
+    pub participation: Vec<Participation>,
+    /// When the job opened.
+    pub opened_at: Timestamp,
+    /// Its deadline.
+    pub deadline_at: Timestamp,
+    /// When it became due.
+    pub due_at: Option<Timestamp>,
+    /// When its result became durable at this party.
+    pub finished_at: Option<Timestamp>,
+}
+
+/// What one party knows about itself and its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartyStatus {
+    /// Whether it has synchronized its registers and holds PRSS keys.
+    pub is_ready: bool,
+    /// The peers that it hears from.
+    pub responsive_peers: PartySet,
+    /// The latest key epoch that it holds.
+    pub key_epoch: Option<u64>,
+    /// The number of jobs that are collecting inputs or running.
+    pub active_job_count: usize,
+    /// The number of blobs that it still has to fetch.
+    pub missing_blob_count: usize,
+}

@@ -1,0 +1,156 @@
+//! Deletes jobs, blobs and keys that are no longer needed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Directory;
+use super::job::Job;
+use super::job_id::JobId;
+use super::plan::Closing;
+use crate::context::Context;
+use crate::engine::Engine;
+use crate::ids::{Digest, encode_value};
+use crate::storage::{BlobName, StoredState};
+use crate::time::Timestamp;
+
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a party must have been part of a quorum before it deletes anything, and how long a blob
+/// outlives its last reference. Both give late decisions time to arrive.
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(60);
+/// How long a result stays available at least, even if the job ended long after it became due.
+const MAX_RESULT_GRACE_PERIOD: Duration = Duration::from_secs(3600);
+
+/// What remains of a job for good.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Tombstone(pub(super) Closing);
+
+pub(super) struct Retention {
+    next_scan_at: Timestamp,
+    /// Since when the party has been synchronized and in contact with a quorum.
+    connected_since: Option<Timestamp>,
+    has_pinned_stored_blobs: bool,
+    /// The plans that had a checkpoint at start, until the first scan.
+    stored_plans: BTreeSet<Digest>,
+}
+
+impl Retention {
+    pub(super) fn new(stored: &StoredState) -> Self {
+        let plans = stored.blobs.iter().filter_map(|name| match name {
+            BlobName::Checkpoint(plan) => Some(*plan),
+            _ => None,
+        });
+        Self {
+            next_scan_at: Timestamp::default(),
+            connected_since: None,
+            has_pinned_stored_blobs: false,
+            stored_plans: plans.collect(),
+        }
+    }
+}
+
+impl Directory {
+    pub(super) fn get_tombstone(&self, id: &JobId) -> Option<Tombstone> {
+        postcard::from_bytes(self.registers.get_tombstone(&id.to_group())?).ok()
+    }
+
+    pub(super) fn apply_retention(&mut self, context: &mut Context, engine: &mut Engine) {
+        let now = context.now;
+        if !(self.registers.is_synced() && self.has_quorum(context)) {
+            self.retention.connected_since = None;
+            return;
+        }
+        let grace_period = self.config.retention.min(MAX_GRACE_PERIOD);
+        let connected_since = *self.retention.connected_since.get_or_insert(now);
+        if now
+            < self
+                .retention
+                .next_scan_at
+                .max(connected_since + grace_period)
+        {
+            return;
+        }
+        self.retention.next_scan_at = now + SCAN_INTERVAL;
+        let cutoff = Timestamp::default() + (now - (Timestamp::default() + grace_period));
+        self.sweep_blobs(context, cutoff);
+        self.remove_orphaned_checkpoints(context, engine);
+        let mut deletions = self.find_expired_jobs(now);
+        let key_groups = self
+            .keys
+            .find_expired_groups(&self.find_used_epochs(), cutoff);
+        deletions.extend(key_groups.into_iter().map(|group| (group, Vec::new())));
+        for (group, tombstone) in deletions {
+            if let Err(error) = self.registers.delete_group(group.into(), tombstone.into()) {
+                tracing::warn!(%error, "a deletion was refused");
+            }
+        }
+    }
+
+    /// Removes the checkpoints of jobs that were deleted before the engine got their plans again.
+    fn remove_orphaned_checkpoints(&mut self, context: &mut Context, engine: &mut Engine) {
+        let mut plans = std::mem::take(&mut self.retention.stored_plans);
+        for plan in self.jobs.values().filter_map(|job| job.plan.as_ref()) {
+            plans.remove(&plan.digest);
+        }
+        for plan in plans {
+            engine.remove_job(context, plan);
+        }
+    }
+
+    /// An uploaded bundle is pinned until the deadline of its job. The horizon stays before the
+    /// deadline of every job without a plan, so a storage receipt holds until the plan is decided.
+    fn sweep_blobs(&mut self, context: &mut Context, cutoff: Timestamp) {
+        let open_jobs = self.open_jobs.iter().filter_map(|id| self.jobs.get(id));
+        let deadlines = open_jobs.map(|job| job.instance.get_deadline());
+        // Pins are not durable: a blob from before the start may belong to any open job.
+        if !std::mem::replace(&mut self.retention.has_pinned_stored_blobs, true) {
+            (self.content).pin_unreferenced(deadlines.clone().fold(context.now, Timestamp::max));
+        }
+        self.content
+            .sweep_blobs(context, deadlines.fold(cutoff, Timestamp::min));
+    }
+
+    /// Returns the register group and the tombstone of each job that is due for deletion.
+    fn find_expired_jobs(&self, now: Timestamp) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let mut deletions = Vec::new();
+        for (id, job) in &self.jobs {
+            let Some(closing) = self.find_expired_closing(now, job) else {
+                continue;
+            };
+            let tombstone = encode_value(&Tombstone(closing));
+            if closing.is_end_of_series() {
+                if self.iter_occurrences(id).count() == 1 {
+                    deletions.push((id.with_occurrence(None).to_group(), tombstone.clone()));
+                    deletions.push((id.to_group(), tombstone));
+                }
+                continue;
+            }
+            // The successor takes its carried inputs from this job's plan.
+            let has_plan = |id: JobId| match self.jobs.get(&id) {
+                Some(successor) => successor.plan.is_some(),
+                None => self.get_tombstone(&id).is_some(),
+            };
+            if id.get_successor().is_none_or(has_plan) {
+                deletions.push((id.to_group(), tombstone));
+            }
+        }
+        deletions
+    }
+
+    fn find_expired_closing(&self, now: Timestamp, job: &Job) -> Option<Closing> {
+        let (plan, retention) = (&job.plan.as_ref()?.value, self.config.retention);
+        let is_expired = now >= job.ended_at? + retention.min(MAX_RESULT_GRACE_PERIOD)
+            && now >= plan.get_due_time().min(job.ended_at?) + retention;
+        is_expired.then_some(plan.closing)
+    }
+
+    fn find_used_epochs(&self) -> BTreeSet<u64> {
+        (self.jobs.values())
+            .filter_map(|job| match job.closing.as_ref()?.value {
+                Closing::Run { key_epoch } => Some(key_epoch),
+                Closing::Cancelled { .. } => None,
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,277 @@
+//! What a job computes, for whom and when.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_circuit::report::ReportView;
+use serde::{Deserialize, Serialize};
+
+use super::job_id::JobId;
+use super::limits::{
+    MAX_COUNTERPARTY_LIST_BYTES, MAX_DURATION, MAX_PROGRAM_BYTES, MAX_RECIPIENT_COUNT, MIN_PERIOD,
+};
+use crate::content::ContentId;
+use crate::ids::{Digest, MemberId};
+use crate::roster::Roster;
+use crate::signed::{Signable, Signed};
+use crate::time::Timestamp;
+
+/// The parameters of a job. Creating a job again with an equal specification is a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Specification {
+    /// The name of the job or series, without an occurrence.
+    pub id: JobId,
+    /// The postcard encoding of the [`Program`].
+    pub program: ContentId,
+    /// The counterparty list, which parties store and never interpret.
+    pub counterparties: Option<ContentId>,
+    /// The only members that get the result.
+    pub recipients: Vec<Recipient>,
+    /// The time from the opening of the job to its deadline.
+    pub deadline: Duration,
+    /// The job fails with fewer inputs, carried ones included.
+    pub min_bank_count: usize,
+    /// The ISO 4217 code of all amounts.
+    pub currency: Option<String>,
+    /// The time that the amounts refer to. It advances by one period per occurrence.
+    pub as_of: Option<Timestamp>,
+    /// Makes the job recur.
+    pub series: Option<Series>,
+}
+
+/// A member that gets the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recipient {
+    /// The member.
+    pub member: MemberId,
+    /// The index of the program's view that it gets.
+    pub view: usize,
+}
+
+/// How a job recurs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Series {
+    /// The time between the openings of two occurrences.
+    pub period: Duration,
+    /// An input is carried into occurrences that open at most this long after its own.
+    pub max_input_age: Duration,
+}
+
+/// A specification with its creation time. The creator signs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// The parameters.
+    pub specification: Specification,
+    /// When the job, or the first occurrence, opens.
+    pub created_at: Timestamp,
+}
+
+impl Signable for Definition {
+    const CONTEXT: &'static str = "quorate v1 job definition";
+}
+
+/// One job: a definition and, for a series, one of its occurrences.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobInstance {
+    /// The definition, signed by the creator.
+    pub definition: Signed<Definition>,
+    /// The one-based number of the occurrence.
+    pub occurrence: Option<u32>,
+}
+
+/// Why a specification is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum SpecificationError {
+    /// The ID names an occurrence.
+    #[error("the ID of a new job cannot contain '@'")]
+    OccurrenceId,
+    /// A blob is too large.
+    #[error("the {name} has {size_bytes} bytes; the limit is {limit_bytes}")]
+    TooLarge {
+        /// What the blob holds.
+        name: String,
+        /// Its size.
+        size_bytes: u64,
+        /// The limit.
+        limit_bytes: u64,
+    },
+    /// The recipients are not distinct members.
+    #[error("expected 1 to {MAX_RECIPIENT_COUNT} distinct recipients from the roster")]
+    Recipients,
+    /// A recipient is assigned a view that it may not get.
+    #[error("recipient {0} is not entitled to its view of the result")]
+    View(String),
+    /// A duration is out of range.
+    #[error("the deadline, period and maximum input age must not exceed 366 days")]
+    DurationTooLong,
+    /// The deadline is zero.
+    #[error("the deadline must be greater than zero")]
+    ZeroDeadline,
+    /// Occurrences would overlap or be too frequent.
+    #[error("the period of a series must be at least 1 s and at least its deadline")]
+    Period,
+    /// The job could never run.
+    #[error("the minimum of {0} banks exceeds the number of banks in the roster")]
+    BankCount(usize),
+    /// The currency is not three capital letters.
+    #[error("the currency must be an ISO 4217 code of three capital letters")]
+    Currency,
+    /// The program does not decode or validate.
+    #[error("the program is refused: {0}")]
+    Program(String),
+}
+
+impl Specification {
+    /// Returns the blobs that the specification names.
+    pub fn iter_content(&self) -> impl Iterator<Item = ContentId> + use<> {
+        std::iter::once(self.program).chain(self.counterparties)
+    }
+
+    /// Returns the view that `member` gets, if it is a recipient.
+    pub fn find_view(&self, member: MemberId) -> Option<usize> {
+        let mut recipients = self.recipients.iter();
+        Some(recipients.find(|entry| entry.member == member)?.view)
+    }
+
+    /// Checks everything that does not need the program's content.
+    pub fn validate(&self, roster: &Roster) -> Result<(), SpecificationError> {
+        let ensure = |condition: bool, error| if condition { Ok(()) } else { Err(error) };
+        let has_no_occurrence = self.id.get_occurrence().is_none();
+        ensure(has_no_occurrence, SpecificationError::OccurrenceId)?;
+        check_size("program", self.program, MAX_PROGRAM_BYTES)?;
+        if let Some(list) = self.counterparties {
+            check_size("counterparty list", list, MAX_COUNTERPARTY_LIST_BYTES)?;
+        }
+        let mut members = BTreeSet::new();
+        let has_valid_recipients = (1..=MAX_RECIPIENT_COUNT).contains(&self.recipients.len())
+            && (self.recipients.iter()).all(|entry| {
+                roster.get_member(entry.member).is_some() && members.insert(entry.member)
+            });
+        ensure(has_valid_recipients, SpecificationError::Recipients)?;
+        ensure(!self.deadline.is_zero(), SpecificationError::ZeroDeadline)?;
+        let mut longest = self.deadline;
+        if let Some(series) = self.series {
+            let is_valid = series.period >= MIN_PERIOD.max(self.deadline);
+            ensure(is_valid, SpecificationError::Period)?;
+            longest = series.period.max(series.max_input_age);
+        }
+        ensure(longest <= MAX_DURATION, SpecificationError::DurationTooLong)?;
+        ensure(
+            self.min_bank_count <= roster.get_parties().len(),
+            SpecificationError::BankCount(self.min_bank_count),
+        )?;
+        let is_code =
+            |code: &String| code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_uppercase());
+        ensure(
+            self.currency.iter().all(is_code),
+            SpecificationError::Currency,
+        )
+    }
+
+    /// Decodes and validates the content that [`Self::program`] names, with the recipients' views.
+    pub fn decode_program(
+        &self,
+        roster: &Roster,
+        data: &[u8],
+    ) -> Result<Program, SpecificationError> {
+        let program: Program = postcard::from_bytes(data)
+            .map_err(|error| SpecificationError::Program(error.to_string()))?;
+        program
+            .validate()
+            .map_err(|error| SpecificationError::Program(error.to_string()))?;
+        for recipient in &self.recipients {
+            let is_bank = roster.get_party(recipient.member).is_some();
+            if !is_view_allowed(&program, recipient.view, is_bank) {
+                let member = roster.get_member(recipient.member);
+                let name = member.map(|member| member.name.clone()).unwrap_or_default();
+                return Err(SpecificationError::View(name));
+            }
+        }
+        Ok(program)
+    }
+}
+
+/// A bank gets ranks without totals: a total with two holders tells each the other's amount.
+fn is_view_allowed(program: &Program, view: usize, is_bank: bool) -> bool {
+    match program {
+        Program::Report(parameters) => {
+            (view == ReportView::Totals.get_index() && !is_bank)
+                || (view == ReportView::Ranks.get_index() && parameters.has_ranks_view)
+        }
+    }
+}
+
+fn check_size(name: &str, id: ContentId, limit_bytes: u64) -> Result<(), SpecificationError> {
+    if id.size_bytes <= limit_bytes {
+        return Ok(());
+    }
+    Err(SpecificationError::TooLarge {
+        name: name.to_owned(),
+        size_bytes: id.size_bytes,
+        limit_bytes,
+    })
+}
+
+impl JobInstance {
+    /// Returns the job that `id` names at time `now`: for a series ID, the occurrence that opened
+    /// last. Returns `None` if `id` names an occurrence and `definition` is no series.
+    pub fn resolve(definition: Signed<Definition>, id: &JobId, now: Timestamp) -> Option<Self> {
+        let occurrence = match (definition.value.specification.series, id.get_occurrence()) {
+            (None, Some(_)) => return None,
+            (Some(series), None) => {
+                let elapsed = now - definition.value.created_at;
+                let index = elapsed.as_micros() / series.period.as_micros().max(1);
+                Some(u32::try_from(index + 1).ok()?)
+            }
+            (_, occurrence) => occurrence,
+        };
+        Some(Self {
+            definition,
+            occurrence,
+        })
+    }
+
+    /// Returns the parameters.
+    pub fn get_specification(&self) -> &Specification {
+        &self.definition.value.specification
+    }
+
+    /// Returns the ID, with the occurrence.
+    pub fn get_id(&self) -> JobId {
+        self.get_specification().id.with_occurrence(self.occurrence)
+    }
+
+    /// Returns the digest that inputs are bound to.
+    pub fn compute_digest(&self) -> Digest {
+        self.compute_occurrence_digest(self.occurrence)
+    }
+
+    /// Returns the digest of another `occurrence` of the same series.
+    pub fn compute_occurrence_digest(&self, occurrence: Option<u32>) -> Digest {
+        Digest::from_value("quorate v1 job", &(&self.definition, occurrence))
+    }
+
+    /// Returns when the job starts to accept inputs.
+    pub fn get_opening_time(&self) -> Timestamp {
+        self.definition.value.created_at + self.get_offset_from(1)
+    }
+
+    /// Returns when the job becomes due without the remaining inputs.
+    pub fn get_deadline(&self) -> Timestamp {
+        self.get_opening_time() + self.get_specification().deadline
+    }
+
+    /// Returns the time that the amounts of this job refer to.
+    pub fn get_as_of_time(&self) -> Option<Timestamp> {
+        Some(self.get_specification().as_of? + self.get_offset_from(1))
+    }
+
+    /// Returns the time from the opening of an earlier `occurrence` to that of this one.
+    pub(super) fn get_offset_from(&self, occurrence: u32) -> Duration {
+        let period_count = self.occurrence.unwrap_or(0).saturating_sub(occurrence);
+        (self.get_specification().series).map_or(Duration::ZERO, |series| {
+            series.period.saturating_mul(period_count)
+        })
+    }
+}

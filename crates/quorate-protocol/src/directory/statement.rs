@@ -1,0 +1,149 @@
+//! What parties sign, and the audit documents that collect the signatures.
+
+use serde::{Deserialize, Serialize};
+
+use super::plan::{BundleId, InputRecord, Plan};
+use super::specification::JobInstance;
+use crate::identity::{Identity, Signature};
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::roster::{Roster, SignatureError};
+use crate::signed::Signable;
+
+/// A party has durably stored a bundle and can open its own share.
+#[derive(Serialize)]
+pub struct BundleStored<'a> {
+    /// [`JobInstance::compute_digest`].
+    pub job: Digest,
+    /// The bank that uploaded it.
+    pub bank: PartyId,
+    /// The bundle.
+    pub bundle: &'a BundleId,
+}
+
+/// A revision of a slot has decided an input.
+#[derive(Serialize)]
+pub struct InputSaved<'a> {
+    /// [`JobInstance::compute_digest`].
+    pub job: Digest,
+    /// The bank that owns the slot.
+    pub bank: PartyId,
+    /// The zero-based revision.
+    pub revision: u32,
+    /// The input.
+    pub record: &'a InputRecord,
+}
+
+/// The result of a plan has passed its check and is durable.
+#[derive(Serialize)]
+pub struct PlanFinished {
+    /// [`Plan::compute_digest`].
+    pub plan: Digest,
+}
+
+impl Signable for BundleStored<'_> {
+    const CONTEXT: &'static str = "quorate v1 bundle stored";
+}
+
+impl Signable for InputSaved<'_> {
+    const CONTEXT: &'static str = "quorate v1 input saved";
+}
+
+impl Signable for PlanFinished {
+    const CONTEXT: &'static str = "quorate v1 plan finished";
+}
+
+pub(super) fn sign_statement<T: Signable>(identity: &Identity, statement: &T) -> Signature {
+    identity.sign_value(T::CONTEXT, statement)
+}
+
+/// Verifies that `party` made `signature` on `statement`.
+pub fn verify_statement<T: Signable>(
+    roster: &Roster,
+    party: PartyId,
+    statement: &T,
+    signature: &Signature,
+) -> Result<(), SignatureError> {
+    roster.verify_value(party.into(), T::CONTEXT, statement, signature)
+}
+
+/// The signatures of several parties on one statement.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signatures(pub Vec<(PartyId, Signature)>);
+
+/// Why signatures do not prove a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// A signature is wrong.
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    /// The signers are not a quorum.
+    #[error("expected the signatures of at least {0} distinct parties")]
+    NoQuorum(usize),
+}
+
+impl Signatures {
+    /// Verifies that 2t+1 distinct parties signed `statement`, and that no signature is wrong.
+    pub fn verify_quorum<T: Signable>(
+        &self,
+        roster: &Roster,
+        statement: &T,
+    ) -> Result<(), ProofError> {
+        let quorum_size = 2 * roster.get_parameters().threshold + 1;
+        let signers: PartySet = self.0.iter().map(|(party, _)| *party).collect();
+        if (signers & roster.get_parties()).len() != self.0.len() || self.0.len() < quorum_size {
+            return Err(ProofError::NoQuorum(quorum_size));
+        }
+        for (party, signature) in &self.0 {
+            verify_statement(roster, *party, statement, signature)?;
+        }
+        Ok(())
+    }
+}
+
+/// Proves that an input was saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputReceipt {
+    /// The job.
+    pub job: JobInstance,
+    /// The bank.
+    pub bank: PartyId,
+    /// The zero-based revision; each replacement adds one.
+    pub revision: u32,
+    /// The input.
+    pub record: InputRecord,
+    /// Signatures on [`InputSaved`].
+    pub signatures: Signatures,
+}
+
+impl InputReceipt {
+    /// Verifies the receipt offline.
+    pub fn verify(&self, roster: &Roster) -> Result<(), ProofError> {
+        self.job.definition.verify(roster)?;
+        let statement = InputSaved {
+            job: self.job.compute_digest(),
+            bank: self.bank,
+            revision: self.revision,
+            record: &self.record,
+        };
+        self.signatures.verify_quorum(roster, &statement)
+    }
+}
+
+/// Proves which inputs a result was computed from. It does not contain the result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultCertificate {
+    /// The plan, which names the included, stale and absent banks.
+    pub plan: Plan,
+    /// Signatures on [`PlanFinished`].
+    pub signatures: Signatures,
+}
+
+impl ResultCertificate {
+    /// Verifies the certificate offline.
+    pub fn verify(&self, roster: &Roster) -> Result<(), ProofError> {
+        self.plan.job.definition.verify(roster)?;
+        let plan = self.plan.compute_digest();
+        self.signatures
+            .verify_quorum(roster, &PlanFinished { plan })
+    }
+}

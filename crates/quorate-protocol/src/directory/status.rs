@@ -1,0 +1,111 @@
+//! A party's view of its jobs and of the cluster. It is served below quorum too.
+
+use super::Directory;
+use super::job::Job;
+use super::job_id::JobId;
+use super::limits::MAX_LISTED_JOB_COUNT;
+use super::plan::Participation;
+use super::refusal::Refusal;
+use super::request::{JobState, JobView, PartyStatus, ResponseBody};
+use super::serving::Outcome;
+use super::slot::Certainty;
+use crate::context::Context;
+use crate::engine::{Engine, RunState};
+use crate::ids::PartySet;
+
+impl Directory {
+    /// Reports a job; for a series, the occurrence that opened last.
+    pub(super) fn read_status(&self, context: &Context, engine: &Engine, id: &JobId) -> Outcome {
+        let Some(ResponseBody::Definition(definition)) = self.read_definition(id)? else {
+            return Ok(None);
+        };
+        let job = match (definition.value.specification.series, id.get_occurrence()) {
+            (None, Some(_)) => return Err(Refusal::UnknownJob(id.clone())),
+            (Some(_), None) => {
+                let jobs = || self.iter_occurrences(id).map(|(_, job)| job);
+                let has_opened = |job: &&Job| job.instance.get_opening_time() <= context.now;
+                jobs().rfind(has_opened).or_else(|| jobs().next())
+            }
+            _ => match self.find_job(id)? {
+                None => self.find_opened_job(context.now, id)?,
+                job => job,
+            },
+        };
+        Ok(job.map(|job| ResponseBody::Status(Box::new(self.build_view(context, engine, job)))))
+    }
+
+    pub(super) fn list_jobs(&self, context: &Context, engine: &Engine) -> ResponseBody {
+        let mut jobs: Vec<&Job> = self.jobs.values().collect();
+        jobs.retain(|job| {
+            job.instance.occurrence <= Some(1) || job.instance.get_opening_time() <= context.now
+        });
+        jobs.sort_by_key(|job| std::cmp::Reverse(job.instance.get_opening_time()));
+        let newest = jobs.into_iter().take(MAX_LISTED_JOB_COUNT);
+        ResponseBody::Jobs(
+            newest
+                .map(|job| self.build_view(context, engine, job))
+                .collect(),
+        )
+    }
+
+    pub(super) fn get_party_status(&self, context: &Context) -> ResponseBody {
+        ResponseBody::PartyStatus(PartyStatus {
+            is_ready: self.is_ready(),
+            responsive_peers: context.responsive_peers,
+            key_epoch: self.keys.get_latest_epoch(),
+            active_job_count: self.count_active_jobs(),
+            missing_blob_count: self.content.get_missing_count(),
+        })
+    }
+
+    pub(super) fn count_active_jobs(&self) -> usize {
+        self.jobs
+            .values()
+            .filter(|job| job.ended_at.is_none())
+            .count()
+    }
+
+    fn build_view(&self, context: &Context, engine: &Engine, job: &Job) -> JobView {
+        let run =
+            (job.started_plan.as_ref()).and_then(|plan| engine.get_status(context, plan.digest));
+        let state = match run.as_ref().map(|run| &run.state) {
+            _ if job.failure.is_some() => JobState::Failed,
+            _ if job.ended_at.is_some() => JobState::Finished,
+            _ if !job.is_closing => JobState::Collecting,
+            Some(RunState::Paused) => JobState::Paused,
+            _ if self.has_quorum(context) => JobState::Running,
+            _ => JobState::Paused,
+        };
+        let deadline_at = job.instance.get_deadline();
+        let known_plan = job.plan.as_ref().or(job.started_plan.as_ref());
+        let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
+        let is_due = due_at < deadline_at || deadline_at <= context.now;
+        let participation = (job.slots.iter())
+            .map(|slot| match slot.find_end(Certainty::Decided) {
+                end if end.fresh_count > 0 => Participation::Fresh,
+                end if end.record.is_some() => Participation::Stale,
+                _ => Participation::Absent,
+            })
+            .collect();
+        JobView {
+            id: job.instance.get_id(),
+            state,
+            failure: job.failure.clone(),
+            plan: job.plan.as_ref().map(|plan| plan.digest),
+            layer: run.as_ref().map_or(0, |run| run.layer),
+            committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
+            committee: run
+                .as_ref()
+                .map_or(PartySet::default(), |run| run.committee),
+            participation,
+            opened_at: job.instance.get_opening_time(),
+            deadline_at,
+            due_at: is_due.then_some(due_at),
+            finished_at: run
+                .as_ref()
+                .and_then(|run| run.finished_at)
+                .or(job.ended_at),
+            handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
+        }
+    }
+}
