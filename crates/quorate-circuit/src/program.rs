@@ -129,7 +129,7 @@ impl Program {
         }
     }
 
-    /// Returns the typical cost of one run. It builds stages, so it takes a few milliseconds.
+    /// Returns the typical cost of one run. It takes as long as building all stages of that run.
     pub fn estimate_cost(&self, context: &ProgramContext) -> Result<CostEstimate, ProgramError> {
         self.validate()?;
         match self {

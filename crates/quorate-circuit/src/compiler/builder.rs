@@ -135,24 +135,18 @@ impl Builder {
         axes: &[(usize, usize)],
     ) -> NodeId {
         let length = axes.iter().map(|&(count, _)| count).product();
-        let mut merged: Vec<(usize, usize)> = Vec::new();
-        for &(count, stride) in axes.iter().filter(|&&(count, _)| count != 1) {
-            match merged.last_mut() {
-                Some(outer) if outer.1 == count * stride => *outer = (outer.0 * count, stride),
-                _ => merged.push((count, stride)),
-            }
-        }
-        if merged.is_empty() {
-            merged.push((1, 1));
-        }
-        if offset == 0 && merged == [(self.get_length(source), 1)] {
+        let mut inner_axes = axes.iter().rev().filter(|&&(count, _)| count != 1);
+        let contiguous_length = inner_axes.try_fold(1, |run, &(count, stride)| {
+            (stride == run).then_some(run * count)
+        });
+        if offset == 0 && contiguous_length == Some(self.get_length(source)) {
             return source;
         }
         self.gather_elements(
             source,
             Indices::Strided {
                 offset,
-                axes: merged,
+                axes: axes.to_vec(),
             },
             length,
         )

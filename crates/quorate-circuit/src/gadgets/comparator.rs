@@ -15,10 +15,29 @@ pub fn compare_greater(builder: &mut Builder, left: &[NodeId], right: &[NodeId])
     };
     let propagates: Vec<NodeId> = left.iter().zip(right).map(compute_propagate).collect();
     let chain = build_carry_chain(builder, left, &propagates);
-    let (layer, depth) = measure_chain(builder, &chain);
+    evaluate_chain(builder, &chain)
+}
+
+/// Returns `left > right` from the bits `left > right` and `left < right` of each digit, the least
+/// significant digit first.
+pub fn combine_digit_orders(builder: &mut Builder, orders: &[[NodeId; 2]]) -> NodeId {
+    let create_map = |&[is_greater, is_less]: &[NodeId; 2]| {
+        let one = builder.create_constant(1, builder.get_length(is_greater));
+        AffineMap {
+            factor: builder.add_values(&[is_greater, is_less, one]),
+            offset: is_greater,
+        }
+    };
+    let chain: Vec<AffineMap> = orders.iter().map(create_map).collect();
+    evaluate_chain(builder, &chain)
+}
+
+/// Returns the image of zero under all maps of `chain`.
+fn evaluate_chain(builder: &mut Builder, chain: &[AffineMap]) -> NodeId {
+    let (layer, depth) = measure_chain(builder, chain);
     let depth = ((layer + depth) | 1) - layer;
     TreePlan::new(chain.len(), depth)
-        .compose_maps(builder, &chain, depth, true)
+        .compose_maps(builder, chain, depth, true)
         .offset
 }
 

@@ -7,7 +7,7 @@ mod carry;
 mod comparator;
 
 pub use adder::{divide_by_constant, sum_columns};
-pub use comparator::compare_greater;
+pub use comparator::{combine_digit_orders, compare_greater};
 
 use crate::Builder;
 use crate::stage::{NodeId, Term};
@@ -22,6 +22,27 @@ pub fn pack_planes(builder: &mut Builder, planes: &[NodeId]) -> Vec<NodeId> {
         builder.sum_terms(builder.get_length(bits[0]), terms)
     };
     planes.chunks(8).map(pack_byte).collect()
+}
+
+/// Returns the one-hot array `[value][element]` of the integers with the bit planes `planes`, of
+/// which there is at least one.
+pub fn encode_one_hot(builder: &mut Builder, planes: &[NodeId]) -> NodeId {
+    let length = builder.get_length(planes[0]);
+    if let [plane] = *planes {
+        let one = builder.create_constant(1, length);
+        let complement = builder.add_values(&[plane, one]);
+        return builder.concatenate_values(&[complement, plane]);
+    }
+    let (low, high) = planes.split_at(planes.len() / 2);
+    let (low_count, high_count) = (1 << low.len(), 1 << high.len());
+    let [low, high] = [low, high].map(|half| encode_one_hot(builder, half));
+    let low = builder.gather_strided(low, 0, &[(high_count, 0), (low_count * length, 1)]);
+    let high = builder.gather_strided(
+        high,
+        0,
+        &[(high_count, length), (low_count, 0), (length, 1)],
+    );
+    builder.multiply_values(low, high)
 }
 
 /// Returns the number of binary digits of `value`.

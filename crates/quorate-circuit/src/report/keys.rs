@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::layout::{AMOUNT_PART, Layout};
-use super::selection::Pairs;
+use super::query::Partitions;
 use crate::Builder;
 use crate::gadgets::{compare_greater, count_bits, pack_planes, sum_columns};
 use crate::stage::{InputId, NodeId};
@@ -126,24 +126,6 @@ impl KeyTable {
         (0..self.key_bit_count).map(load_plane).collect()
     }
 
-    /// Returns, per pair, whether the left key is greater.
-    pub fn compare_pairs(&self, builder: &mut Builder, bits: NodeId, pairs: &Pairs) -> NodeId {
-        let mut rows = Vec::new();
-        let mut compact_indices = vec![None; self.row_count];
-        let [left, right] = [&pairs.left, &pairs.right].map(|operands| {
-            let compact_row = |&row: &u32| {
-                *compact_indices[row as usize].get_or_insert_with(|| {
-                    rows.push(row);
-                    rows.len() as u32 - 1
-                })
-            };
-            operands.iter().map(compact_row).collect::<Arc<[u32]>>()
-        });
-        let planes = self.load_rows(builder, bits, &rows);
-        let [left, right] = [left, right].map(|indices| gather_planes(builder, &planes, indices));
-        compare_greater(builder, &left, &right)
-    }
-
     fn get_row_offset(&self, row: usize) -> usize {
         8 * (row / self.block_size * self.block_size * self.get_key_size_bytes()
             + row % self.block_size)
@@ -152,6 +134,18 @@ impl KeyTable {
     fn get_bit_offset(&self, bit: usize) -> usize {
         bit / 8 * 8 * self.block_size + bit % 8
     }
+}
+
+/// Returns the results of `partitions`, whose rows have the bit planes `planes`.
+pub(super) fn compare_rows(
+    builder: &mut Builder,
+    planes: &[NodeId],
+    partitions: &Partitions,
+) -> NodeId {
+    let [left, right] = partitions
+        .list_operands()
+        .map(|indices| gather_planes(builder, planes, indices.into()));
+    compare_greater(builder, &left, &right)
 }
 
 fn gather_planes(builder: &mut Builder, planes: &[NodeId], indices: Arc<[u32]>) -> Vec<NodeId> {

@@ -2,12 +2,16 @@
 //!
 //! `docs/report.md` describes the algorithm.
 
+mod adaptive;
 mod clos;
+mod cost;
+mod digits;
 mod input;
 mod keys;
 mod layout;
 mod output;
 mod parameters;
+mod query;
 mod sample;
 mod selection;
 mod shuffle;
@@ -19,4 +23,5 @@ pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView,
 };
 
-pub(crate) use stages::{build_step, estimate_cost};
+pub(crate) use cost::estimate_cost;
+pub(crate) use stages::build_step;

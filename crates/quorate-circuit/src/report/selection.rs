@@ -5,64 +5,8 @@
 
 use std::ops::Range;
 
+use super::query::{Partitions, Query};
 use super::tuning::{self, FilterPlan, count_pairs};
-
-/// The comparisons of one stage. Each reveals one bit.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Query {
-    /// Whether this draw of the sample is greater than each row.
-    Filter { draw: usize, sample_size: usize },
-    /// Whether each left row is greater than its right row.
-    Pairs(Pairs),
-}
-
-/// The operands of a list of comparisons.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Pairs {
-    pub left: Vec<u32>,
-    pub right: Vec<u32>,
-}
-
-impl Query {
-    /// Returns the packed results for cleartext keys of the `row_count` rows and of the draws.
-    pub fn evaluate_query(
-        &self,
-        row_count: usize,
-        get_row_key: impl Fn(usize) -> u32,
-        get_draw_key: impl Fn(usize) -> u32,
-    ) -> Vec<u8> {
-        match self {
-            Self::Filter { draw, .. } => {
-                pack_bits(row_count, |row| get_draw_key(*draw) > get_row_key(row))
-            }
-            Self::Pairs(pairs) => pairs.evaluate_pairs(get_row_key),
-        }
-    }
-}
-
-impl Pairs {
-    /// Returns all pairs of the rows below `row_count`.
-    pub fn list_all(row_count: usize) -> Self {
-        let mut pairs = Self::default();
-        pairs.add_partition(&Vec::from_iter(0..row_count as u32), row_count);
-        pairs
-    }
-
-    /// Returns the packed results for cleartext keys.
-    pub fn evaluate_pairs(&self, get_key: impl Fn(usize) -> u32) -> Vec<u8> {
-        pack_bits(self.left.len(), |index| {
-            get_key(self.left[index] as usize) > get_key(self.right[index] as usize)
-        })
-    }
-
-    /// Appends each of the first `pivot_count` of `rows` against every row after it.
-    fn add_partition(&mut self, rows: &[u32], pivot_count: usize) {
-        for (index, &pivot) in rows[..pivot_count].iter().enumerate() {
-            self.right.extend_from_slice(&rows[index + 1..]);
-            self.left.resize(self.right.len(), pivot);
-        }
-    }
-}
 
 /// A partial order of the rows: `order` descends, except inside the `buckets`.
 #[derive(Clone, Debug)]
@@ -122,11 +66,7 @@ impl Selection {
         if let Some(filter) = self.filters.last() {
             return filter.clone();
         }
-        let mut pairs = Pairs::default();
-        for (bucket, pivot_count) in self.buckets.iter().zip(self.choose_pivot_counts()) {
-            pairs.add_partition(&self.order[bucket.clone()], pivot_count);
-        }
-        Query::Pairs(pairs)
+        Query::Partitions(self.choose_partitions())
     }
 
     /// Applies the packed results of [`Self::get_query`]. Any bits give a valid state.
@@ -164,13 +104,10 @@ impl Selection {
     }
 
     fn apply_partitions(&mut self, revealed: &[u8]) -> Option<()> {
-        let pivot_counts = self.choose_pivot_counts();
-        let partitions: Vec<_> = self.buckets.drain(..).zip(pivot_counts).collect();
-        let count_comparisons = |(bucket, pivot_count): &(Range<usize>, usize)| {
-            count_pairs(bucket.len()) - count_pairs(bucket.len() - pivot_count)
-        };
-        let mut bits = read_bits(revealed, partitions.iter().map(count_comparisons).sum())?;
-        for (bucket, pivot_count) in partitions {
+        let partitions = self.choose_partitions();
+        let mut bits = read_bits(revealed, partitions.count_comparisons())?;
+        let buckets = std::mem::take(&mut self.buckets);
+        for (bucket, (_, pivot_count)) in buckets.into_iter().zip(partitions.buckets) {
             let ranks = rank_rows(bucket.len(), pivot_count, &mut bits);
             // A pivot follows the other rows that have as many greater pivots.
             let mut rows: Vec<(usize, bool, u32)> = (0..bucket.len())
@@ -206,16 +143,27 @@ impl Selection {
         is_relevant
     }
 
-    fn choose_pivot_counts(&self) -> Vec<usize> {
+    fn choose_partitions(&self) -> Partitions {
         let measure_bucket = |bucket: &Range<usize>| {
             let top_row_count = bucket.end.min(self.top_count) - bucket.start;
             (bucket.len(), if self.is_sorted { top_row_count } else { 0 })
         };
-        tuning::choose_pivot_counts(&self.buckets.iter().map(measure_bucket).collect::<Vec<_>>())
+        let sizes: Vec<_> = self.buckets.iter().map(measure_bucket).collect();
+        let mut partitions = Partitions::default();
+        for (bucket, pivot_count) in self.buckets.iter().zip(tuning::choose_pivot_counts(&sizes)) {
+            let start = partitions.rows.len();
+            partitions
+                .rows
+                .extend_from_slice(&self.order[bucket.clone()]);
+            partitions
+                .buckets
+                .push((start..partitions.rows.len(), pivot_count));
+        }
+        partitions
     }
 }
 
-/// Returns, per row, the number of greater pivots, from the results of [`Pairs::add_partition`].
+/// Returns, per row, the number of greater pivots, from the results of [`Partitions::list_operands`].
 /// Of two equal draws, the later one counts as greater.
 fn rank_rows(
     row_count: usize,
@@ -235,12 +183,4 @@ fn rank_rows(
 fn read_bits(packed: &[u8], bit_count: usize) -> Option<impl Iterator<Item = bool>> {
     let bits = (0..bit_count).map(|index| packed[index / 8] >> (index % 8) & 1 == 1);
     (packed.len() == bit_count.div_ceil(8)).then_some(bits)
-}
-
-fn pack_bits(bit_count: usize, get_bit: impl Fn(usize) -> bool) -> Vec<u8> {
-    let mut packed = vec![0; bit_count.div_ceil(8)];
-    for index in 0..bit_count {
-        packed[index / 8] |= u8::from(get_bit(index)) << (index % 8);
-    }
-    packed
 }

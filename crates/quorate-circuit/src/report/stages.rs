@@ -1,33 +1,31 @@
-//! The sequence of stages: sum, shuffle, comparisons, rounding, release.
+//! The sequence of stages up to the end of the shuffle. `adaptive` has the later ones.
 
 use bytes::Bytes;
 use quorate_math::Field;
 
-use super::keys::{KeyTable, compute_keys, count_key_bits};
-use super::layout::{Layout, ShuffleLayout};
+use super::keys::{KeyTable, compare_rows, compute_keys, count_key_bits};
+use super::layout::Layout;
 use super::parameters::ReportParameters;
-use super::selection::{Pairs, Query, Selection};
+use super::query::Partitions;
 use super::shuffle::Shuffle;
-use crate::gadgets::{compare_greater, count_bits, divide_by_constant, pack_planes};
 use crate::stage::{NodeId, Step, VariableId};
-use crate::{Builder, CostEstimate, ProgramContext, ProgramError};
+use crate::{Builder, ProgramContext, ProgramError};
 
 /// Key bytes, before and during the shuffle.
 const KEY_BYTES: VariableId = VariableId(0);
 /// Key bits, after the shuffle.
-const KEY_BITS: VariableId = VariableId(1);
+pub(super) const KEY_BITS: VariableId = VariableId(1);
 /// The one-hot indices of the sample.
 const SELECTORS: [VariableId; 2] = [VariableId(2), VariableId(3)];
 /// Key bits of the sample.
-const SAMPLE_BITS: VariableId = VariableId(4);
+pub(super) const SAMPLE_BITS: VariableId = VariableId(4);
 /// Bit planes of the selected rows' totals, in rounding units.
-const ROUNDED_BITS: VariableId = VariableId(5);
+pub(super) const ROUNDED_BITS: VariableId = VariableId(5);
+/// One-hot digits of the rows of the previous partition stage.
+pub(super) const DIGITS: VariableId = VariableId(6);
 
 /// Shuffle layers between two checkpoints. An odd count fills the rounds of a stage.
 const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
-
-/// A correct run exceeds this only with negligible probability.
-const MAX_COMPARISON_STAGE_COUNT: usize = 96;
 
 const MAX_BANK_COUNT: usize = 100;
 
@@ -38,71 +36,20 @@ pub(crate) fn build_step(
     revealed: &[Bytes],
 ) -> Result<Step, ProgramError> {
     let layout = Layout::new(parameters);
-    let report = Report::new(parameters, &layout, context)?;
-    let Some(shuffle_layout) = &layout.shuffle else {
-        return Ok(report.build_unordered_step(revealed.len()));
-    };
-    let ordered = OrderedReport::new(&report, shuffle_layout);
-    match revealed.len() {
-        0 => Ok(ordered.build_sum_stage()),
-        index if index < ordered.get_fixed_stage_count() => Ok(ordered.build_shuffle_stage(index)),
-        _ => ordered.build_adaptive_step(revealed),
-    }
-}
-
-/// Counts the cost of a run in which every pivot has its expected rank.
-pub(crate) fn estimate_cost(
-    parameters: &ReportParameters,
-    context: &ProgramContext,
-) -> Result<CostEstimate, ProgramError> {
-    let layout = Layout::new(parameters);
-    let report = Report::new(parameters, &layout, context)?;
-    let mut cost = CostEstimate::default();
-    let mut add_step = |step| {
-        if let Step::Stage(stage) = step {
-            cost.add_stage(&stage);
-        }
-    };
-    let Some(shuffle_layout) = &layout.shuffle else {
-        add_step(report.build_unordered_step(0));
-        return Ok(cost);
-    };
-    let ordered = OrderedReport::new(&report, shuffle_layout);
-    add_step(ordered.build_sum_stage());
-    (1..ordered.get_fixed_stage_count())
-        .for_each(|index| add_step(ordered.build_shuffle_stage(index)));
-    let mut selection = ordered.start_selection();
-    // Fibonacci hashing spreads every run of consecutive rows evenly over the ranks.
-    let get_key = |row: usize| (row as u32 + 1).wrapping_mul(0x9e37_79b9);
-    if let Some(sample) = &shuffle_layout.sample {
-        let keys: Vec<u32> = (0..sample.plan.sample_size).map(get_key).collect();
-        selection.apply_sample(
-            sample.plan,
-            &Pairs::list_all(keys.len()).evaluate_pairs(|draw| keys[draw]),
-        );
-    }
-    while !selection.is_finished() {
-        let query = selection.get_query();
-        add_step(ordered.build_comparison_stage(&query));
-        selection.apply_results(&query.evaluate_query(ordered.table.row_count, get_key, get_key));
-    }
-    if parameters.rounding_unit_hundredths > 1 {
-        add_step(ordered.build_rounding_stage(selection.get_top_rows()));
-    }
-    Ok(cost)
+    Report::new(parameters, &layout, context)?.build_step(revealed)
 }
 
 /// A report with the banks of one plan.
-struct Report<'a> {
-    parameters: &'a ReportParameters,
-    layout: &'a Layout,
-    banks: &'a [usize],
+pub(super) struct Report<'a> {
+    pub parameters: &'a ReportParameters,
+    pub layout: &'a Layout,
+    pub banks: &'a [usize],
     permuting_banks: &'a [usize],
-    key_bit_count: usize,
+    pub key_bit_count: usize,
 }
 
 impl<'a> Report<'a> {
-    fn new(
+    pub fn new(
         parameters: &'a ReportParameters,
         layout: &'a Layout,
         context: &'a ProgramContext,
@@ -139,6 +86,19 @@ impl<'a> Report<'a> {
         })
     }
 
+    pub fn build_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
+        let Some(ordered) = OrderedReport::new(self) else {
+            return Ok(self.build_unordered_step(revealed.len()));
+        };
+        match revealed.len() {
+            0 => Ok(ordered.build_sum_stage()),
+            index if index < ordered.get_fixed_stage_count() => {
+                Ok(ordered.build_shuffle_stage(index))
+            }
+            _ => ordered.build_adaptive_step(revealed),
+        }
+    }
+
     fn compute_keys(&self, builder: &mut Builder, row_count: usize) -> NodeId {
         compute_keys(
             builder,
@@ -164,7 +124,7 @@ impl<'a> Report<'a> {
     }
 
     /// Converts key bytes `[byte][row]` to the format that `output` decodes.
-    fn format_view(&self, builder: &mut Builder, keys: NodeId) -> NodeId {
+    pub fn format_view(&self, builder: &mut Builder, keys: NodeId) -> NodeId {
         let row_count = self.parameters.get_result_row_count();
         let key_size_bytes = builder.get_length(keys) / row_count;
         let rows = builder.gather_strided(keys, 0, &[(row_count, 1), (key_size_bytes, row_count)]);
@@ -174,21 +134,23 @@ impl<'a> Report<'a> {
 }
 
 /// A report that shuffles and compares its rows.
-struct OrderedReport<'a> {
-    report: &'a Report<'a>,
-    shuffle: Shuffle<'a>,
-    table: KeyTable,
+pub(super) struct OrderedReport<'a> {
+    pub report: &'a Report<'a>,
+    pub shuffle: Shuffle<'a>,
+    pub table: KeyTable,
 }
 
 impl<'a> OrderedReport<'a> {
-    fn new(report: &'a Report<'a>, layout: &'a ShuffleLayout) -> Self {
+    /// Returns `None` if the report compares nothing.
+    pub fn new(report: &'a Report<'a>) -> Option<Self> {
+        let layout = report.layout.shuffle.as_ref()?;
         let table = KeyTable {
             row_count: layout.network.get_row_count(),
             block_size: layout.network.get_block_size(0),
             key_bit_count: report.key_bit_count,
         };
         let key_size_bytes = table.get_key_size_bytes();
-        Self {
+        Some(Self {
             report,
             shuffle: Shuffle {
                 layout,
@@ -196,11 +158,11 @@ impl<'a> OrderedReport<'a> {
                 key_size_bytes,
             },
             table,
-        }
+        })
     }
 
     /// Returns the number of stages up to the end of the shuffle.
-    fn get_fixed_stage_count(&self) -> usize {
+    pub fn get_fixed_stage_count(&self) -> usize {
         1 + (self.shuffle.get_layer_count() - 1)
             .div_ceil(MAX_SHUFFLE_LAYER_COUNT)
             .max(1)
@@ -247,140 +209,17 @@ impl<'a> OrderedReport<'a> {
                 let bits = sample.draw_keys(&mut builder, keys, &self.table, selectors);
                 builder.store_variable(SAMPLE_BITS, bits);
                 let table = sample.get_table(self.table.key_bit_count);
-                let results = table.compare_pairs(&mut builder, bits, &Pairs::list_all(draw_count));
+                let planes = table.load_all_rows(&mut builder, bits);
+                let results = compare_rows(
+                    &mut builder,
+                    &planes,
+                    &Partitions::list_all_pairs(draw_count),
+                );
                 builder.reveal_value(results);
             }
             Some(_) => builder.retain_variable(SAMPLE_BITS),
             None => {}
         }
         Step::Stage(builder.compile_stage())
-    }
-
-    fn start_selection(&self) -> Selection {
-        let parameters = self.report.parameters;
-        Selection::new(
-            self.table.row_count,
-            parameters.get_result_row_count(),
-            parameters.is_sorted_by_parties(),
-        )
-    }
-
-    /// Replays the revealed comparisons, and builds the step after them.
-    fn build_adaptive_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
-        let mut selection = self.start_selection();
-        if let Some(sample) = &self.shuffle.layout.sample {
-            let error = ProgramError::InconsistentReveal { stage_index: 1 };
-            selection
-                .apply_sample(sample.plan, &revealed[1])
-                .ok_or(error)?;
-        }
-        let mut stage_index = self.get_fixed_stage_count();
-        let end_index = stage_index + MAX_COMPARISON_STAGE_COUNT;
-        while !selection.is_finished() {
-            let Some(results) = revealed.get(stage_index) else {
-                return Ok(self.build_comparison_stage(&selection.get_query()));
-            };
-            let is_applied = stage_index < end_index && selection.apply_results(results).is_some();
-            if !is_applied {
-                return Err(ProgramError::InconsistentReveal { stage_index });
-            }
-            stage_index += 1;
-        }
-        if self.report.parameters.rounding_unit_hundredths > 1 && stage_index == revealed.len() {
-            return Ok(self.build_rounding_stage(selection.get_top_rows()));
-        }
-        Ok(self.build_release(selection.get_top_rows()))
-    }
-
-    /// Starts a step after the shuffle, and returns the key bits.
-    fn start_step(&self) -> (Builder, NodeId) {
-        let mut builder = Builder::new(Field::Binary);
-        builder.retain_variable(KEY_BITS);
-        let bits = builder.read_bits(KEY_BITS, self.table.get_length());
-        (builder, bits)
-    }
-
-    fn build_comparison_stage(&self, query: &Query) -> Step {
-        let (mut builder, bits) = self.start_step();
-        let results = match *query {
-            Query::Pairs(ref pairs) => self.table.compare_pairs(&mut builder, bits, pairs),
-            Query::Filter { draw, sample_size } => {
-                let sample_table = KeyTable {
-                    row_count: sample_size,
-                    block_size: 1,
-                    ..self.table
-                };
-                let sample_bits = builder.read_bits(SAMPLE_BITS, sample_table.get_length());
-                builder.retain_variable(SAMPLE_BITS);
-                let pivot = sample_table.broadcast_row(
-                    &mut builder,
-                    sample_bits,
-                    draw,
-                    self.table.row_count,
-                );
-                let rows = self.table.load_all_rows(&mut builder, bits);
-                compare_greater(&mut builder, &pivot, &rows)
-            }
-        };
-        builder.reveal_value(results);
-        Step::Stage(builder.compile_stage())
-    }
-
-    /// Returns what is added to an offset total before its division by the rounding unit, and the
-    /// number of bits of the quotient.
-    fn get_rounding(&self) -> (u64, usize) {
-        let Report {
-            parameters,
-            layout,
-            banks,
-            key_bit_count,
-            ..
-        } = self.report;
-        let unit = parameters.rounding_unit_hundredths;
-        let addend = layout.get_total_offset(banks.len(), unit)
-            - layout.get_total_offset(banks.len(), 1)
-            + unit / 2;
-        let max_total = (1 << (key_bit_count - layout.index_bit_count)) - 1;
-        (addend, count_bits(((max_total + addend) / unit).into()))
-    }
-
-    fn build_rounding_stage(&self, rows: &[u32]) -> Step {
-        let (mut builder, bits) = self.start_step();
-        let planes = self.table.load_rows(&mut builder, bits, rows);
-        let totals = &planes[self.report.layout.index_bit_count..];
-        let unit = self.report.parameters.rounding_unit_hundredths;
-        let quotients = divide_by_constant(&mut builder, totals, self.get_rounding().0, unit);
-        let quotients = builder.concatenate_values(&quotients);
-        builder.store_variable(ROUNDED_BITS, quotients);
-        Step::Stage(builder.compile_stage())
-    }
-
-    fn build_release(&self, rows: &[u32]) -> Step {
-        let Report {
-            parameters, layout, ..
-        } = self.report;
-        let (mut builder, bits) = self.start_step();
-        let mut planes = self.table.load_rows(&mut builder, bits, rows);
-        if parameters.rounding_unit_hundredths > 1 {
-            let (_, bit_count) = self.get_rounding();
-            let quotients = builder.read_bits(ROUNDED_BITS, bit_count * rows.len());
-            planes.truncate(layout.index_bit_count);
-            planes.extend((0..bit_count).map(|bit| {
-                builder.gather_strided(quotients, bit * rows.len(), &[(rows.len(), 1)])
-            }));
-        }
-        let ranks_planes = parameters
-            .has_ranks_view
-            .then_some(&planes[..layout.index_bit_count]);
-        let format_planes = |planes| {
-            let byte_planes = pack_planes(&mut builder, planes);
-            let keys = builder.concatenate_values(&byte_planes);
-            self.report.format_view(&mut builder, keys)
-        };
-        let views: Vec<NodeId> = std::iter::once(&planes[..])
-            .chain(ranks_planes)
-            .map(format_planes)
-            .collect();
-        Step::Release(builder.compile_release(&views))
     }
 }

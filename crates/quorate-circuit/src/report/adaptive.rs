@@ -1,0 +1,164 @@
+//! The steps after the shuffle, which depend on revealed comparisons.
+
+use bytes::Bytes;
+use quorate_math::Field;
+
+use super::digits::DigitTable;
+use super::keys::{KeyTable, compare_rows};
+use super::query::Query;
+use super::selection::Selection;
+use super::stages::{DIGITS, KEY_BITS, OrderedReport, ROUNDED_BITS, Report, SAMPLE_BITS};
+use crate::gadgets::{compare_greater, count_bits, divide_by_constant, pack_planes};
+use crate::stage::{NodeId, Step};
+use crate::{Builder, ProgramError};
+
+/// A correct run exceeds this only with negligible probability.
+const MAX_COMPARISON_STAGE_COUNT: usize = 96;
+
+impl OrderedReport<'_> {
+    pub fn start_selection(&self) -> Selection {
+        let parameters = self.report.parameters;
+        Selection::new(
+            self.table.row_count,
+            parameters.get_result_row_count(),
+            parameters.is_sorted_by_parties(),
+        )
+    }
+
+    /// Replays the revealed comparisons, and builds the step after them.
+    pub fn build_adaptive_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
+        let mut selection = self.start_selection();
+        if let Some(sample) = &self.shuffle.layout.sample {
+            let error = ProgramError::InconsistentReveal { stage_index: 1 };
+            selection
+                .apply_sample(sample.plan, &revealed[1])
+                .ok_or(error)?;
+        }
+        let mut stage_index = self.get_fixed_stage_count();
+        let end_index = stage_index + MAX_COMPARISON_STAGE_COUNT;
+        let mut digits = None;
+        while !selection.is_finished() {
+            let Some(results) = revealed.get(stage_index) else {
+                return Ok(self.build_comparison_stage(&selection.get_query(), digits));
+            };
+            if stage_index + 1 == revealed.len()
+                && let Query::Partitions(partitions) = selection.get_query()
+            {
+                digits = DigitTable::new(&partitions, self.table.key_bit_count);
+            }
+            let is_applied = stage_index < end_index && selection.apply_results(results).is_some();
+            if !is_applied {
+                return Err(ProgramError::InconsistentReveal { stage_index });
+            }
+            stage_index += 1;
+        }
+        if self.report.parameters.rounding_unit_hundredths > 1 && stage_index == revealed.len() {
+            return Ok(self.build_rounding_stage(selection.get_top_rows()));
+        }
+        Ok(self.build_release(selection.get_top_rows()))
+    }
+
+    /// Starts a step after the shuffle, and returns the key bits.
+    fn start_step(&self) -> (Builder, NodeId) {
+        let mut builder = Builder::new(Field::Binary);
+        builder.retain_variable(KEY_BITS);
+        let bits = builder.read_bits(KEY_BITS, self.table.get_length());
+        (builder, bits)
+    }
+
+    /// `digits` is the table that the previous stage has stored.
+    fn build_comparison_stage(&self, query: &Query, digits: Option<DigitTable>) -> Step {
+        let (mut builder, bits) = self.start_step();
+        let results = match (query, digits) {
+            (Query::Partitions(partitions), Some(table)) if partitions.is_sorting() => {
+                let digits = builder.read_bits(DIGITS, table.get_length());
+                table.compare_all_pairs(&mut builder, digits, partitions)
+            }
+            (Query::Partitions(partitions), _) => {
+                let planes = self.table.load_rows(&mut builder, bits, &partitions.rows);
+                if let Some(table) = DigitTable::new(partitions, self.table.key_bit_count) {
+                    let digits = table.compute_digits(&mut builder, &planes);
+                    builder.store_variable(DIGITS, digits);
+                }
+                compare_rows(&mut builder, &planes, partitions)
+            }
+            (&Query::Filter { draw, sample_size }, _) => {
+                let sample_table = KeyTable {
+                    row_count: sample_size,
+                    block_size: 1,
+                    ..self.table
+                };
+                let sample_bits = builder.read_bits(SAMPLE_BITS, sample_table.get_length());
+                builder.retain_variable(SAMPLE_BITS);
+                let pivot = sample_table.broadcast_row(
+                    &mut builder,
+                    sample_bits,
+                    draw,
+                    self.table.row_count,
+                );
+                let rows = self.table.load_all_rows(&mut builder, bits);
+                compare_greater(&mut builder, &pivot, &rows)
+            }
+        };
+        builder.reveal_value(results);
+        Step::Stage(builder.compile_stage())
+    }
+
+    /// Returns what is added to an offset total before its division by the rounding unit, and the
+    /// number of bits of the quotient.
+    fn get_rounding(&self) -> (u64, usize) {
+        let Report {
+            parameters,
+            layout,
+            banks,
+            key_bit_count,
+            ..
+        } = self.report;
+        let unit = parameters.rounding_unit_hundredths;
+        let addend = layout.get_total_offset(banks.len(), unit)
+            - layout.get_total_offset(banks.len(), 1)
+            + unit / 2;
+        let max_total = (1 << (key_bit_count - layout.index_bit_count)) - 1;
+        (addend, count_bits(((max_total + addend) / unit).into()))
+    }
+
+    fn build_rounding_stage(&self, rows: &[u32]) -> Step {
+        let (mut builder, bits) = self.start_step();
+        let planes = self.table.load_rows(&mut builder, bits, rows);
+        let totals = &planes[self.report.layout.index_bit_count..];
+        let unit = self.report.parameters.rounding_unit_hundredths;
+        let quotients = divide_by_constant(&mut builder, totals, self.get_rounding().0, unit);
+        let quotients = builder.concatenate_values(&quotients);
+        builder.store_variable(ROUNDED_BITS, quotients);
+        Step::Stage(builder.compile_stage())
+    }
+
+    fn build_release(&self, rows: &[u32]) -> Step {
+        let Report {
+            parameters, layout, ..
+        } = self.report;
+        let (mut builder, bits) = self.start_step();
+        let mut planes = self.table.load_rows(&mut builder, bits, rows);
+        if parameters.rounding_unit_hundredths > 1 {
+            let (_, bit_count) = self.get_rounding();
+            let quotients = builder.read_bits(ROUNDED_BITS, bit_count * rows.len());
+            planes.truncate(layout.index_bit_count);
+            planes.extend((0..bit_count).map(|bit| {
+                builder.gather_strided(quotients, bit * rows.len(), &[(rows.len(), 1)])
+            }));
+        }
+        let ranks_planes = parameters
+            .has_ranks_view
+            .then_some(&planes[..layout.index_bit_count]);
+        let format_planes = |planes| {
+            let byte_planes = pack_planes(&mut builder, planes);
+            let keys = builder.concatenate_values(&byte_planes);
+            self.report.format_view(&mut builder, keys)
+        };
+        let views: Vec<NodeId> = std::iter::once(&planes[..])
+            .chain(ranks_planes)
+            .map(format_planes)
+            .collect();
+        Step::Release(builder.compile_release(&views))
+    }
+}
