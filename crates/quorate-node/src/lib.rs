@@ -1,4 +1,20 @@
 //! The party process: event loop, compute pool and durable storage.
+//!
+//! One thread owns the protocol's `Party`. Sockets and TLS run on a tokio runtime, arithmetic on a
+//! priority pool, and disk operations on the storage threads; all of them report to that thread.
 
+mod clock;
+mod config;
+mod error;
+mod event;
+mod event_loop;
+mod metrics;
+mod monitoring;
 mod pool;
+mod process;
+mod startup;
 pub mod storage;
+
+pub use config::{NodeConfig, validate_committee_size};
+pub use error::NodeError;
+pub use startup::run_party;

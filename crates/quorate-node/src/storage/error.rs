@@ -38,7 +38,7 @@ pub enum StorageError {
 }
 
 /// Attaches a path to an I/O error.
-pub(super) trait WithPath<T> {
+pub(crate) trait WithPath<T> {
     fn with_path(self, path: &Path) -> Result<T, StorageError>;
 }
 

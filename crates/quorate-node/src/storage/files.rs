@@ -16,7 +16,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Locks `file`, which was opened from `path`, exclusively until it is closed.
-pub fn lock_file(file: &File, path: &Path) -> Result<(), StorageError> {
+pub(crate) fn lock_file(file: &File, path: &Path) -> Result<(), StorageError> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match file.try_lock() {

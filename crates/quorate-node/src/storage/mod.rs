@@ -25,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use blob_files::BlobFiles;
 use blob_queue::{BlobOperation, BlobQueue};
 pub use error::StorageError;
-use error::WithPath;
-pub use files::lock_file;
+pub(crate) use error::WithPath;
+pub(crate) use files::lock_file;
 use record_store::{RecordCommand, RecordStore, RecordWriter};
 
 /// The version of all formats in the data directory and of the state file.

@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, Sender};
 use quorate_protocol::ids::Digest;
@@ -18,6 +17,7 @@ use super::error::{StorageError, WithPath, to_write_error};
 use super::record_log::{LogPosition, RecordLog};
 use super::state_file::{LoadedState, PartyState, SLOT_SIZE_BYTES, StateFile};
 use super::{EventSink, RecordChanges, StorageConfig, StorageEvent, StorageStatistics};
+use crate::clock::read_wall_time;
 
 const LOG_FILE_NAME: &str = "records.log";
 /// Submitting blocks while this many commands wait for the disk.
@@ -155,10 +155,7 @@ fn derive_start_state(loaded: LoadedState, log_position: LogPosition) -> PartySt
         LoadedState::Corrupted => (PartyState::default(), true),
     };
     // The clock keeps incarnations increasing when the state file is lost together with the data.
-    let clock_ms = SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_millis();
+    let clock_ms = read_wall_time().as_millis();
     PartyState {
         incarnation: (previous.incarnation.max(log_position.incarnation) + 1).max(clock_ms as u64),
         position: previous.position.max(log_position),

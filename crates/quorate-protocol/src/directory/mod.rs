@@ -76,11 +76,14 @@ pub enum Message {
 }
 
 /// The settings of a directory. All parties of a cluster should use the same ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct DirectoryConfig {
     /// How long the inputs and the result of a job are kept after it became due.
+    #[serde(with = "humantime_serde")]
     pub retention: Duration,
     /// How often the PRSS keys are replaced; `None` keeps the first keys.
+    #[serde(with = "humantime_serde")]
     pub key_rotation_period: Option<Duration>,
 }
 

@@ -1,0 +1,85 @@
+//! The file `party.toml`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use quorate_math::SharingParameters;
+use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::engine::EngineConfig;
+use quorate_transport::membership::{ConfigError, Membership, MembershipConfig, read_toml_file};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::StorageConfig;
+
+/// The configuration of a party process. Relative paths start at the directory of the file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Where peers and clients connect.
+    pub listen_address: SocketAddr,
+    /// Where metrics and health are served, without authentication. It must be a loopback address.
+    pub metrics_address: Option<SocketAddr>,
+    /// Holds the process ID, and is locked while the process runs.
+    pub pid_file: Option<PathBuf>,
+    /// Threads for arithmetic. The default is the number of cores.
+    pub compute_thread_count: Option<NonZeroUsize>,
+    /// Threads for sockets and TLS. The default is a quarter of the cores, from 1 to 4.
+    pub io_thread_count: Option<NonZeroUsize>,
+    /// The identity key and the roster.
+    pub membership: MembershipConfig,
+    /// The disk.
+    #[serde(default)]
+    pub storage: StorageConfig,
+    /// Job execution.
+    #[serde(default)]
+    pub engine: EngineConfig,
+    /// Jobs and inputs.
+    #[serde(default)]
+    pub directory: DirectoryConfig,
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path` and the files that it names.
+    pub(crate) fn load(path: &Path) -> Result<(Self, Membership), ConfigError> {
+        let mut config: Self = read_toml_file(path)?;
+        let base_directory = path.parent().unwrap_or(path);
+        let storage = &mut config.storage;
+        for relative_path in [&mut storage.data_directory, &mut storage.state_file]
+            .into_iter()
+            .chain(&mut config.pid_file)
+        {
+            *relative_path = base_directory.join(&relative_path);
+        }
+        let membership = config.membership.load(base_directory)?;
+        if let Some(address) = config
+            .metrics_address
+            .filter(|address| !address.ip().is_loopback())
+        {
+            return Err(ConfigError::new(
+                path,
+                format!("metrics_address {address} is not a loopback address"),
+            ));
+        }
+        validate_committee_size(
+            config.engine.committee_size,
+            membership.roster.get_parameters(),
+        )
+        .map_err(|cause| ConfigError::new(path, cause))?;
+        Ok((config, membership))
+    }
+}
+
+/// Checks that a committee can form a quorum and fits the cluster.
+pub fn validate_committee_size(
+    committee_size: Option<usize>,
+    parameters: SharingParameters,
+) -> Result<(), String> {
+    let (quorum_size, party_count) = (parameters.get_quorum_size(), parameters.party_count);
+    match committee_size {
+        Some(size) if !(quorum_size..=party_count).contains(&size) => Err(format!(
+            "the committee size is {size}; expected {quorum_size} (the quorum) to {party_count} (all parties)"
+        )),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,34 @@
+//! Why a party cannot start.
+
+use std::io;
+use std::net::SocketAddr;
+
+use quorate_transport::TransportError;
+use quorate_transport::membership::ConfigError;
+
+use crate::storage::StorageError;
+
+/// Why a party cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The configuration, the roster or the key is unusable.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The disk is unusable.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// TLS or link emulation cannot be set up.
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    /// An address cannot be bound.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        /// The configured address.
+        address: SocketAddr,
+        /// The error.
+        cause: io::Error,
+    },
+    /// The operating system refused a thread, a signal handler or a limit.
+    #[error("cannot set up the process: {0}")]
+    Process(#[from] io::Error),
+}

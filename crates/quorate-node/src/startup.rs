@@ -1,0 +1,149 @@
+//! Assembles a party process from its configuration.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quorate_protocol::ids::Digest;
+use quorate_protocol::party::{Party, PartyConfig};
+use quorate_transport::PartyEndpoint;
+use quorate_transport::membership::ConfigError;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::clock::Clock;
+use crate::event::{Event, EventSender};
+use crate::event_loop::EventLoop;
+use crate::pool::PriorityPool;
+use crate::storage::Storage;
+use crate::{NodeConfig, NodeError, monitoring, process};
+
+/// A killed process may release its locks before its sockets.
+const BIND_TIMEOUT: Duration = Duration::from_secs(2);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Runs the party that the file at `config_path` configures, until SIGTERM or SIGINT.
+///
+/// It takes over the process: it installs signal handlers, and a panic on any thread aborts.
+pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
+    let (config, membership) = NodeConfig::load(config_path)?;
+    let roster = membership.roster;
+    let party = roster.get_party(membership.member).ok_or_else(|| {
+        ConfigError::new(
+            config_path,
+            "identity_file holds the key of a member that is not a bank",
+        )
+    })?;
+    process::configure_process()?;
+    let _pid_lock = config
+        .pid_file
+        .as_deref()
+        .map(process::lock_pid_file)
+        .transpose()?;
+
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(
+            config
+                .io_thread_count
+                .map_or((core_count / 4).clamp(1, 4), NonZeroUsize::get),
+        )
+        .thread_name("io")
+        .enable_all()
+        .build()?;
+    let _runtime_context = runtime.enter();
+    let (sender, receiver) = crossbeam_channel::unbounded();
+    let sender = EventSender(sender);
+    forward_shutdown_signals(&sender)?;
+
+    let owner = Digest::from_value(
+        "quorate v1 storage owner",
+        &(roster.get_fingerprint(), party),
+    );
+    let storage_sender = sender.clone();
+    let (storage, stored) = Storage::open(&config.storage, owner, move |event| {
+        storage_sender.send_event(Event::Storage(event));
+    })?;
+    tracing::info!(
+        %party,
+        version = env!("CARGO_PKG_VERSION"),
+        listen_address = %config.listen_address,
+        roster_fingerprint = %roster.get_fingerprint(),
+        incarnation = stored.incarnation,
+        disk_condition = ?stored.condition,
+        record_count = stored.records.len(),
+        blob_count = stored.blobs.len(),
+        "starting"
+    );
+
+    let transport_sender = sender.clone();
+    let endpoint = PartyEndpoint::start(
+        membership.transport,
+        bind_listener(config.listen_address)?,
+        move |event| {
+            transport_sender.send_transport_event(event);
+        },
+    )?;
+    if let Some(address) = config.metrics_address {
+        let listener = tokio::net::TcpListener::from_std(bind_listener(address)?)?;
+        tokio::spawn(monitoring::serve_monitoring(listener, sender.clone()));
+    }
+
+    let mut clock = Clock::new();
+    let party_config = PartyConfig {
+        party,
+        roster,
+        identity: membership.identity,
+        engine: config.engine,
+        directory: config.directory,
+    };
+    let mut event_loop = EventLoop {
+        party: Party::new(party_config, stored, clock.read_time(), rand::random()),
+        clock,
+        endpoint,
+        storage,
+        compute_pool: PriorityPool::new(
+            "compute",
+            config
+                .compute_thread_count
+                .map_or(core_count, NonZeroUsize::get),
+        )?,
+        sender,
+        receiver,
+        busy_time: Duration::ZERO,
+        compute_time_us: Arc::default(),
+    };
+    let _ = event_loop.run_until_shutdown();
+    drop(event_loop);
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn forward_shutdown_signals(sender: &EventSender) -> io::Result<()> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, sender) = (signal(kind)?, sender.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            sender.send_event(Event::Shutdown);
+        });
+    }
+    Ok(())
+}
+
+fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    loop {
+        match TcpListener::bind(address) {
+            Ok(listener) => {
+                listener.set_nonblocking(true)?;
+                return Ok(listener);
+            }
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                std::thread::sleep(BIND_RETRY_INTERVAL);
+            }
+            Err(cause) => return Err(NodeError::Listen { address, cause }),
+        }
+    }
+}

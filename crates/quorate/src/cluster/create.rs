@@ -1,0 +1,114 @@
+//! Writes the directory of a new cluster.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::Path;
+
+use quorate_client::{ClientConfig, Policy};
+use quorate_node::NodeConfig;
+use quorate_node::storage::StorageConfig;
+use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::engine::EngineConfig;
+use quorate_protocol::roster::Roster;
+use quorate_transport::Links;
+use quorate_transport::membership::{
+    MembershipConfig, RosterFile, create_identity_file, create_toml_file,
+};
+
+use super::{
+    CLIENT_CONFIG_FILE_NAME, ClusterError, ClusterOptions, LINKS_FILE_NAME, LocalCluster,
+    OPTIONS_FILE_NAME, PARTY_CONFIG_FILE_NAME, PID_FILE_NAME, ROSTER_FILE_NAME, WithPath, ports,
+};
+
+const IDENTITY_FILE_NAME: &str = "identity.key";
+
+impl LocalCluster {
+    /// Generates keys and configuration files in `directory`, without starting a party.
+    /// `executable` is the `quorate` binary. No existing file is overwritten.
+    pub fn create(
+        directory: &Path,
+        options: &ClusterOptions,
+        executable: &Path,
+    ) -> Result<Self, ClusterError> {
+        let (resolved, parameters) = options.resolve_defaults()?;
+        let party_count = parameters.party_count;
+        let (roster, identities) = Roster::generate(parameters, &mut rand::rng());
+        let latency = options.latency_ms.unwrap_or_default();
+        let links = options.has_emulation().then(|| {
+            let seed = resolved.seed.unwrap_or_default();
+            Links::new(
+                party_count,
+                identities.len(),
+                latency.min_ms..=latency.max_ms,
+                options.bandwidth_mbit,
+                seed,
+            )
+        });
+        let addresses = ports::allocate_addresses(2 * party_count)?;
+        let (listen_addresses, metrics_addresses) = addresses.split_at(party_count);
+
+        std::fs::create_dir_all(directory).with_path(directory)?;
+        if let Some(links) = &links {
+            links.write_file(&directory.join(LINKS_FILE_NAME))?;
+        }
+        let names = roster
+            .get_members()
+            .iter()
+            .map(|member| member.name.clone());
+        let roster_file = RosterFile {
+            addresses: names
+                .zip(listen_addresses.iter().map(ToString::to_string))
+                .collect(),
+            roster: roster.clone(),
+        };
+        create_toml_file(&directory.join(ROSTER_FILE_NAME), &roster_file)?;
+
+        let membership = MembershipConfig {
+            identity_file: IDENTITY_FILE_NAME.into(),
+            roster_file: Path::new("..").join(ROSTER_FILE_NAME),
+            links_file: links.map(|_| Path::new("..").join(LINKS_FILE_NAME)),
+            address_overrides: BTreeMap::new(),
+        };
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        for (index, (member, identity)) in roster.get_members().iter().zip(&identities).enumerate()
+        {
+            let member_directory = directory.join(&member.name);
+            std::fs::create_dir_all(&member_directory).with_path(&member_directory)?;
+            create_identity_file(&member_directory.join(IDENTITY_FILE_NAME), identity)?;
+            let client_config = ClientConfig {
+                membership: membership.clone(),
+                policy: Policy::default(),
+            };
+            create_toml_file(
+                &member_directory.join(CLIENT_CONFIG_FILE_NAME),
+                &client_config,
+            )?;
+            if index < party_count {
+                let party_config = NodeConfig {
+                    listen_address: listen_addresses[index],
+                    metrics_address: Some(metrics_addresses[index]),
+                    pid_file: Some(PID_FILE_NAME.into()),
+                    // The parties share the cores, and are rarely all busy at once.
+                    compute_thread_count: NonZeroUsize::new(
+                        (2 * core_count / party_count).clamp(2, core_count.max(2)),
+                    ),
+                    io_thread_count: NonZeroUsize::new((core_count / party_count).clamp(1, 4)),
+                    membership: membership.clone(),
+                    storage: StorageConfig::default(),
+                    engine: EngineConfig {
+                        committee_size: options.committee_size,
+                        ..EngineConfig::default()
+                    },
+                    directory: DirectoryConfig::default(),
+                };
+                create_toml_file(
+                    &member_directory.join(PARTY_CONFIG_FILE_NAME),
+                    &party_config,
+                )?;
+            }
+        }
+        // Written last, because it marks the directory as a complete cluster.
+        create_toml_file(&directory.join(OPTIONS_FILE_NAME), &resolved)?;
+        Self::open(directory, executable)
+    }
+}

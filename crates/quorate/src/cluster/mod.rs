@@ -1,0 +1,185 @@
+//! A cluster of party processes on this machine, kept in one directory.
+//!
+//! All methods block, and may be called from several threads for different parties.
+
+mod create;
+mod error;
+mod monitoring;
+mod options;
+mod ports;
+mod signals;
+mod start;
+mod temporary;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use quorate_node::NodeConfig;
+use quorate_protocol::ids::{MemberId, PartyId, PartySet};
+use quorate_protocol::roster::Roster;
+use quorate_transport::membership::{RosterFile, read_toml_file};
+pub use quorate_transport::{LinkChange, LinkSelection, Links};
+
+pub use error::ClusterError;
+use error::WithPath;
+pub use monitoring::Metrics;
+pub use options::{ClusterOptions, LatencyRange};
+pub use start::DEFAULT_START_TIMEOUT;
+pub use temporary::TemporaryCluster;
+
+const OPTIONS_FILE_NAME: &str = "cluster.toml";
+const ROSTER_FILE_NAME: &str = "roster.toml";
+const LINKS_FILE_NAME: &str = "links.json";
+const PARTY_CONFIG_FILE_NAME: &str = "party.toml";
+const CLIENT_CONFIG_FILE_NAME: &str = "client.toml";
+const PID_FILE_NAME: &str = "party.pid";
+const LOG_FILE_NAME: &str = "party.log";
+
+/// The directory of a local cluster. Dropping it leaves the parties running.
+#[derive(Clone, Debug)]
+pub struct LocalCluster {
+    directory: PathBuf,
+    executable: PathBuf,
+    options: ClusterOptions,
+    roster: Roster,
+    /// Whether the parties that this process starts exit with it.
+    is_attached: bool,
+}
+
+impl LocalCluster {
+    /// Opens the cluster in `directory`. `executable` is the `quorate` binary that runs its parties.
+    pub fn open(directory: &Path, executable: &Path) -> Result<Self, ClusterError> {
+        if !Self::exists(directory) {
+            return Err(ClusterError::Usage(format!(
+                "{} is not a cluster directory: it has no {OPTIONS_FILE_NAME}",
+                directory.display()
+            )));
+        }
+        Ok(Self {
+            directory: std::path::absolute(directory).with_path(directory)?,
+            executable: executable.to_owned(),
+            options: read_toml_file(&directory.join(OPTIONS_FILE_NAME))?,
+            roster: read_toml_file::<RosterFile>(&directory.join(ROSTER_FILE_NAME))?.roster,
+            is_attached: false,
+        })
+    }
+
+    /// Returns whether `directory` holds a cluster.
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(OPTIONS_FILE_NAME).exists()
+    }
+
+    /// Returns the directory of the cluster.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the options of the cluster, with the defaults of the party count, the threshold, the
+    /// committee size and the seed filled in.
+    pub fn get_options(&self) -> &ClusterOptions {
+        &self.options
+    }
+
+    /// Returns the organizations: the banks, then the risk desk.
+    pub fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Returns all parties.
+    pub fn get_parties(&self) -> PartySet {
+        self.roster.get_parties()
+    }
+
+    /// Returns the party with the one-based `number`.
+    pub fn find_party(&self, number: usize) -> Result<PartyId, ClusterError> {
+        let party_count = self.get_parties().len();
+        self.get_parties()
+            .iter()
+            .find(|party| party.to_index() + 1 == number)
+            .ok_or_else(|| {
+                ClusterError::Usage(format!(
+                    "there is no party {number}; the parties are numbered 1 to {party_count}"
+                ))
+            })
+    }
+
+    /// Returns the member that creates jobs and receives their results.
+    pub fn get_risk_desk(&self) -> MemberId {
+        MemberId(self.get_parties().len() as u16)
+    }
+
+    /// Returns the path of `client.toml` of a bank or the risk desk.
+    pub fn get_client_config_path(&self, member: impl Into<MemberId>) -> PathBuf {
+        self.get_member_directory(member)
+            .join(CLIENT_CONFIG_FILE_NAME)
+    }
+
+    /// Returns the path of `party.toml`.
+    pub fn get_party_config_path(&self, party: PartyId) -> PathBuf {
+        self.get_member_directory(party)
+            .join(PARTY_CONFIG_FILE_NAME)
+    }
+
+    /// Returns the path of `party.log`.
+    pub fn get_log_path(&self, party: PartyId) -> PathBuf {
+        self.get_member_directory(party).join(LOG_FILE_NAME)
+    }
+
+    /// Returns the path of `data/`.
+    pub fn get_data_directory(&self, party: PartyId) -> PathBuf {
+        self.get_member_directory(party).join("data")
+    }
+
+    /// Returns the path of the emulated link conditions, if the cluster has emulation.
+    pub fn get_links_path(&self) -> Option<PathBuf> {
+        self.options
+            .has_emulation()
+            .then(|| self.directory.join(LINKS_FILE_NAME))
+    }
+
+    /// Changes emulated links, with immediate effect on running parties and clients.
+    pub fn change_links(
+        &self,
+        selection: LinkSelection,
+        change: LinkChange,
+    ) -> Result<(), ClusterError> {
+        let path = self.get_links_path().ok_or(ClusterError::NoEmulation)?;
+        Ok(Links::change_file(&path, selection, change)?)
+    }
+
+    /// Edits `party.toml`, which takes effect at the next start of `party`.
+    pub fn change_party_config(
+        &self,
+        party: PartyId,
+        change: impl FnOnce(&mut NodeConfig),
+    ) -> Result<(), ClusterError> {
+        let path = self.get_party_config_path(party);
+        let mut config = read_toml_file(&path)?;
+        change(&mut config);
+        let text = toml::to_string(&config).map_err(std::io::Error::other);
+        text.and_then(|text| std::fs::write(&path, text))
+            .with_path(&path)
+    }
+
+    /// Kills `party` and deletes its data directory, which is a lost disk.
+    pub fn wipe_party(&self, party: PartyId) -> Result<(), ClusterError> {
+        self.kill_party(party)?;
+        let path = self.get_data_directory(party);
+        match std::fs::remove_dir_all(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => result.with_path(&path),
+        }
+    }
+
+    fn get_member_directory(&self, member: impl Into<MemberId>) -> PathBuf {
+        self.directory
+            .join(&self.roster.get_members()[usize::from(member.into().0)].name)
+    }
+
+    fn get_metrics_address(&self, party: PartyId) -> Result<SocketAddr, ClusterError> {
+        let config: NodeConfig = read_toml_file(&self.get_party_config_path(party))?;
+        config.metrics_address.ok_or_else(|| {
+            ClusterError::Usage(format!("{PARTY_CONFIG_FILE_NAME} of {party} has no metrics_address, which a local cluster needs"))
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! Loopback ports that stay free while their party is stopped.
+//!
+//! The ports lie below the ephemeral range, so no outgoing connection takes one. A cursor in a shared
+//! file hands them out in rotation, so clusters that start together or later get different ones.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+
+use super::ClusterError;
+
+const FIRST_PORT: u16 = 10_000;
+/// Linux starts its ephemeral range at 32,768, and other systems above that.
+const PORT_COUNT: u16 = 22_000;
+
+/// Returns `count` loopback addresses that nothing listens on.
+pub(super) fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError> {
+    // Without the cursor, a random start still makes a collision unlikely.
+    let cursor_file = lock_cursor_file().ok();
+    let mut cursor: [u8; 2] = rand::random();
+    if let Some(file) = &cursor_file {
+        let _ = file.read_exact_at(&mut cursor, 0);
+    }
+    let start = u16::from_le_bytes(cursor) % PORT_COUNT;
+    let addresses: Vec<_> = (1..=PORT_COUNT)
+        .map(|step| {
+            SocketAddr::from((
+                Ipv4Addr::LOCALHOST,
+                FIRST_PORT + (start + step) % PORT_COUNT,
+            ))
+        })
+        .filter(|address| TcpListener::bind(address).is_ok())
+        .take(count)
+        .collect();
+    if let (Some(file), Some(last)) = (&cursor_file, addresses.last()) {
+        let _ = file.write_all_at(&(last.port() - FIRST_PORT).to_le_bytes(), 0);
+    }
+    if addresses.len() < count {
+        return Err(ClusterError::NoFreePorts(count));
+    }
+    Ok(addresses)
+}
+
+fn lock_cursor_file() -> io::Result<File> {
+    let user_id = rustix::process::geteuid().as_raw();
+    let file = OpenOptions::new()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32)
+        .open(std::env::temp_dir().join(format!("quorate-port-cursor-{user_id}")))?;
+    if file.metadata()?.uid() != user_id {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    file.lock()?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn concurrent_allocations_are_disjoint_although_nothing_listens() {
+        let threads: Vec<_> = (0..20)
+            .map(|_| std::thread::spawn(|| allocate_addresses(26).unwrap()))
+            .collect();
+        let addresses: BTreeSet<_> = threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect();
+        assert_eq!(addresses.len(), 20 * 26);
+    }
+}

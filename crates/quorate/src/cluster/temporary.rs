@@ -1,0 +1,48 @@
+//! A cluster that does not outlive its owner.
+
+use std::ops::Deref;
+use std::path::Path;
+
+use tempfile::TempDir;
+
+use super::{ClusterError, ClusterOptions, LocalCluster, WithPath};
+
+/// A cluster in a temporary directory. Dropping it kills the parties and deletes the directory.
+///
+/// The parties also exit if this process is killed.
+#[derive(Debug)]
+pub struct TemporaryCluster {
+    cluster: LocalCluster,
+    _directory: TempDir,
+}
+
+impl TemporaryCluster {
+    /// Creates the cluster as [`LocalCluster::create`] does, without starting a party.
+    pub fn create(options: &ClusterOptions, executable: &Path) -> Result<Self, ClusterError> {
+        let directory = TempDir::with_prefix("quorate-").with_path(&std::env::temp_dir())?;
+        let cluster = LocalCluster::create(directory.path(), options, executable)?;
+        Ok(Self {
+            cluster: LocalCluster {
+                is_attached: true,
+                ..cluster
+            },
+            _directory: directory,
+        })
+    }
+}
+
+impl Deref for TemporaryCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl Drop for TemporaryCluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.cluster.kill_parties(self.cluster.get_parties()) {
+            tracing::warn!(%error, "cannot stop the temporary cluster");
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Results go to standard output; progress, errors and logs go to standard error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+/// Prints a result, with one final newline. A reader that has closed the pipe is not an error.
+pub fn print_result(text: &str) -> io::Result<()> {
+    match writeln!(
+        io::stdout().lock(),
+        "{}",
+        text.strip_suffix('\n').unwrap_or(text)
+    ) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result,
+    }
+}
+
+/// Prints a line of progress. A failure to do so does not affect the command.
+pub fn print_progress(line: impl Display) {
+    let _ = writeln!(io::stderr().lock(), "{line}");
+}
+
+/// Logs JSON lines, filtered by `QUORATE_LOG`. By default only a party logs.
+pub fn initialize_logging(is_party: bool) {
+    let default_level = if is_party {
+        LevelFilter::INFO
+    } else {
+        LevelFilter::OFF
+    };
+    let filter = EnvFilter::builder()
+        .with_env_var("QUORATE_LOG")
+        .with_default_directive(default_level.into());
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_env_filter(filter.from_env_lossy())
+        .with_writer(io::stderr)
+        // Reporting a failed write to standard error would panic, and end a party on a full disk.
+        .log_internal_errors(false)
+        .init();
+}

@@ -1,0 +1,178 @@
+//! Lost, restored, corrupted and full disks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::command::wait_until;
+use crate::harness::{RISK_DESK, TestCluster, to_party};
+
+/// Returns the files below `directory`, skipping those that a running party renames meanwhile.
+fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let paths = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| match path.is_dir() {
+            true => read_files(&path),
+            false => Vec::from_iter(fs::read(&path).ok().map(|content| (path, content))),
+        })
+        .collect()
+}
+
+fn corrupt_files(directory: &Path) {
+    for (path, mut content) in read_files(directory) {
+        let offset = content.iter().rposition(|&byte| byte != 0).unwrap() / 2;
+        content[offset] ^= 1;
+        fs::write(path, content).unwrap();
+    }
+}
+
+fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
+    cluster.wait_until_recovered(bank);
+    let list_content = |bank| {
+        let entries =
+            fs::read_dir(cluster.get_data_directory(to_party(bank)).join("content")).unwrap();
+        entries
+            .map(|entry| entry.unwrap().file_name())
+            .collect::<std::collections::BTreeSet<_>>()
+    };
+    wait_until("the inputs are repaired", || {
+        list_content(bank).is_superset(&list_content(source_bank))
+    });
+}
+
+#[test]
+fn every_party_in_turn_loses_its_disk_during_one_job() {
+    let cluster = TestCluster::start("--latency-ms 1");
+    let job = cluster.create_generated_job("report", 2000, "");
+    job.submit_inputs(1..=10);
+    for bank in 1..=11 {
+        cluster
+            .run(&format!(
+                "cluster link cluster --party {bank} --latency-ms 500"
+            ))
+            .expect_success();
+    }
+    job.submit_inputs([11]);
+    for banks in [&[1, 2, 3][..], &[4, 5, 6], &[7, 8, 9], &[10, 11]] {
+        assert_ne!(job.get_status()["state"], "finished");
+        for &bank in banks {
+            cluster.wipe_party(to_party(bank)).unwrap();
+        }
+        cluster.start_banks(banks.iter().copied());
+        if banks[0] < 10 {
+            banks
+                .iter()
+                .for_each(|&bank| wait_until_repaired(&cluster, bank, 11));
+        }
+    }
+    job.verify_complete_result();
+    assert!(job.get_status()["handoff_count"].as_u64() > Some(0));
+}
+
+#[test]
+fn inputs_saved_at_seven_parties_survive_three_lost_disks() {
+    let cluster = TestCluster::start("");
+    cluster.kill_banks(8..=11);
+    let job = cluster.create_generated_job("report", 2000, "");
+    job.submit_inputs(1..=10);
+    for bank in 1..=3 {
+        cluster.wipe_party(to_party(bank)).unwrap();
+    }
+    cluster.run("cluster up cluster").expect_success();
+    job.submit_inputs([11]).verify_complete_result();
+}
+
+#[test]
+fn inputs_saved_at_seven_parties_are_used_when_four_of_them_are_replaced_by_the_others() {
+    let cluster = TestCluster::start("");
+    cluster.kill_banks(8..=11);
+    let job = cluster.create_generated_job("report", 2000, "");
+    job.submit_inputs(1..=10);
+    cluster.kill_banks(1..=4);
+    cluster.start_banks(8..=11);
+    job.submit_inputs([11]).verify_complete_result();
+}
+
+#[test]
+fn a_restored_backup_is_detected_and_catches_up() {
+    let cluster = TestCluster::start("--parties 4");
+    cluster.kill_banks([4]);
+    let job = cluster.create_generated_job("report", 500, "");
+    let backup = read_files(&cluster.get_data_directory(to_party(1)));
+    job.submit_inputs([1, 2]);
+    cluster.wipe_party(to_party(1)).unwrap();
+    for (path, content) in backup {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+    cluster.start_banks([1, 4]);
+    cluster.wait_until_recovered(1);
+    assert!(
+        cluster
+            .read_log_tail(to_party(1), usize::MAX)
+            .contains("Damaged")
+    );
+    cluster.kill_banks([2]);
+    cluster
+        .run_as("bank-01", "input submit report report/bank-02.csv")
+        .expect_error(1, "--replace");
+    job.submit_inputs([3, 4]).verify_complete_result();
+}
+
+#[test]
+fn corrupted_files_at_three_of_exactly_seven_parties_do_not_change_results() {
+    let cluster = TestCluster::start("");
+    let finished_job = cluster.create_generated_job("finished", 1000, "");
+    finished_job.submit_all_inputs().verify_complete_result();
+    let open_job = cluster.create_generated_job("open", 1000, "");
+    open_job.submit_inputs(1..=10);
+    cluster.kill_banks(1..=3);
+    corrupt_files(&cluster.get_data_directory(to_party(1)));
+    corrupt_files(&cluster.get_data_directory(to_party(2)).join("content"));
+    corrupt_files(&cluster.get_data_directory(to_party(3)).join("checkpoints"));
+    cluster.start_banks(1..=3);
+    cluster.wait_until_recovered(1);
+
+    cluster.kill_banks(8..=11);
+    open_job.submit_inputs([11]).verify_complete_result();
+    finished_job.verify_complete_result();
+    assert!(cluster.get_metric(2, "corrupted_blobs_total") > 0.0);
+}
+
+#[test]
+fn a_full_disk_refuses_inputs_clearly_and_loses_nothing() {
+    let cluster = TestCluster::start("--parties 4");
+    let finished_job = cluster.create_generated_job("finished", 500, "");
+    finished_job.submit_all_inputs().verify_complete_result();
+    let open_job = cluster.create_generated_job("open", 500, "");
+    open_job.submit_inputs([1, 2]);
+    (1..=4).for_each(|bank| wait_until_repaired(&cluster, bank, bank % 4 + 1));
+    let restart_with_quota = |bank, quota_bytes| {
+        cluster.kill_banks([bank]);
+        cluster
+            .change_party_config(to_party(bank), |config| {
+                config.storage.quota_bytes = quota_bytes
+            })
+            .unwrap();
+        cluster.start_banks([bank]);
+    };
+
+    restart_with_quota(1, Some(0));
+    cluster
+        .create_generated_job("one-full", 500, "")
+        .submit_all_inputs()
+        .verify_complete_result();
+    restart_with_quota(2, Some(0));
+    open_job.submit_input(3, "").expect_error(1, "full");
+    cluster
+        .run_as(
+            RISK_DESK,
+            "job create other --counterparties open/counterparties.csv --top 7",
+        )
+        .expect_error(1, "full");
+    finished_job.verify_complete_result();
+
+    restart_with_quota(1, None);
+    open_job.submit_inputs([3, 4]).verify_complete_result();
+}

@@ -1,0 +1,165 @@
+//! Jobs finish correctly while parties are killed, frozen or cut off.
+//!
+//! The link latency sets a lower bound on the job time, so that a fault hits a running job.
+
+use serde_json::Value;
+
+use crate::harness::{RISK_DESK, TestCluster, to_party};
+
+/// A status request takes about 4 hops, and a job at least 20.
+const SLOW_LINKS: &str = "--latency-ms 150";
+
+fn get_committee(status: &Value) -> Vec<usize> {
+    let names = status["committee"].as_array().unwrap().iter();
+    names
+        .map(|name| {
+            name.as_str()
+                .unwrap()
+                .strip_prefix("bank-")
+                .unwrap()
+                .parse()
+                .unwrap()
+        })
+        .collect()
+}
+
+#[test]
+fn four_parties_killed_or_frozen_before_the_job() {
+    let cluster = TestCluster::start("");
+    cluster.kill_banks([1, 2, 3, 4]);
+    cluster
+        .create_generated_job("killed", 2000, "")
+        .submit_all_inputs()
+        .verify_complete_result();
+    cluster.start_banks([1, 2, 3, 4]);
+    for bank in [5, 7, 9, 11] {
+        cluster.freeze_party(to_party(bank)).unwrap();
+    }
+    cluster
+        .create_generated_job("frozen", 2000, "")
+        .submit_all_inputs()
+        .verify_complete_result();
+}
+
+#[test]
+fn four_parties_killed_during_the_job() {
+    let cluster = TestCluster::start(SLOW_LINKS);
+    let job = cluster.create_generated_job("report", 2000, "");
+    job.submit_all_inputs().wait_for_layer(2);
+    cluster.kill_banks([1, 4, 6, 11]);
+    job.verify_complete_result();
+}
+
+#[test]
+fn four_parties_frozen_during_the_job() {
+    let cluster = TestCluster::start(SLOW_LINKS);
+    let job = cluster.create_generated_job("report", 2000, "");
+    job.submit_all_inputs().wait_for_layer(2);
+    for bank in [2, 3, 8, 9] {
+        cluster.freeze_party(to_party(bank)).unwrap();
+    }
+    job.verify_complete_result();
+
+    for bank in [2, 3, 8, 9] {
+        cluster.thaw_party(to_party(bank)).unwrap();
+    }
+    cluster.kill_banks([1, 4, 5, 6]);
+    job.verify_complete_result();
+}
+
+#[test]
+fn a_bank_and_its_party_are_absent_past_the_deadline() {
+    let cluster = TestCluster::start("");
+    cluster.kill_banks([3]);
+    let job = cluster.create_generated_job("report", 500, "--deadline 20s");
+    let banks = (1..=11).filter(|&bank| bank != 3);
+    job.submit_inputs(banks.clone()).verify_result(banks);
+    job.submit_input(3, "").expect_error(1, "closed");
+}
+
+#[test]
+fn a_standby_replaces_a_dead_or_frozen_committee_member() {
+    let cluster = TestCluster::start(&format!("--committee-size 7 {SLOW_LINKS}"));
+    let job = cluster.create_generated_job("report", 2000, "");
+    let committee = get_committee(&job.submit_all_inputs().wait_for_layer(2));
+    assert_eq!(committee.len(), 7);
+    cluster.kill_banks([committee[0]]);
+    cluster.freeze_party(to_party(committee[1])).unwrap();
+    job.verify_complete_result();
+    let status = job.get_status();
+    assert!(status["handoff_count"].as_u64() >= Some(2), "{status}");
+}
+
+#[test]
+fn a_job_pauses_below_quorum_and_resumes_with_another_quorum_after_all_parties_died() {
+    let cluster = TestCluster::start(SLOW_LINKS);
+    cluster.kill_banks(8..=11);
+    let job = cluster.create_generated_job("report", 2000, "");
+    job.submit_all_inputs();
+    let status = job.wait_for_status("a layer is committed", |status| {
+        status["committed_layer"].as_u64() > Some(0)
+    });
+    cluster.kill_banks([7]);
+    job.wait_for_status("the job pauses", |status| status["state"] == "paused");
+    cluster
+        .run_as(RISK_DESK, "job result report --wait --timeout 2s")
+        .expect_error(3, "");
+
+    cluster.kill_banks(1..=6);
+    cluster.start_banks(5..=11);
+    let resumed = job.wait_for_status("the job resumes", |status| status["state"] != "paused");
+    assert!(
+        resumed["layer"].as_u64() >= status["committed_layer"].as_u64(),
+        "{status} then {resumed}"
+    );
+    job.verify_complete_result();
+}
+
+#[test]
+fn a_quorum_with_a_cut_and_a_one_way_link_makes_progress() {
+    let cluster = TestCluster::start("--latency-ms 5-20");
+    cluster.kill_banks(8..=11);
+    cluster
+        .run("cluster link cluster --party 1 --peer 2 --cut")
+        .expect_success();
+    cluster
+        .run("cluster link cluster --party 3 --peer 4 --one-way --cut")
+        .expect_success();
+    cluster
+        .create_generated_job("report", 2000, "")
+        .submit_inputs(5..=11)
+        .submit_inputs(1..=4)
+        .verify_complete_result();
+}
+
+#[test]
+fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
+    let cluster = TestCluster::start(SLOW_LINKS);
+    let job = cluster.create_generated_job("report", 2000, "");
+    job.submit_all_inputs().wait_for_layer(2);
+    for (bank, change) in [
+        (1, "--cut"),
+        (2, "--one-way --cut"),
+        (3, "--bandwidth-mbit 0.1"),
+        (4, "--latency-ms 5000"),
+    ] {
+        cluster
+            .run(&format!("cluster link cluster --party {bank} {change}"))
+            .expect_success();
+    }
+    job.verify_complete_result();
+    cluster
+        .run_as(
+            "bank-01",
+            "job create other --counterparties report/counterparties.csv --timeout 2s",
+        )
+        .expect_error(3, "");
+
+    for bank in 1..=4 {
+        cluster
+            .run(&format!("cluster link cluster --party {bank} --heal"))
+            .expect_success();
+    }
+    cluster.kill_banks(8..=11);
+    job.verify_complete_result();
+}

@@ -1,0 +1,160 @@
+//! `demo`, the `cluster` commands and `party run`.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use quorate::cluster::LocalCluster;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::command::{build_command, get_executable, run_quorate, wait_until};
+use crate::harness::{ClusterPermit, TestCluster, to_parties, to_party};
+
+#[test]
+fn the_demo_checks_its_result() {
+    let _permit = ClusterPermit::acquire();
+    let outcome = run_quorate(
+        &std::env::temp_dir(),
+        "demo --parties 4 --counterparties 1000",
+    )
+    .expect_success();
+    assert!(outcome.stdout.contains("all 200 rows"), "{outcome:?}");
+}
+
+#[test]
+fn an_interrupted_or_killed_demo_leaves_no_party_running() {
+    let _permit = ClusterPermit::acquire();
+    for signal in [Signal::INT, Signal::KILL] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = build_command(directory.path(), "demo --parties 3");
+        let mut demo = command
+            .env("TMPDIR", directory.path())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(demo.stderr.take().unwrap()).lines();
+        lines
+            .find(|line| line.as_ref().unwrap().starts_with("Submitting"))
+            .unwrap()
+            .unwrap();
+        let mut paths = std::fs::read_dir(directory.path())
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        let cluster =
+            LocalCluster::open(&paths.find(|path| path.is_dir()).unwrap(), get_executable())
+                .unwrap();
+        let pid_file =
+            std::fs::File::open(cluster.get_directory().join("bank-01/party.pid")).unwrap();
+        assert!(pid_file.try_lock().is_err());
+
+        kill_process(Pid::from_child(&demo), signal).unwrap();
+        assert!(!demo.wait().unwrap().success());
+        wait_until("the party has exited", || pid_file.try_lock().is_ok());
+        assert_eq!(cluster.get_directory().exists(), signal == Signal::KILL);
+    }
+}
+
+#[test]
+fn invalid_cluster_options_are_refused_with_their_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    for (options, cause) in [
+        ("--parties 2", "3 to 100"),
+        ("--threshold 2", "intersect"),
+        ("--threshold 6", "2t+1"),
+        ("--committee-size 6", "quorum"),
+        ("--committee-size 12", "all parties"),
+        ("--latency-ms 150-20", "ascending"),
+        ("--bandwidth-mbit 0", "bandwidth"),
+    ] {
+        run_quorate(directory.path(), &format!("cluster up cluster {options}"))
+            .expect_error(2, cause);
+        assert!(!directory.path().join("cluster/roster.toml").exists());
+    }
+    run_quorate(directory.path(), "cluster down cluster").expect_error(2, "not a cluster");
+}
+
+#[test]
+fn up_restarts_only_stopped_parties_and_down_also_ends_frozen_ones() {
+    let cluster = TestCluster::start("--parties 4");
+    let job = cluster.create_generated_job("report", 300, "");
+    job.submit_inputs([1, 2]);
+    let process_id = cluster.find_process_id(to_party(1)).unwrap();
+    cluster.kill_banks([2, 3]);
+    cluster
+        .run("cluster up cluster --parties 5")
+        .expect_error(2, "differs");
+    cluster
+        .run("cluster up cluster --parties 4")
+        .expect_success();
+    cluster.start_banks([1]);
+    assert_eq!(cluster.find_process_id(to_party(1)).unwrap(), process_id);
+    assert_eq!(
+        cluster.find_running_parties(cluster.get_parties()).unwrap(),
+        cluster.get_parties()
+    );
+    cluster
+        .run("cluster start cluster --party 5")
+        .expect_error(2, "1 to 4");
+    cluster
+        .run("cluster link cluster --party 1 --cut")
+        .expect_error(2, "--latency-ms");
+
+    cluster.freeze_party(to_party(4)).unwrap();
+    cluster.run("cluster down cluster").expect_success();
+    assert!(
+        cluster
+            .find_running_parties(cluster.get_parties())
+            .unwrap()
+            .is_empty()
+    );
+    assert!(
+        cluster
+            .read_log_tail(to_party(4), 20)
+            .contains("\"stopped\"")
+    );
+
+    cluster.start_banks([1]);
+    assert_eq!(
+        cluster.find_running_parties(cluster.get_parties()).unwrap(),
+        to_parties([1])
+    );
+    cluster.run("cluster up cluster").expect_success();
+    job.submit_inputs([3, 4]).verify_complete_result();
+}
+
+#[test]
+fn down_does_not_signal_a_process_that_reuses_a_stale_pid() {
+    let cluster = TestCluster::start("--parties 3");
+    cluster.kill_banks([1]);
+    let mut bystander = std::process::Command::new("cat")
+        .stdin(Stdio::piped())
+        .spawn()
+        .unwrap();
+    cluster.write_file(
+        "cluster/bank-01/party.pid",
+        &format!("{}\n", bystander.id()),
+    );
+    cluster.run("cluster down cluster").expect_success();
+    assert!(bystander.wait().unwrap().success());
+}
+
+#[test]
+fn a_party_refuses_a_second_process_and_another_partys_data() {
+    let cluster = TestCluster::start("--parties 3");
+    cluster
+        .run("party run --config cluster/bank-01/party.toml")
+        .expect_error(1, "another process");
+    cluster
+        .run("party run --config cluster/bank-01/client.toml")
+        .expect_error(2, "client.toml");
+    cluster.wipe_party(to_party(1)).unwrap();
+    cluster.kill_banks([2]);
+    let working_directory = cluster.get_working_directory();
+    std::fs::rename(
+        working_directory.join("cluster/bank-02/data"),
+        cluster.get_data_directory(to_party(1)),
+    )
+    .unwrap();
+    cluster
+        .run("cluster start cluster --party 1")
+        .expect_error(1, "another party");
+}

@@ -1,0 +1,12 @@
+//! Tests that drive real party processes through the `quorate` binary.
+
+// The helpers are test code too, but `allow-unwrap-in-tests` covers only `#[test]` functions.
+#![allow(clippy::unwrap_used)]
+
+mod command;
+mod commands;
+mod disks;
+mod faults;
+mod harness;
+mod lifecycle;
+mod results;
