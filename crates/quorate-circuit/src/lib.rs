@@ -8,6 +8,8 @@ mod compiler;
 pub mod gadgets;
 mod program;
 pub mod report;
+#[cfg(test)]
+mod testing;
 
 pub use cleartext::evaluate_cleartext;
 pub use compiler::Builder;

@@ -9,5 +9,7 @@ mod fusion;
 mod graph;
 mod lowering;
 mod pruning;
+#[cfg(test)]
+mod tests;
 
 pub use builder::Builder;

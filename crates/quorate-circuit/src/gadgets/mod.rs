@@ -5,6 +5,8 @@
 mod adder;
 mod carry;
 mod comparator;
+#[cfg(test)]
+mod tests;
 
 pub use adder::{divide_by_constant, sum_columns};
 pub use comparator::{combine_digit_orders, compare_greater};

@@ -76,8 +76,8 @@ mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
-    use super::super::tuning::FilterPlan;
     use super::*;
+    use crate::report::tuning::FilterPlan;
 
     /// Returns the costs of `run_count` random runs with 11 banks, by ascending round count.
     fn simulate_runs(

@@ -82,3 +82,104 @@ fn encode_shuffle(layout: &ShuffleLayout, rng: &mut impl CryptoRng) -> Zeroizing
     }
     part
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use quorate_math::Field;
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::report::keys::KeyTable;
+    use crate::report::layout::SHUFFLE_PART;
+    use crate::report::layout::SampleLayout;
+    use crate::report::shuffle::Shuffle;
+    use crate::report::tuning::FilterPlan;
+    use crate::stage::{InputId, NodeId};
+    use crate::testing::evaluate_value;
+    use crate::{Builder, InputKind};
+
+    /// Evaluates `build` on fresh parts of banks 0 and 1, of which only `honest_bank` changes, and
+    /// asserts that the outcomes are `outcome_count` different ones with equal frequencies.
+    fn assert_uniform(
+        layout: &ShuffleLayout,
+        outcome_count: usize,
+        build: impl Fn(&mut Builder) -> NodeId,
+    ) {
+        for honest_bank in 0..2 {
+            let mut rng = ChaCha8Rng::seed_from_u64(1);
+            let mut parts = [(); 2].map(|()| encode_shuffle(layout, &mut rng));
+            let mut counts = BTreeMap::new();
+            for _ in 0..100 * outcome_count {
+                parts[honest_bank] = encode_shuffle(layout, &mut rng);
+                let inputs = [0, 1].map(|bank| {
+                    (
+                        InputId {
+                            bank,
+                            part: SHUFFLE_PART,
+                        },
+                        InputKind::Bits,
+                        &parts[bank][..],
+                    )
+                });
+                let mut builder = Builder::new(Field::Binary);
+                let value = build(&mut builder);
+                *counts
+                    .entry(evaluate_value(builder, value, &inputs).0)
+                    .or_insert(0) += 1;
+            }
+            assert_eq!(counts.len(), outcome_count);
+            // The bounds are four standard deviations from the mean.
+            assert!(
+                counts.values().all(|count| (60..140).contains(count)),
+                "{counts:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn one_honest_bank_makes_the_shuffle_uniform() {
+        let parameters = ReportParameters {
+            shuffle_stage_count: Some(3),
+            ..ReportParameters::new(4, 1)
+        };
+        let layout = Layout::new(&parameters).shuffle.unwrap();
+        let shuffle = Shuffle {
+            layout: &layout,
+            banks: &[0, 1],
+            key_size_bytes: 1,
+        };
+        assert_uniform(&layout, 24, |builder| {
+            let keys = builder.create_literal(vec![2, 3, 4, 5].into());
+            shuffle.apply_layers(builder, keys, 0..shuffle.get_layer_count())
+        });
+    }
+
+    #[test]
+    fn one_honest_bank_makes_each_draw_uniform() {
+        let mut layout = Layout::new(&ReportParameters::new(2, 1)).shuffle.unwrap();
+        let plan = FilterPlan {
+            sample_size: 1,
+            pivot_rank: 1,
+        };
+        let sample = SampleLayout {
+            plan,
+            radices: [3, 3, 2],
+            offsets: [128, 256, 384],
+        };
+        (layout.sample, layout.bit_count) = (Some(sample.clone()), 512);
+        // One of the 18 indices is past the last row.
+        let table = KeyTable {
+            row_count: 17,
+            block_size: 1,
+            key_bit_count: 8,
+        };
+        assert_uniform(&layout, 18, |builder| {
+            let keys = builder.create_literal((1..=17).collect());
+            let selectors = sample.compute_selectors(builder, &[0, 1]);
+            sample.draw_keys(builder, keys, &table, selectors)
+        });
+    }
+}

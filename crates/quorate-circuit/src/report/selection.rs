@@ -184,3 +184,57 @@ fn read_bits(packed: &[u8], bit_count: usize) -> Option<impl Iterator<Item = boo
     let bits = (0..bit_count).map(|index| packed[index / 8] >> (index % 8) & 1 == 1);
     (packed.len() == bit_count.div_ceil(8)).then_some(bits)
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn every_sample_selects_the_greatest_rows() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..300 {
+            let row_count = 1 + (rng.random_range(0..5_000) >> rng.random_range(0..8));
+            let (top_count, is_sorted) = (rng.random_range(1..=row_count), rng.random());
+            let mut keys = Vec::from_iter(1..=row_count as u32);
+            keys.shuffle(&mut rng);
+            // Samples from the greatest keys alone exhaust the filters.
+            let lowest_key = rng.random_range(0..=row_count as u32);
+            let sample: Vec<u32> = (0..16)
+                .map(|_| rng.random_range(lowest_key..=row_count as u32))
+                .collect();
+            let sample_results =
+                Query::Partitions(Partitions::list_all_pairs(16)).evaluate_cleartext(&sample, &[]);
+            let mut selection = Selection::new(row_count, top_count, is_sorted);
+            selection
+                .apply_sample(
+                    FilterPlan {
+                        sample_size: 16,
+                        pivot_rank: 2,
+                    },
+                    &sample_results,
+                )
+                .unwrap();
+            while !selection.is_finished() {
+                let results = selection.get_query().evaluate_cleartext(&keys, &sample);
+                selection.apply_results(&results).unwrap();
+            }
+            let mut selected: Vec<u32> = selection
+                .get_top_rows()
+                .iter()
+                .map(|&row| keys[row as usize])
+                .collect();
+            if !is_sorted {
+                selected.sort_unstable_by(|left, right| right.cmp(left));
+            }
+            assert!(
+                selected
+                    .into_iter()
+                    .eq((1..=row_count as u32).rev().take(top_count))
+            );
+        }
+    }
+}

@@ -1,12 +1,13 @@
 //! The report against a cleartext sort.
 
-use std::collections::BTreeMap;
+mod job;
 
 use bytes::Bytes;
-use quorate_circuit::cleartext::{CleartextError, CleartextEvaluator};
-use quorate_circuit::report::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportRow, ReportView};
-use quorate_circuit::stage::{InputId, Step};
-use quorate_circuit::{Program, ProgramContext, ProgramError, evaluate_cleartext};
+use job::Job;
+use quorate_circuit::cleartext::CleartextError;
+use quorate_circuit::report::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
+use quorate_circuit::stage::Step;
+use quorate_circuit::{Program, ProgramError, evaluate_cleartext};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -27,118 +28,6 @@ const DISTRIBUTIONS: [Distribution; 7] = [
 
 fn draw_heavy_tail(rng: &mut ChaCha8Rng, _row: usize) -> i64 {
     rng.random_range(-MAX_AMOUNT / 4..=MAX_AMOUNT) >> rng.random_range(0..50)
-}
-
-struct Job {
-    parameters: ReportParameters,
-    context: ProgramContext,
-    amounts: Vec<Vec<i64>>,
-    inputs: BTreeMap<usize, Vec<Vec<u8>>>,
-}
-
-impl Job {
-    fn new(
-        parameters: ReportParameters,
-        bank_count: usize,
-        threshold: usize,
-        draw: Distribution,
-        seed: u64,
-    ) -> TestResult<Self> {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut draw_amounts = |_| {
-            (0..parameters.counterparty_count)
-                .map(|row| draw(&mut rng, row))
-                .collect()
-        };
-        let amounts: Vec<Vec<i64>> = (0..bank_count).map(&mut draw_amounts).collect();
-        let mut inputs = BTreeMap::new();
-        for (bank, amounts) in amounts.iter().enumerate() {
-            let parts = parameters.encode_input(amounts, &mut rng)?;
-            inputs.insert(bank, parts.iter().map(|part| part.to_vec()).collect());
-        }
-        let banks = Vec::from_iter(0..bank_count);
-        let context = ProgramContext {
-            threshold,
-            included_banks: banks.clone(),
-            fresh_banks: banks,
-        };
-        Ok(Self {
-            parameters,
-            context,
-            amounts,
-            inputs,
-        })
-    }
-
-    fn get_program(&self) -> Program {
-        Program::Report(self.parameters.clone())
-    }
-
-    fn compute_expected_rows(&self) -> Vec<ReportRow> {
-        let floor = if self.parameters.is_floored {
-            0
-        } else {
-            i64::MIN
-        };
-        let sum_row = |row: usize| {
-            self.context
-                .included_banks
-                .iter()
-                .map(|&bank| self.amounts[bank][row].max(floor))
-                .sum::<i64>()
-        };
-        let mut totals: Vec<(usize, i64)> = (0..self.parameters.counterparty_count)
-            .map(sum_row)
-            .enumerate()
-            .collect();
-        totals.sort_by_key(|&(_, total)| -total);
-        totals.truncate(self.parameters.top_count);
-        let unit = self.parameters.rounding_unit_hundredths as i64;
-        let create_row = |(counterparty_index, total): (usize, i64)| ReportRow {
-            counterparty_index,
-            total_hundredths: Some((total + unit / 2).div_euclid(unit) * unit),
-        };
-        totals.into_iter().map(create_row).collect()
-    }
-
-    /// Compares every view with the expected rows, and returns the views.
-    fn verify_result(&self) -> TestResult<Vec<Vec<u8>>> {
-        let views = evaluate_cleartext(&self.get_program(), &self.context, &self.inputs)?;
-        assert_eq!(views.len(), 1 + usize::from(self.parameters.has_ranks_view));
-        let mut expected = self.compute_expected_rows();
-        for (view, elements) in [ReportView::Totals, ReportView::Ranks]
-            .into_iter()
-            .zip(&views)
-        {
-            let rows = self.parameters.decode_output(view, elements)?;
-            assert!(
-                rows == expected,
-                "{view:?} differs for {:?}, {:?}",
-                self.parameters,
-                self.context
-            );
-            expected
-                .iter_mut()
-                .for_each(|row| row.total_hundredths = None);
-        }
-        Ok(views)
-    }
-
-    /// Returns the public output of every stage.
-    fn collect_revealed(&self) -> TestResult<Vec<Bytes>> {
-        let (program, mut evaluator) = (self.get_program(), CleartextEvaluator::default());
-        for (&bank, parts) in &self.inputs {
-            for (part, layout) in program.get_input_layout(bank).iter().enumerate() {
-                evaluator.set_input(InputId { bank, part }, layout.kind, &parts[part]);
-            }
-        }
-        while let Step::Stage(stage) =
-            program.build_step(&self.context, evaluator.get_revealed())?
-        {
-            evaluator.run_stage(stage)?;
-        }
-        Ok(evaluator.get_revealed().to_vec())
-    }
 }
 
 #[test]
@@ -411,5 +300,52 @@ fn serialized_program_and_input_layout_match_their_snapshots() -> TestResult {
         .map(|part| part.length)
         .collect();
     assert_eq!(lengths, [2_043_264, 22813568]);
+    Ok(())
+}
+
+/// Returns the results of all pairs of the main job's sample, with `shift` added to each rank.
+fn rotate_sample_ranks(results: &[u8], shift: usize) -> Bytes {
+    const SIZE: usize = 160;
+    let pairs = (0..SIZE)
+        .flat_map(|left| (left + 1..SIZE).map(move |right| (left, right)))
+        .enumerate();
+    let mut ranks = [shift; SIZE];
+    for (index, (left, right)) in pairs.clone() {
+        let is_left_greater = results[index / 8] >> (index % 8) & 1 == 1;
+        ranks[if is_left_greater { right } else { left }] += 1;
+    }
+    let mut rotated = vec![0; results.len()];
+    for (index, (left, right)) in pairs {
+        rotated[index / 8] |= u8::from(ranks[left] % SIZE < ranks[right] % SIZE) << (index % 8);
+    }
+    rotated.into()
+}
+
+#[test]
+fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
+    for has_ranks_view in [false, true] {
+        let parameters = ReportParameters {
+            has_ranks_view,
+            ..ReportParameters::new(40_000, 200)
+        };
+        let job = Job::new(parameters, 3, 1, draw_heavy_tail, 4)?;
+        // The first pivot becomes the best draw, which this seed puts in the top 200, or a middle one.
+        for (shift, expected_filter_count) in [(4, 2), (80, 1)] {
+            let alter_output = |stage_index, output: &Bytes| match stage_index {
+                1 => rotate_sample_ranks(output, shift),
+                _ => output.clone(),
+            };
+            let (revealed, view) = job.run_stages(alter_output)?;
+            let filter_count = revealed
+                .iter()
+                .filter(|output| output.len() == revealed[2].len())
+                .count();
+            assert_eq!(filter_count, expected_filter_count);
+            assert_eq!(
+                job.parameters.decode_output(ReportView::Totals, &view)?,
+                job.compute_expected_rows()
+            );
+        }
+    }
     Ok(())
 }
