@@ -167,9 +167,9 @@ fn measure_bit_planes(criterion: &mut Criterion) {
             }
             // Reduces by x^4 = x + 1.
             for (degree, sum) in sums.iter_mut().enumerate() {
-                let get_overflow = |degree, lane: usize| {
+                let get_overflow = |degree: usize, lane: usize| {
                     if (4..7).contains(&degree) {
-                        terms[degree % 7usize][lane]
+                        terms[degree][lane]
                     } else {
                         0
                     }

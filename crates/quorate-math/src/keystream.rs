@@ -37,6 +37,7 @@ impl AesKey {
             let mut keystream = KeystreamBuffer([0; GROUP_BYTES]);
             get_kernels().add_keystreams(
                 &mut keystream.0,
+                None,
                 std::slice::from_ref(self),
                 chunk.position,
             );

@@ -74,21 +74,29 @@ pub(crate) fn compute_interpolation_matrix(
         .iter()
         .map(|&party| field.get_evaluation_point(party))
         .collect();
-    let evaluate_basis = |index: usize, target: u64| {
-        let others = points[..index].iter().chain(&points[index + 1..]);
+    // Leaves out a zero factor, so at one of `points` this is the product over the others.
+    let multiply_differences = |target: u64| {
+        let others = points.iter().filter(|&&point| point != target);
         others.fold(1, |product, &point| {
             field.multiply(product, field.subtract(target, point))
         })
     };
-    let scales: Vec<u64> = (0..points.len())
-        .map(|index| field.invert(evaluate_basis(index, points[index])))
+    let scales: Vec<u64> = points
+        .iter()
+        .map(|&point| field.invert(multiply_differences(point)))
         .collect();
     let mut matrix = Vec::new();
     for target in targets {
-        matrix.extend(
-            (0..points.len())
-                .map(|index| field.multiply(scales[index], evaluate_basis(index, target))),
-        );
+        // Coefficient i is scales[i] times the differences before i and those after i.
+        let mut row = scales.clone();
+        let (mut prefix, mut suffix) = (1, 1);
+        for (forward, backward) in (0..points.len()).zip((0..points.len()).rev()) {
+            row[forward] = field.multiply(row[forward], prefix);
+            row[backward] = field.multiply(row[backward], suffix);
+            prefix = field.multiply(prefix, field.subtract(target, points[forward]));
+            suffix = field.multiply(suffix, field.subtract(target, points[backward]));
+        }
+        matrix.extend(row);
     }
     matrix
 }

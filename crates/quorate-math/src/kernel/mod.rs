@@ -165,14 +165,17 @@ impl Kernels {
     }
 
     /// XORs the keystreams of all `keys` into `sums`, which is whole groups and at most a chunk.
+    /// If there are keys, then XORs the new `sums` into `plane`.
     pub(crate) fn add_keystreams(
         self,
         sums: &mut [u8],
+        plane: Option<&mut [u8]>,
         keys: &[AesKey],
         position: KeystreamPosition,
     ) {
         assert!(sums.len().is_multiple_of(GROUP_BYTES) && sums.len() <= CHUNK_BYTES);
-        dispatch!(self, add_keystreams(sums, keys, position));
+        assert!(plane.as_ref().is_none_or(|plane| plane.len() == sums.len()));
+        dispatch!(self, add_keystreams(sums, plane, keys, position));
     }
 
     /// For each 64-bit keystream word, adds `weight * (signed low half)` to the word of `sums[0]`

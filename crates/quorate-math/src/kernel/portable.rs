@@ -109,13 +109,23 @@ fn generate_groups(
     }
 }
 
-pub(super) fn add_keystreams(sums: &mut [u8], keys: &[AesKey], position: KeystreamPosition) {
+pub(super) fn add_keystreams(
+    sums: &mut [u8],
+    plane: Option<&mut [u8]>,
+    keys: &[AesKey],
+    position: KeystreamPosition,
+) {
     for key in keys {
         generate_groups(key, position, sums.len(), |offset, keystream| {
             for (sum, byte) in sums[offset..].iter_mut().zip(keystream) {
                 *sum ^= byte;
             }
         });
+    }
+    if let Some(plane) = plane.filter(|_| !keys.is_empty()) {
+        for (total, sum) in plane.iter_mut().zip(sums) {
+            *total ^= *sum;
+        }
     }
 }
 

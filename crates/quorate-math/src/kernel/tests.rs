@@ -124,7 +124,8 @@ fn keystreams_match_the_aes_crate() {
             group: rng.random(),
         };
         let [mut sums, mut low, mut high] = [(); 3].map(|()| sample_bytes(rng, size_bytes));
-        kernels.add_keystreams(&mut sums, &keys, position);
+        kernels.add_keystreams(&mut sums, None, &keys, position);
+        kernels.add_keystreams(&mut low, Some(&mut high), &keys, position);
         kernels.add_weighted_keystreams(
             [&mut low, &mut high],
             &keys,

@@ -94,17 +94,20 @@ impl BinarySum {
     }
 
     fn visit_planes(&self, chunk: &Chunk, visit: impl FnOnce([&[u8]; 4])) {
-        let kernels = get_kernels();
-        let mut running_sum = KeystreamBuffer([0; CHUNK_BYTES]);
-        let running_sum = &mut running_sum.0[..chunk.generated_bytes];
-        let mut planes = KeystreamBuffer([0; 4 * CHUNK_BYTES]);
-        let (planes, _) = planes.0.as_chunks_mut::<CHUNK_BYTES>();
+        let size_bytes = chunk.generated_bytes;
+        let mut buffer = KeystreamBuffer([0; 5 * CHUNK_BYTES]);
+        let (running_sum, planes) = buffer.0.split_at_mut(size_bytes);
         for (key_range, plane) in &self.steps {
-            kernels.add_keystreams(running_sum, &self.keys[key_range.clone()], chunk.position);
-            Field::Binary.add_vector(&mut planes[*plane][..chunk.generated_bytes], running_sum);
+            let plane = &mut planes[*plane * size_bytes..][..size_bytes];
+            if key_range.is_empty() {
+                Field::Binary.add_vector(plane, running_sum);
+            } else {
+                let keys = &self.keys[key_range.clone()];
+                get_kernels().add_keystreams(running_sum, Some(plane), keys, chunk.position);
+            }
         }
         visit(std::array::from_fn(|plane| {
-            &planes[plane][chunk.keystream_range.clone()]
+            &planes[plane * size_bytes..][chunk.keystream_range.clone()]
         }));
     }
 }

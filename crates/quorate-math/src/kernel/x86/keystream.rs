@@ -64,12 +64,21 @@ impl KeySchedule {
 }
 
 /// One block for each group of a chunk.
+#[derive(Default)]
 #[repr(align(64))]
 struct GroupBlocks([[u8; 16]; MAX_GROUP_COUNT]);
 
+impl GroupBlocks {
+    /// Returns the blocks for `keystream_bytes`, rounded up to whole vectors.
+    #[inline(always)]
+    fn get_prefix(&self, keystream_bytes: usize) -> &[u8] {
+        self.0[..(keystream_bytes / GROUP_BYTES).next_multiple_of(4)].as_flattened()
+    }
+}
+
 #[inline(always)]
 fn build_counters(position: KeystreamPosition) -> GroupBlocks {
-    let mut counters = GroupBlocks([[0; 16]; MAX_GROUP_COUNT]);
+    let mut counters = GroupBlocks::default();
     for group in 0..MAX_GROUP_COUNT {
         counters.0[group] = position.build_counter_block(group, 0);
     }
@@ -87,27 +96,17 @@ struct Generator<'a, S: Simd> {
 
 impl<'a, S: Simd> Generator<'a, S> {
     #[inline(always)]
-    fn new(
-        simd: S,
-        key: &'a AesKey,
-        counters: &GroupBlocks,
-        group_states: &'a mut GroupBlocks,
-    ) -> Self {
+    fn new(simd: S, key: &'a AesKey, counters: &[u8], group_states: &'a mut GroupBlocks) -> Self {
         let mut round_keys = [simd.broadcast_word(0); 11];
         for round in 0..11 {
             round_keys[round] =
                 simd.broadcast_block(bytemuck::cast_ref(&key.schedule.round_keys[round]));
         }
-        for index in 0..size_of::<GroupBlocks>() / S::BYTES {
-            let state = simd.xor(
-                simd.load(&counters.0.as_flattened()[index * S::BYTES..]),
-                round_keys[0],
-            );
+        let outputs = group_states.0.as_flattened_mut().chunks_exact_mut(S::BYTES);
+        for (output, counters) in outputs.zip(counters.chunks_exact(S::BYTES)) {
+            let state = simd.xor(simd.load(counters), round_keys[0]);
             let state = simd.run_aes_round(simd.run_aes_round(state, round_keys[1]), round_keys[2]);
-            simd.store(
-                &mut group_states.0.as_flattened_mut()[index * S::BYTES..],
-                state,
-            );
+            simd.store(output, state);
         }
         let block_differences = bytemuck::bytes_of(&key.schedule.block_differences);
         Self {
@@ -145,18 +144,29 @@ impl<'a, S: Simd> Generator<'a, S> {
 pub(super) fn add_keystreams<S: Simd>(
     simd: S,
     sums: &mut [u8],
+    mut plane: Option<&mut [u8]>,
     keys: &[AesKey],
     position: KeystreamPosition,
 ) {
     let counters = build_counters(position);
-    let mut group_states = build_counters(position);
-    for key in keys {
-        let generator = Generator::new(simd, key, &counters, &mut group_states);
+    let counters = counters.get_prefix(sums.len());
+    let mut group_states = GroupBlocks::default();
+    for (key_index, key) in keys.iter().enumerate() {
+        let generator = Generator::new(simd, key, counters, &mut group_states);
+        let mut plane = if key_index + 1 == keys.len() {
+            plane.take()
+        } else {
+            None
+        };
         for (step, sums) in sums.chunks_exact_mut(STATE_COUNT * S::BYTES).enumerate() {
-            let keystream = generator.generate(step);
-            for index in 0..STATE_COUNT {
-                let sum = &mut sums[index * S::BYTES..];
-                simd.store(sum, simd.xor(simd.load(sum), keystream[index]));
+            let mut values = generator.generate(step);
+            xor_vectors(simd, sums, &mut values);
+            if let Some(plane) = &mut plane {
+                xor_vectors(
+                    simd,
+                    &mut plane[step * sums.len()..][..sums.len()],
+                    &mut values,
+                );
             }
         }
     }
@@ -171,10 +181,11 @@ pub(super) fn add_weighted_keystreams<S: Simd>(
     position: KeystreamPosition,
 ) {
     let counters = build_counters(position);
-    let mut group_states = build_counters(position);
+    let counters = counters.get_prefix(low_sums.len());
+    let mut group_states = GroupBlocks::default();
     let step_bytes = STATE_COUNT * S::BYTES;
     for (key, &weight) in keys.iter().zip(weights) {
-        let generator = Generator::new(simd, key, &counters, &mut group_states);
+        let generator = Generator::new(simd, key, counters, &mut group_states);
         let weight = simd.broadcast_word(weight as u64);
         let steps = low_sums
             .chunks_exact_mut(step_bytes)
@@ -192,6 +203,16 @@ pub(super) fn add_weighted_keystreams<S: Simd>(
                 add_weighted_halves(simd, &mut high_sums[index * S::BYTES..], high, weight);
             }
         }
+    }
+}
+
+/// Sets both `sums` and `values` to their XOR.
+#[inline(always)]
+fn xor_vectors<S: Simd>(simd: S, sums: &mut [u8], values: &mut [S::Vector; STATE_COUNT]) {
+    for index in 0..STATE_COUNT {
+        let sum = &mut sums[index * S::BYTES..];
+        values[index] = simd.xor(simd.load(sum), values[index]);
+        simd.store(sum, values[index]);
     }
 }
 

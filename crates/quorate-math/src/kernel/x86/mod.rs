@@ -80,10 +80,11 @@ macro_rules! define_kernels {
             #[target_feature(enable = $features)]
             pub(crate) fn add_keystreams(
                 sums: &mut [u8],
+                plane: Option<&mut [u8]>,
                 keys: &[AesKey],
                 position: KeystreamPosition,
             ) {
-                keystream::add_keystreams(<$simd>::new(), sums, keys, position);
+                keystream::add_keystreams(<$simd>::new(), sums, plane, keys, position);
             }
 
             #[target_feature(enable = $features)]
