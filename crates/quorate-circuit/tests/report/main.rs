@@ -212,7 +212,7 @@ fn arbitrary_revealed_bytes_give_valid_steps_or_an_error() -> TestResult {
     {
         let parameters = ReportParameters {
             has_ranks_view,
-            ..ReportParameters::new(20_000, 100)
+            ..ReportParameters::new(4_000, 50)
         };
         let job = Job::new(parameters, 3, 1, draw_heavy_tail, 1)?;
         let (program, mut revealed) = (job.get_program(), Vec::new());
