@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_GROUP_BYTES: usize = 256;
 
 /// The longest value or tombstone.
-pub const MAX_VALUE_BYTES: usize = 16 << 10;
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// The name of a register. Keys are ordered by `group`, then by `index`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

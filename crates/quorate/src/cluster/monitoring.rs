@@ -8,7 +8,8 @@ use quorate_protocol::ids::PartyId;
 
 use super::{ClusterError, LocalCluster};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const METRICS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The samples of one party by name, such as `quorate_sent_bytes_total`. Counters restart with it.
@@ -62,7 +63,7 @@ pub(super) fn wait_until(
                 timeout,
             });
         }
-        std::thread::sleep(POLL_INTERVAL);
+        std::thread::sleep((started_at.elapsed() / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
     }
     Ok(())
 }
