@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorate_circuit::Program;
 use quorate_protocol::bundle::Bundle;
 use quorate_protocol::content::ContentId;
+use quorate_protocol::directory::limits::MAX_REVISION_COUNT;
 use quorate_protocol::directory::{
     BundleId, BundleStored, InputReceipt, InputRecord, InputSaved, JobId, JobInstance, Refusal,
     RequestBody, ResponseBody, Signatures, SlotStatus, verify_statement,
@@ -45,6 +46,8 @@ impl StoredInput {
             self.revision = status.revision_count.saturating_sub(1);
             self.bundle = None;
             Ok(())
+        } else if status.revision_count >= MAX_REVISION_COUNT && self.is_replacement {
+            Err(Refusal::TooManyRevisions)
         } else if status.is_closed {
             Err(Refusal::JobClosed(self.job.get_id()))
         } else if status.revision_count > 0 && !self.is_replacement {

@@ -1,0 +1,232 @@
+//! A running cluster with one client per member, and the steps that scenarios share.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use quorate_client::{
+    Channel, ChannelEvent, Client, ClientError, Environment, InputReceipt, Job, JobParameters,
+    JobResult, Policy, ReportOptions,
+};
+use quorate_files::{Counterparty, CounterpartyList};
+use quorate_math::SharingParameters;
+use quorate_protocol::directory::{DirectoryConfig, Refusal, RequestBody, ResponseBody};
+use quorate_protocol::engine::EngineConfig;
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::{MemberId, PartyId, PartySet};
+use quorate_protocol::party::PartyConfig;
+use quorate_protocol::roster::Roster;
+use quorate_protocol::storage::BlobName;
+use quorate_protocol::time::Timestamp;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::world::{LATENCY, TestEnvironment, World};
+
+pub const JOB_DEADLINE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(30);
+const COUNTERPARTY_COUNT: usize = 3;
+
+pub struct Cluster {
+    world: Arc<Mutex<World>>,
+    pub roster: Arc<Roster>,
+    pub identities: Vec<Arc<Identity>>,
+    pub banks: Vec<Client<TestEnvironment>>,
+    pub desk: Client<TestEnvironment>,
+}
+
+impl Cluster {
+    /// Starts four parties with threshold 1.
+    pub async fn start() -> Self {
+        Self::start_with(4, 1, DirectoryConfig::default()).await
+    }
+
+    pub async fn start_with(
+        party_count: usize,
+        threshold: usize,
+        directory: DirectoryConfig,
+    ) -> Self {
+        let parameters = SharingParameters::new(party_count, threshold).unwrap();
+        let (roster, identities) = Roster::generate(parameters, &mut ChaCha20Rng::seed_from_u64(0));
+        let (roster, identities) = (
+            Arc::new(roster),
+            Vec::from_iter(identities.into_iter().map(Arc::new)),
+        );
+        let mut world = World::new(roster.get_parties().iter().map(|party| PartyConfig {
+            party,
+            roster: roster.clone(),
+            identity: identities[party.to_index()].clone(),
+            engine: EngineConfig::default(),
+            directory,
+        }));
+        (0..party_count).for_each(|index| world.start_party(index));
+        let world = Arc::new(Mutex::new(world));
+        let driven_world = world.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(LATENCY).await;
+                driven_world.lock().unwrap().advance_time();
+            }
+        });
+        let mut policy = Policy::default();
+        policy.recipients.push("bank-01".to_owned());
+        let build_client = |index: usize| {
+            let environment = TestEnvironment {
+                world: world.clone(),
+                member: MemberId(index as u16),
+            };
+            Client::new(
+                environment,
+                roster.clone(),
+                identities[index].clone(),
+                policy.clone(),
+            )
+            .unwrap()
+        };
+        let (banks, desk) = (
+            (0..party_count).map(build_client).collect(),
+            build_client(party_count),
+        );
+        let cluster = Self {
+            world,
+            roster,
+            identities,
+            banks,
+            desk,
+        };
+        cluster
+            .desk
+            .wait_until_parties_ready(party_count, cluster.get_deadline())
+            .await
+            .unwrap();
+        cluster
+    }
+
+    pub fn lock_world(&self) -> MutexGuard<'_, World> {
+        self.world.lock().unwrap()
+    }
+
+    pub fn get_deadline(&self) -> Timestamp {
+        self.desk.compute_deadline(TIMEOUT)
+    }
+
+    pub fn stop_parties(&self, indices: impl IntoIterator<Item = usize>) {
+        indices
+            .into_iter()
+            .for_each(|index| self.lock_world().nodes[index].party = None);
+    }
+
+    pub fn start_parties(&self, indices: impl IntoIterator<Item = usize>) {
+        indices
+            .into_iter()
+            .for_each(|index| self.lock_world().start_party(index));
+    }
+
+    /// Returns the number of content blobs on each disk.
+    pub fn count_blobs(&self) -> Vec<usize> {
+        let is_content = |name: &&BlobName| matches!(name, BlobName::Content(_));
+        self.lock_world()
+            .nodes
+            .iter()
+            .map(|node| node.blobs.keys().filter(is_content).count())
+            .collect()
+    }
+
+    pub async fn create_job(&self, parameters: &JobParameters) -> Result<Job, ClientError> {
+        self.desk.create_job(parameters, self.get_deadline()).await
+    }
+
+    /// Submits `amount` for the first counterparty and its negation for the second.
+    pub async fn submit_input(
+        &self,
+        job: &Job,
+        bank: usize,
+        amount: i64,
+    ) -> Result<InputReceipt, ClientError> {
+        self.banks[bank]
+            .submit_input(job, build_values(amount), false, self.get_deadline())
+            .await
+    }
+
+    pub async fn replace_input(
+        &self,
+        job: &Job,
+        bank: usize,
+        amount: i64,
+    ) -> Result<InputReceipt, ClientError> {
+        self.banks[bank]
+            .submit_input(job, build_values(amount), true, self.get_deadline())
+            .await
+    }
+
+    pub async fn submit_inputs(
+        &self,
+        job: &Job,
+        banks: impl IntoIterator<Item = usize>,
+        amount: i64,
+    ) {
+        for bank in banks {
+            self.submit_input(job, bank, amount).await.unwrap();
+        }
+    }
+
+    pub async fn wait_for_result(&self, job: &Job) -> Result<JobResult, ClientError> {
+        self.desk.get_result(job, true, self.get_deadline()).await
+    }
+
+    /// Waits for the result, and returns the sum of the banks' amounts.
+    pub async fn wait_for_total(&self, job: &Job) -> i128 {
+        get_total(&self.wait_for_result(job).await.unwrap())
+    }
+
+    /// Sends `body` to the first party without any client-side check, and returns its first answer.
+    pub async fn send_request(&self, member: usize, body: RequestBody) -> ResponseBody {
+        let environment = TestEnvironment {
+            world: self.world.clone(),
+            member: MemberId(member as u16),
+        };
+        let mut channel = environment.open_channel();
+        channel.send_request(PartySet::from_iter([PartyId(0)]), &body);
+        match channel.receive_event(self.get_deadline()).await {
+            Some(ChannelEvent::Response(_, body)) => body,
+            event => panic!("expected a response, got {event:?}"),
+        }
+    }
+}
+
+pub fn build_values(amount: i64) -> Vec<i64> {
+    vec![amount, -amount, 0]
+}
+
+pub fn build_parameters(name: &str) -> JobParameters {
+    let build_counterparty = |index| Counterparty {
+        id: format!("C{index}"),
+        name: String::new(),
+        group_id: None,
+    };
+    let list =
+        CounterpartyList::new((0..COUNTERPARTY_COUNT).map(build_counterparty).collect()).unwrap();
+    JobParameters {
+        deadline: JOB_DEADLINE,
+        ..JobParameters::new_report(name.parse().unwrap(), list, &ReportOptions::default()).unwrap()
+    }
+}
+
+pub fn get_total(result: &JobResult) -> i128 {
+    let rows = result.to_report().unwrap().rows;
+    assert_eq!(
+        Vec::from_iter(rows.iter().map(|row| &row.counterparty_id)),
+        ["C0", "C2", "C1"]
+    );
+    rows[0].total_exposure.unwrap()
+}
+
+pub fn get_refusal<T: std::fmt::Debug>(outcome: Result<T, ClientError>) -> Refusal {
+    match outcome {
+        Err(ClientError::Refused(refusal)) => refusal,
+        outcome => panic!("expected a refusal, got {outcome:?}"),
+    }
+}
+
+pub async fn sleep_seconds(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}

@@ -1,0 +1,203 @@
+//! Creating, listing and cancelling jobs.
+
+use quorate_client::{ClientError, JobState};
+use quorate_protocol::directory::{
+    JobFailure, Refusal, RequestBody, ResponseBody, SpecificationError,
+};
+use quorate_protocol::signed::Signed;
+
+use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep_seconds};
+
+#[tokio::test(start_paused = true)]
+async fn creation_is_idempotent_and_refuses_other_parameters() {
+    let cluster = Cluster::start().await;
+    let mut parameters = build_parameters("daily");
+    let (first, concurrent) = tokio::join!(cluster.create_job(&parameters), async {
+        tokio::time::sleep(crate::world::LATENCY).await;
+        cluster.create_job(&parameters).await
+    });
+    let first = first.unwrap();
+    assert_eq!(first.instance, concurrent.unwrap().instance);
+    sleep_seconds(1).await;
+    assert_eq!(
+        first.instance,
+        cluster.create_job(&parameters).await.unwrap().instance
+    );
+    let read = cluster.banks[0]
+        .get_job(&parameters.id, cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(
+        (read.instance, read.program, read.counterparties),
+        (first.instance, first.program, first.counterparties)
+    );
+    parameters.deadline = 2 * JOB_DEADLINE;
+    assert_eq!(
+        get_refusal(cluster.create_job(&parameters).await),
+        Refusal::ConflictingJob(parameters.id)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_job_is_refused_and_a_missing_quorum_is_a_timeout() {
+    let cluster = Cluster::start().await;
+    let parameters = build_parameters("daily");
+    let unknown = Refusal::UnknownJob(parameters.id.clone());
+    assert_eq!(
+        get_refusal(
+            cluster
+                .desk
+                .get_job(&parameters.id, cluster.get_deadline())
+                .await
+        ),
+        unknown
+    );
+    assert_eq!(
+        get_refusal(
+            cluster
+                .desk
+                .get_status(&parameters.id, cluster.get_deadline())
+                .await
+        ),
+        unknown
+    );
+    assert_eq!(
+        get_refusal(
+            cluster
+                .desk
+                .cancel_job(&parameters.id, cluster.get_deadline())
+                .await
+        ),
+        unknown
+    );
+    cluster.stop_parties([0, 1]);
+    assert_eq!(
+        cluster
+            .create_job(&parameters)
+            .await
+            .unwrap_err()
+            .get_exit_status(),
+        3
+    );
+    assert_eq!(
+        cluster
+            .desk
+            .get_job(&parameters.id, cluster.get_deadline())
+            .await
+            .unwrap_err()
+            .get_exit_status(),
+        3
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn parties_validate_the_creator_and_the_definition() {
+    let cluster = Cluster::start().await;
+    let desk = cluster.banks.len();
+    let mut valid = cluster
+        .create_job(&build_parameters("first"))
+        .await
+        .unwrap()
+        .instance
+        .definition
+        .value
+        .clone();
+    valid.specification.id = "second".parse().unwrap();
+    let mut no_recipients = valid.clone();
+    no_recipients.specification.recipients.clear();
+    let mut future = valid.clone();
+    future.created_at = future.created_at + 100 * JOB_DEADLINE;
+    for (sender, signer, definition, expected) in [
+        (0, 0, &valid, Refusal::BankAsCreator),
+        (
+            desk,
+            0,
+            &valid,
+            Refusal::NotCreator(valid.specification.id.clone()),
+        ),
+        (
+            desk,
+            desk,
+            &no_recipients,
+            SpecificationError::Recipients.into(),
+        ),
+        (desk, desk, &future, Refusal::ClockSkew),
+    ] {
+        let signed = Signed::new(
+            &cluster.identities[signer],
+            cluster.desk.get_member(),
+            definition.clone(),
+        );
+        let response = cluster
+            .send_request(sender, RequestBody::CreateJob(Box::new(signed)))
+            .await;
+        assert!(
+            matches!(&response, ResponseBody::Refused(refusal) if *refusal == expected),
+            "{response:?}"
+        );
+    }
+    assert_eq!(
+        cluster
+            .desk
+            .list_jobs(cluster.get_deadline())
+            .await
+            .unwrap()
+            .len(),
+        1
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_creator_cancels_and_only_before_the_job_is_due() {
+    let cluster = Cluster::start().await;
+    let due = cluster.create_job(&build_parameters("due")).await.unwrap();
+    cluster.submit_inputs(&due, 0..4, 1).await;
+    assert_eq!(
+        get_refusal(
+            cluster
+                .desk
+                .cancel_job(&due.get_id(), cluster.get_deadline())
+                .await
+        ),
+        Refusal::AlreadyDue(due.get_id())
+    );
+    assert_eq!(cluster.wait_for_total(&due).await, 4);
+
+    let job = cluster
+        .create_job(&build_parameters("cancelled"))
+        .await
+        .unwrap();
+    let id = job.get_id();
+    cluster.submit_inputs(&job, 0..3, 1).await;
+    assert_eq!(
+        get_refusal(
+            cluster.banks[0]
+                .cancel_job(&id, cluster.get_deadline())
+                .await
+        ),
+        Refusal::NotCreator(id.clone())
+    );
+    for _ in 0..2 {
+        cluster
+            .desk
+            .cancel_job(&id, cluster.get_deadline())
+            .await
+            .unwrap();
+    }
+    assert_eq!(
+        get_refusal(cluster.submit_input(&job, 3, 1).await),
+        Refusal::JobClosed(id)
+    );
+    assert!(matches!(
+        cluster.wait_for_result(&job).await,
+        Err(ClientError::JobFailed(_, JobFailure::Cancelled))
+    ));
+    let jobs = cluster.banks[0]
+        .list_jobs(cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(
+        Vec::from_iter(jobs.iter().map(|job| job.state)),
+        [JobState::Failed, JobState::Finished]
+    );
+}

@@ -1,0 +1,11 @@
+//! Real clients and parties on an in-memory network, under a fake clock.
+
+#![allow(clippy::unwrap_used)]
+
+mod cluster;
+mod creation;
+mod recovery;
+mod results;
+mod series;
+mod submission;
+mod world;

@@ -1,0 +1,169 @@
+//! Outages, lost disks, repair and retention.
+
+use std::time::Duration;
+
+use quorate_client::JobState;
+use quorate_protocol::directory::{DirectoryConfig, Refusal};
+use quorate_protocol::storage::BlobName;
+
+use crate::cluster::{
+    Cluster, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
+};
+
+async fn start_with_inputs_at_seven_parties() -> (Cluster, quorate_client::Job) {
+    let cluster = Cluster::start_with(11, 3, DirectoryConfig::default()).await;
+    cluster.stop_parties(7..11);
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 0..10, 1).await;
+    (cluster, job)
+}
+
+#[tokio::test(start_paused = true)]
+async fn inputs_at_seven_parties_survive_three_lost_disks() {
+    let (cluster, job) = start_with_inputs_at_seven_parties().await;
+    (0..3).for_each(|index| cluster.lock_world().wipe_disk(index));
+    cluster.start_parties((0..3).chain(7..11));
+    assert_eq!(cluster.wait_for_total(&job).await, 10);
+    sleep_seconds(10).await;
+    assert_eq!(cluster.count_blobs(), [cluster.count_blobs()[3]; 11]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_runs_when_four_holders_leave_and_the_other_four_parties_return() {
+    let (cluster, job) = start_with_inputs_at_seven_parties().await;
+    cluster.stop_parties(0..4);
+    cluster.start_parties(7..11);
+    cluster.submit_input(&job, 10, 1).await.unwrap();
+    assert_eq!(cluster.wait_for_total(&job).await, 11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_due_job_pauses_below_quorum_and_a_result_survives_a_full_restart() {
+    let cluster = Cluster::start().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 0..3, 2).await;
+    cluster.stop_parties(0..4);
+    cluster.start_parties(0..2);
+    for expected in [JobState::Collecting, JobState::Paused] {
+        assert_eq!(
+            cluster
+                .desk
+                .get_status(&job.get_id(), cluster.get_deadline())
+                .await
+                .unwrap()
+                .state,
+            expected
+        );
+        sleep_seconds(10).await;
+    }
+    let (total, ()) = tokio::join!(cluster.wait_for_total(&job), async {
+        sleep_seconds(5).await;
+        cluster.start_parties([2]);
+    });
+    assert_eq!(total, 6);
+    cluster.stop_parties(0..3);
+    cluster.start_parties(1..4);
+    let job = cluster
+        .desk
+        .get_job(&job.get_id(), cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(
+        get_total(
+            &cluster
+                .desk
+                .get_result(&job, false, cluster.get_deadline())
+                .await
+                .unwrap()
+        ),
+        6
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn missed_and_corrupted_blobs_are_repaired() {
+    let cluster = Cluster::start().await;
+    cluster.lock_world().nodes[3].ignores_clients = true;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 0..3, 1).await;
+    sleep_seconds(6).await;
+    let expected = cluster.count_blobs()[0];
+    assert_eq!(cluster.count_blobs(), [expected; 4]);
+    assert_eq!(cluster.wait_for_total(&job).await, 3);
+    // The storage layer reports a blob with a wrong checksum as missing.
+    cluster.lock_world().nodes[0]
+        .blobs
+        .retain(|name, _| !matches!(name, BlobName::Content(_)));
+    sleep_seconds(6 * expected as u64).await;
+    assert_eq!(cluster.count_blobs(), [expected; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_deletes_a_job_everywhere_and_its_id_is_never_reused() {
+    let config = DirectoryConfig {
+        retention: Duration::from_secs(5),
+        ..DirectoryConfig::default()
+    };
+    let cluster = Cluster::start_with(4, 1, config).await;
+    let parameters = build_parameters("daily");
+    let job = cluster.create_job(&parameters).await.unwrap();
+    cluster.banks[0]
+        .store_input(&job, build_values(9), false, cluster.get_deadline())
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+    cluster.stop_parties([0]);
+    sleep_seconds(20).await;
+    cluster.lock_world().wipe_disk(1);
+    cluster.start_parties([0, 1]);
+    sleep_seconds(20).await;
+    // Only the program and the counterparty list may remain, for an hour after their upload.
+    assert!(
+        cluster
+            .lock_world()
+            .nodes
+            .iter()
+            .all(|node| node.blobs.len() <= 2)
+    );
+    cluster.stop_parties([2]);
+    let deleted = Refusal::DeletedJob(job.get_id());
+    assert_eq!(get_refusal(cluster.create_job(&parameters).await), deleted);
+    assert_eq!(get_refusal(cluster.wait_for_result(&job).await), deleted);
+    assert_eq!(get_refusal(cluster.submit_input(&job, 0, 1).await), deleted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storage_receipt_holds_across_restarts_until_the_job_closes() {
+    let config = DirectoryConfig {
+        retention: Duration::from_secs(2),
+        ..DirectoryConfig::default()
+    };
+    let cluster = Cluster::start_with(4, 1, config).await;
+    let mut parameters = build_parameters("daily");
+    parameters.deadline = Duration::from_secs(60);
+    let job = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&job, 1..4, 1).await;
+    let input = cluster.banks[0]
+        .store_input(&job, build_values(9), false, cluster.get_deadline())
+        .await
+        .unwrap();
+    sleep_seconds(20).await;
+    cluster.stop_parties(0..4);
+    cluster.start_parties(0..4);
+    sleep_seconds(20).await;
+    cluster.banks[0]
+        .commit_input(input, cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(cluster.wait_for_total(&job).await, 12);
+}

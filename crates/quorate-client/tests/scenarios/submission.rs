@@ -1,0 +1,255 @@
+//! Saving, repeating and replacing inputs.
+
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_client::{ClientError, PolicyViolation};
+use quorate_protocol::directory::limits::MAX_REVISION_COUNT;
+use quorate_protocol::directory::{Refusal, RequestBody, ResponseBody, Signatures};
+
+use crate::cluster::{
+    Cluster, JOB_DEADLINE, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
+};
+use crate::world::LATENCY;
+
+#[tokio::test(start_paused = true)]
+async fn equal_amounts_succeed_and_other_amounts_need_a_replacement() {
+    let cluster = Cluster::start().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    let first = cluster.submit_input(&job, 0, 100).await.unwrap();
+    first.verify(&cluster.roster).unwrap();
+    assert_eq!(
+        cluster.submit_input(&job, 0, 100).await.unwrap().record,
+        first.record
+    );
+    assert_eq!(
+        get_refusal(cluster.submit_input(&job, 0, 200).await),
+        Refusal::AlreadySubmitted(job.get_id())
+    );
+    assert_eq!(
+        cluster.replace_input(&job, 0, 200).await.unwrap().revision,
+        1
+    );
+    assert_eq!(
+        get_refusal(cluster.submit_input(&job, 0, 100).await),
+        Refusal::AlreadySubmitted(job.get_id())
+    );
+    cluster.submit_inputs(&job, 1..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 203);
+    assert_eq!(
+        cluster.submit_input(&job, 0, 200).await.unwrap().revision,
+        1
+    );
+    assert_eq!(
+        get_refusal(cluster.replace_input(&job, 0, 300).await),
+        Refusal::JobClosed(job.get_id())
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_clients_of_one_bank_agree_on_one_input() {
+    let cluster = Cluster::start().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    let (left, right) = tokio::join!(
+        cluster.submit_input(&job, 0, 100),
+        cluster.submit_input(&job, 0, 200)
+    );
+    assert_ne!(left.is_ok(), right.is_ok());
+    let expected = if left.is_ok() { 100 } else { 200 };
+    let (left, right) = tokio::join!(
+        cluster.submit_input(&job, 1, 1),
+        cluster.submit_input(&job, 1, 1)
+    );
+    assert_eq!(left.unwrap().record, right.unwrap().record);
+    let (left, right) = tokio::join!(
+        cluster.replace_input(&job, 2, 10),
+        cluster.replace_input(&job, 2, 20)
+    );
+    let last = if left.unwrap().revision > right.unwrap().revision {
+        10
+    } else {
+        20
+    };
+    assert_eq!(cluster.wait_for_total(&job).await, expected + 1 + last);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_near_the_deadline_succeeds_exactly_if_it_is_in_the_plan() {
+    let cluster = Cluster::start().await;
+    let mut outcomes = Vec::new();
+    for step_count in 0..6 {
+        let job = cluster
+            .create_job(&build_parameters(&format!("race-{step_count}")))
+            .await
+            .unwrap();
+        cluster.submit_inputs(&job, 0..3, 1).await;
+        // An absent bank keeps the job open, so only one of bank 0's replacement and bank 3 races.
+        let (bank, replaced_amount) = if step_count % 2 == 0 { (0, 1) } else { (3, 0) };
+        let client = &cluster.banks[bank];
+        let input = client
+            .store_input(&job, build_values(100), true, cluster.get_deadline())
+            .await
+            .unwrap();
+        let remaining = job.instance.get_deadline() - client.compute_deadline(Duration::ZERO);
+        tokio::time::sleep(remaining - LATENCY * step_count).await;
+        let outcome = client.commit_input(input, cluster.get_deadline()).await;
+        outcomes.push(outcome.is_ok());
+        if outcome.is_ok() {
+            assert_eq!(cluster.wait_for_total(&job).await, 103 - replaced_amount);
+        } else {
+            assert_eq!(get_refusal(outcome), Refusal::JobClosed(job.get_id()));
+            assert_eq!(cluster.wait_for_total(&job).await, 3);
+        }
+    }
+    assert!(
+        outcomes.contains(&true) && outcomes.contains(&false),
+        "{outcomes:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_allowed_revision_ends_the_slot() {
+    let cluster = Cluster::start().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    for amount in 1..=MAX_REVISION_COUNT {
+        cluster.replace_input(&job, 0, amount.into()).await.unwrap();
+    }
+    assert_eq!(
+        get_refusal(cluster.replace_input(&job, 0, 99).await),
+        Refusal::TooManyRevisions
+    );
+    cluster.submit_inputs(&job, 1..4, 0).await;
+    assert_eq!(
+        cluster.wait_for_total(&job).await,
+        MAX_REVISION_COUNT.into()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_takes_only_its_own_banks_stored_bundle() {
+    let cluster = Cluster::start().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    let receipt = cluster.submit_input(&job, 0, 1).await.unwrap();
+    let blob = |digest| {
+        cluster.lock_world().nodes[0].blobs[&quorate_protocol::storage::BlobName::Content(digest)]
+            .clone()
+    };
+    let upload = RequestBody::StoreBundle {
+        job: job.get_id(),
+        header: blob(receipt.record.bundle.header.digest),
+        parts: receipt
+            .record
+            .bundle
+            .parts
+            .iter()
+            .map(|part| blob(part.digest))
+            .collect(),
+    };
+    let build_commit = |signatures| RequestBody::CommitInput {
+        job: job.get_id(),
+        revision: 0,
+        proposal: Some(Box::new((receipt.record.clone(), signatures))),
+    };
+    for request in [
+        upload,
+        build_commit(Signatures::default()),
+        build_commit(receipt.signatures.clone()),
+    ] {
+        let response = cluster.send_request(1, request.clone()).await;
+        assert!(
+            matches!(response, ResponseBody::Refused(Refusal::InvalidRequest(_))),
+            "{response:?}"
+        );
+        let response = cluster.send_request(cluster.banks.len(), request).await;
+        assert!(
+            matches!(response, ResponseBody::Refused(Refusal::NotBank)),
+            "{response:?}"
+        );
+    }
+    let status = cluster
+        .desk
+        .get_status(&job.get_id(), cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(status.submitted_banks, ["bank-01"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_sent_for_a_job_outside_the_policy_or_for_invalid_values() {
+    let cluster = Cluster::start().await;
+    let mut for_other_bank = build_parameters("recipient");
+    for_other_bank.recipients = vec!["bank-02".to_owned()];
+    let mut all_totals = build_parameters("totals");
+    let Program::Report(report) = &mut all_totals.program;
+    report.top_count = 1001;
+    let valid = cluster
+        .create_job(&build_parameters("valid"))
+        .await
+        .unwrap();
+    for (parameters, expected) in [
+        (
+            for_other_bank,
+            PolicyViolation::Recipient("bank-02".to_owned()),
+        ),
+        (all_totals, PolicyViolation::AllTotals),
+    ] {
+        let job = cluster.create_job(&parameters).await.unwrap();
+        let blob_counts = cluster.count_blobs();
+        let error = cluster.submit_input(&job, 0, 1).await.unwrap_err();
+        assert!(
+            matches!(&error, ClientError::Policy(_, violation) if *violation == expected),
+            "{error}"
+        );
+        assert_eq!(
+            cluster
+                .submit_input(&valid, 0, i64::MAX)
+                .await
+                .unwrap_err()
+                .get_exit_status(),
+            2
+        );
+        sleep_seconds(1).await;
+        assert_eq!(cluster.count_blobs(), blob_counts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_refuse_an_input_and_lose_nothing() {
+    let cluster = Cluster::start().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    let set_disks_full = |is_full| {
+        cluster.lock_world().nodes[..2]
+            .iter_mut()
+            .for_each(|node| node.is_disk_full = is_full)
+    };
+    cluster.submit_inputs(&job, 0..2, 1).await;
+    set_disks_full(true);
+    assert_eq!(
+        get_refusal(cluster.submit_input(&job, 2, 5).await),
+        Refusal::Storage("the disk is full".to_owned())
+    );
+    set_disks_full(false);
+    cluster.submit_input(&job, 2, 7).await.unwrap();
+    tokio::time::sleep(JOB_DEADLINE).await;
+    let result = cluster
+        .desk
+        .get_result(&job, false, cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(get_total(&result), 9);
+}

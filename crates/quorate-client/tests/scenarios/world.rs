@@ -1,0 +1,252 @@
+//! Parties with in-memory disks, joined to each other and to clients by links of one latency.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_client::{Channel, ChannelEvent, Environment};
+use quorate_protocol::action::Action;
+use quorate_protocol::directory::{Request, RequestBody, Response};
+use quorate_protocol::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
+use quorate_protocol::message::Message;
+use quorate_protocol::party::{Party, PartyConfig};
+use quorate_protocol::storage::{BlobName, DiskCondition, StoredState, WriteError};
+use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// The one-way latency of every link.
+pub const LATENCY: Duration = TICK_INTERVAL;
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+
+pub struct Node {
+    config: PartyConfig,
+    pub party: Option<Party>,
+    pub stored: StoredState,
+    pub blobs: BTreeMap<BlobName, Bytes>,
+    pub is_disk_full: bool,
+    /// Requests are dropped as if the clients' links to this party were cut.
+    pub ignores_clients: bool,
+}
+
+enum Packet {
+    Message(PartyId, PartyId, Message),
+    Request(ClientId, PartyId, Request),
+    Response(PartyId, Response),
+}
+
+pub struct World {
+    pub now: Timestamp,
+    pub nodes: Vec<Node>,
+    packets: VecDeque<Packet>,
+    channels: BTreeMap<u64, UnboundedSender<ChannelEvent>>,
+    channel_count: u64,
+    random: ChaCha20Rng,
+}
+
+impl World {
+    pub fn new(configs: impl Iterator<Item = PartyConfig>) -> Self {
+        let build_node = |config| Node {
+            config,
+            party: None,
+            stored: StoredState::default(),
+            blobs: BTreeMap::new(),
+            is_disk_full: false,
+            ignores_clients: false,
+        };
+        Self {
+            now: START_TIME,
+            nodes: configs.map(build_node).collect(),
+            packets: VecDeque::new(),
+            channels: BTreeMap::new(),
+            channel_count: 0,
+            random: ChaCha20Rng::seed_from_u64(1),
+        }
+    }
+
+    pub fn start_party(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.stored.incarnation += 1;
+        node.stored.blobs = node.blobs.keys().copied().collect();
+        let (id, seed) = (node.config.party, self.random.random());
+        node.party = Some(Party::new(
+            node.config.clone(),
+            node.stored.clone(),
+            self.now,
+            seed,
+        ));
+        for peer in PartySet::with_all(self.nodes.len()).without(id).iter() {
+            self.run_party(peer, |party, now| {
+                party.handle_connection_change(now, id, true)
+            });
+            self.run_party(id, |party, now| {
+                party.handle_connection_change(now, peer, true)
+            });
+        }
+        self.channels
+            .retain(|_, sender| sender.send(ChannelEvent::Connected(id)).is_ok());
+    }
+
+    pub fn wipe_disk(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.party = None;
+        node.blobs.clear();
+        node.stored.records.clear();
+        node.stored.condition = DiskCondition::Damaged;
+    }
+
+    /// Advances by one tick, in which every packet reaches its receiver.
+    pub fn advance_time(&mut self) {
+        self.now = self.now + LATENCY;
+        for packet in std::mem::take(&mut self.packets) {
+            match packet {
+                Packet::Message(sender, receiver, message) => {
+                    self.run_party(receiver, |party, now| {
+                        party.handle_message(now, sender, message)
+                    });
+                }
+                Packet::Request(_, receiver, _)
+                    if self.nodes[receiver.to_index()].ignores_clients => {}
+                Packet::Request(client, receiver, request) => {
+                    self.run_party(receiver, |party, now| {
+                        party.handle_request(now, client, request)
+                    });
+                }
+                Packet::Response(sender, Response { id, body }) => {
+                    if let Some(channel) = self.channels.get(&id) {
+                        channel.send(ChannelEvent::Response(sender, body)).unwrap();
+                    }
+                }
+            }
+        }
+        for id in PartySet::with_all(self.nodes.len()).iter() {
+            self.run_party(id, Party::handle_tick);
+        }
+    }
+
+    fn run_party(&mut self, id: PartyId, handle: impl FnOnce(&mut Party, Timestamp)) {
+        let (now, node) = (self.now, &mut self.nodes[id.to_index()]);
+        let Some(party) = &mut node.party else { return };
+        handle(party, now);
+        while let Some(action) = party.poll_action() {
+            match action {
+                Action::Send {
+                    receivers, message, ..
+                } => {
+                    let packets = receivers
+                        .iter()
+                        .map(|receiver| Packet::Message(id, receiver, message.clone()));
+                    self.packets.extend(packets);
+                }
+                Action::CancelSends { .. } => {}
+                Action::Respond { response, .. } => {
+                    let response = postcard::from_bytes(&encode_value(&response)).unwrap();
+                    self.packets.push_back(Packet::Response(id, response));
+                }
+                Action::WriteRecords { id, records } => {
+                    for (key, value) in records {
+                        match value {
+                            Some(value) => node.stored.records.insert(key, value),
+                            None => node.stored.records.remove(&key),
+                        };
+                    }
+                    party.handle_written(now, id, Ok(()));
+                }
+                Action::WriteBlob { id, .. } if node.is_disk_full => {
+                    party.handle_written(now, id, Err(WriteError::DiskFull))
+                }
+                Action::WriteBlob { id, name, data } => {
+                    node.blobs.insert(name, data);
+                    party.handle_written(now, id, Ok(()));
+                }
+                Action::ReadBlob(name) => {
+                    party.handle_read(now, name, node.blobs.get(&name).cloned())
+                }
+                Action::DeleteBlob(name) => drop(node.blobs.remove(&name)),
+                Action::MarkDiskIntact => node.stored.condition = DiskCondition::Intact,
+                Action::Compute(task) => party.handle_computed(now, (task.run)()),
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct TestEnvironment {
+    pub world: Arc<Mutex<World>>,
+    pub member: MemberId,
+}
+
+pub struct TestChannel {
+    environment: TestEnvironment,
+    id: u64,
+    events: UnboundedReceiver<ChannelEvent>,
+}
+
+impl Environment for TestEnvironment {
+    type Channel = TestChannel;
+
+    fn open_channel(&self) -> TestChannel {
+        let mut world = self.world.lock().unwrap();
+        let (sender, events) = unbounded_channel();
+        world.channel_count += 1;
+        let id = world.channel_count;
+        world.channels.insert(id, sender);
+        TestChannel {
+            environment: self.clone(),
+            id,
+            events,
+        }
+    }
+
+    fn get_time(&self) -> Timestamp {
+        self.world.lock().unwrap().now
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        self.world.lock().unwrap().random.random()
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        compute()
+    }
+}
+
+impl Channel for TestChannel {
+    fn send_request(&mut self, parties: PartySet, body: &RequestBody) {
+        let client = ClientId {
+            member: self.environment.member,
+            connection: self.environment.member.0.into(),
+        };
+        let frame = encode_value(&Request {
+            id: self.id,
+            body: body.clone(),
+        });
+        let packets = parties
+            .iter()
+            .map(|party| Packet::Request(client, party, postcard::from_bytes(&frame).unwrap()));
+        if let Ok(mut world) = self.environment.world.lock() {
+            world.packets.extend(packets);
+        }
+    }
+
+    async fn receive_event(&mut self, deadline: Timestamp) -> Option<ChannelEvent> {
+        let timeout = deadline - self.environment.get_time();
+        tokio::time::timeout(timeout, self.events.recv())
+            .await
+            .ok()
+            .flatten()
+    }
+}
+
+impl Drop for TestChannel {
+    fn drop(&mut self) {
+        if let Ok(mut world) = self.environment.world.lock() {
+            world.channels.remove(&self.id);
+        }
+    }
+}
