@@ -42,3 +42,6 @@ needs 6 bytes of AES per 256 bytes of input rather than 1,536, and runs at 20 to
 
 The prime field multiplies in 31-bit limbs, which AVX2 can do too. AVX-512 IFMA was not tried: one
 product takes under 1 ns, against about 35 ns of PRSS for its masks.
+
+Summing rows of 200 bytes as 64-bit words took 1.1 us per 40,000 bytes, against 0.9 to 2.0 us for the
+compiler's vectorization of a byte loop. That is within the noise, so the byte loop stays.

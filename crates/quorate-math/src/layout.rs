@@ -21,13 +21,12 @@ pub fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
 ///
 /// `packed.len()` must be `output.len().div_ceil(8)`.
 pub fn unpack_bits(output: &mut [u8], packed: &[u8]) {
-    output.fill(0);
-    add_unpacked_bits(output, packed);
+    get_kernels().expand_bit_planes(output, [1], [packed], false);
 }
 
 /// Like [`unpack_bits`], but adds to `output`.
 pub fn add_unpacked_bits(output: &mut [u8], packed: &[u8]) {
-    get_kernels().add_bit_planes(output, [1], [packed]);
+    get_kernels().expand_bit_planes(output, [1], [packed], true);
 }
 
 /// Transposes each consecutive row-major `row_count` x `column_count` matrix of `input`.

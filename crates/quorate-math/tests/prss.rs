@@ -126,6 +126,19 @@ fn packed_bit_shares_equal_element_shares() {
 }
 
 #[test]
+fn unmasked_bits_open_to_the_secret() {
+    let (dealer, keys) = build_default_cluster();
+    let secret = Field::Binary.sample_vector(9000, &mut ChaCha8Rng::seed_from_u64(2));
+    let mut masked = secret.clone();
+    dealer.add_secret_elements(Field::Binary, 6, 0, &mut masked);
+    let bits = open(Field::Binary, 3, &keys, 70_001, |keys, output| {
+        output.fill(9);
+        keys.fill_unmasked_bits(6, 1003, &masked, output);
+    });
+    assert!(bits == generate(72_000, |output| unpack_bits(output, &secret))[1003..71_004]);
+}
+
+#[test]
 fn streams_and_contexts_do_not_repeat() {
     let (dealer, _) = build_default_cluster();
     let mut words = std::collections::BTreeSet::new();

@@ -130,19 +130,23 @@ impl Kernels {
         dispatch!(self, add_packed_bits(output, bits));
     }
 
-    /// Computes `output[i] += sum_k weights[k] * (bit i of planes[k])`.
-    pub(crate) fn add_bit_planes<const COUNT: usize>(
+    /// Computes `output[i] (+)= sum_k weights[k] * (bit i of planes[k])`.
+    pub(crate) fn expand_bit_planes<const COUNT: usize>(
         self,
         output: &mut [u8],
         weights: [u8; COUNT],
         planes: [&[u8]; COUNT],
+        is_accumulating: bool,
     ) {
         assert_eq!(
             planes.map(<[u8]>::len),
             [output.len().div_ceil(8); COUNT],
             "packed sizes"
         );
-        dispatch!(self, add_bit_planes(output, weights, planes));
+        dispatch!(
+            self,
+            expand_bit_planes(output, weights, planes, is_accumulating)
+        );
     }
 
     /// Transposes one row-major byte matrix with at least one row and one column.

@@ -99,7 +99,7 @@ fn bit_conversions_match() {
         let mut bits = sample_bytes(rng, bit_count);
         let [mut packed, plane] = [(); 2].map(|()| sample_bytes(rng, bit_count.div_ceil(8)));
         kernels.add_packed_bits(&mut packed, &bits);
-        kernels.add_bit_planes(&mut bits, rng.random(), [&packed, &plane]);
+        kernels.expand_bit_planes(&mut bits, rng.random(), [&packed, &plane], rng.random());
         [packed, bits].concat()
     });
 }

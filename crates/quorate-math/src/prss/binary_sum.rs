@@ -55,7 +55,7 @@ impl BinarySum {
 
     pub(super) fn add_elements(&self, stream: u64, offset: usize, output: &mut [u8]) {
         for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset, output.len()) {
-            self.visit_planes(&chunk, |planes| {
+            self.visit_planes(&chunk, None, |planes| {
                 get_kernels().combine(
                     Field::Binary,
                     &mut [&mut output[chunk.output_range.clone()]],
@@ -65,11 +65,19 @@ impl BinarySum {
         }
     }
 
-    pub(super) fn add_bits(&self, stream: u64, offset: usize, output: &mut [u8]) {
+    /// `addend` holds public bytes that are XORed into the stream from byte `offset / 8` on.
+    pub(super) fn expand_bits(
+        &self,
+        stream: u64,
+        offset: usize,
+        addend: Option<&[u8]>,
+        output: &mut [u8],
+        is_accumulating: bool,
+    ) {
         let skipped_bits = offset % 8;
         let end_bit = skipped_bits + output.len();
         for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset / 8, end_bit.div_ceil(8)) {
-            self.visit_planes(&chunk, |mut planes| {
+            self.visit_planes(&chunk, addend, |mut planes| {
                 let mut start = 8 * chunk.output_range.start;
                 let end = end_bit.min(8 * chunk.output_range.end);
                 if start < skipped_bits {
@@ -77,23 +85,25 @@ impl BinarySum {
                     start = end.min(8);
                     let head = &mut output[..start - skipped_bits];
                     let head_bytes = head.len().div_ceil(8);
-                    get_kernels().add_bit_planes(
+                    get_kernels().expand_bit_planes(
                         head,
                         BASIS,
                         shifted.each_ref().map(|byte| &byte[..head_bytes]),
+                        is_accumulating,
                     );
                     planes = planes.map(|plane| &plane[1..]);
                 }
-                get_kernels().add_bit_planes(
+                get_kernels().expand_bit_planes(
                     &mut output[start - skipped_bits..end - skipped_bits],
                     BASIS,
                     planes,
+                    is_accumulating,
                 );
             });
         }
     }
 
-    fn visit_planes(&self, chunk: &Chunk, visit: impl FnOnce([&[u8]; 4])) {
+    fn visit_planes(&self, chunk: &Chunk, addend: Option<&[u8]>, visit: impl FnOnce([&[u8]; 4])) {
         let size_bytes = chunk.generated_bytes;
         let mut buffer = KeystreamBuffer([0; 5 * CHUNK_BYTES]);
         let (running_sum, planes) = buffer.0.split_at_mut(size_bytes);
@@ -105,6 +115,13 @@ impl BinarySum {
                 let keys = &self.keys[key_range.clone()];
                 get_kernels().add_keystreams(running_sum, Some(plane), keys, chunk.position);
             }
+        }
+        if let Some(addend) = addend {
+            // Plane 0 has weight 1.
+            Field::Binary.add_vector(
+                &mut planes[chunk.keystream_range.clone()],
+                &addend[chunk.output_range.clone()],
+            );
         }
         visit(std::array::from_fn(|plane| {
             &planes[plane * size_bytes..][chunk.keystream_range.clone()]

@@ -132,13 +132,27 @@ impl PrssKeys {
     pub fn add_random_bits(&self, stream: u64, offset: usize, output: &mut [u8]) {
         self.random
             .get_binary_sum()
-            .add_bits(stream, offset, output);
+            .expand_bits(stream, offset, None, output, true);
     }
 
     /// Like [`Self::add_random_bits`], but overwrites `output`.
     pub fn fill_random_bits(&self, stream: u64, offset: usize, output: &mut [u8]) {
-        output.fill(0);
-        self.add_random_bits(stream, offset, output);
+        self.random
+            .get_binary_sum()
+            .expand_bits(stream, offset, None, output, false);
+    }
+
+    /// Like [`Self::fill_random_bits`], but adds bit `offset + i` of the public `masked` to share `i`.
+    ///
+    /// If `masked` is a packed secret XOR the stream, the result is shares of the secret's bits.
+    pub fn fill_unmasked_bits(&self, stream: u64, offset: usize, masked: &[u8], output: &mut [u8]) {
+        self.random.get_binary_sum().expand_bits(
+            stream,
+            offset,
+            Some(&masked[offset / 8..]),
+            output,
+            false,
+        );
     }
 
     /// Adds random degree-2t shares of zero, from index `offset` of `stream` on.

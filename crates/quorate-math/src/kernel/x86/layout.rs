@@ -28,15 +28,20 @@ pub(super) fn add_packed_bits<S: Simd>(simd: S, output: &mut [u8], bits: &[u8]) 
 }
 
 #[inline(always)]
-pub(super) fn add_bit_planes<S: Simd, const COUNT: usize>(
+pub(super) fn expand_bit_planes<S: Simd, const COUNT: usize>(
     simd: S,
     output: &mut [u8],
     weights: [u8; COUNT],
     planes: [&[u8]; COUNT],
+    is_accumulating: bool,
 ) {
     let whole_bytes = output.len() - output.len() % S::BYTES;
     for (index, sums) in output.chunks_exact_mut(S::BYTES).enumerate() {
-        let mut sum = simd.load(sums);
+        let mut sum = if is_accumulating {
+            simd.load(sums)
+        } else {
+            simd.broadcast_word(0)
+        };
         for plane in 0..COUNT {
             let mask = read_word(&planes[plane][index * (S::BYTES / 8)..][..S::BYTES / 8]);
             let weight = simd.broadcast_word(u64::from_le_bytes([weights[plane]; 8]));
@@ -44,10 +49,11 @@ pub(super) fn add_bit_planes<S: Simd, const COUNT: usize>(
         }
         simd.store(sums, sum);
     }
-    portable::add_bit_planes(
+    portable::expand_bit_planes(
         &mut output[whole_bytes..],
         weights,
         planes.map(|plane| &plane[whole_bytes / 8..]),
+        is_accumulating,
     );
 }
 

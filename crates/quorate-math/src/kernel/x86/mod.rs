@@ -67,12 +67,13 @@ macro_rules! define_kernels {
             }
 
             #[target_feature(enable = $features)]
-            pub(crate) fn add_bit_planes<const COUNT: usize>(
+            pub(crate) fn expand_bit_planes<const COUNT: usize>(
                 output: &mut [u8],
                 weights: [u8; COUNT],
                 planes: [&[u8]; COUNT],
+                is_accumulating: bool,
             ) {
-                layout::add_bit_planes(<$simd>::new(), output, weights, planes);
+                layout::expand_bit_planes(<$simd>::new(), output, weights, planes, is_accumulating);
             }
 
             pub(crate) use super::layout::transpose_bytes;
