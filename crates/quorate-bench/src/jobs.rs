@@ -1,0 +1,164 @@
+//! The clients' side of one benchmark job.
+
+use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
+use quorate_circuit::{CostEstimate, ProgramContext};
+use quorate_client::{Job, JobResult, StoredInput};
+use quorate_protocol::directory::JobId;
+
+use crate::testbed::Testbed;
+use crate::workload::Workload;
+
+/// The timeout of every client call. A job that exceeds it counts as stalled.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A job that exists on the cluster.
+pub struct BenchJob {
+    pub id: JobId,
+    pub cost: CostEstimate,
+    job: Job,
+    workload: Box<dyn Workload>,
+    /// The banks that submit.
+    bank_indices: Vec<usize>,
+    created_at: Instant,
+}
+
+/// The times of a job whose result has arrived.
+pub struct FinishedJob {
+    /// When the risk desk had created the job, and the banks started to submit.
+    pub created_at: Instant,
+    /// When the last input had its 2t+1 storage receipts.
+    pub stored_at: Instant,
+    /// When the last submission returned, or the deadline passed.
+    pub due_at: Instant,
+    pub finished_at: Instant,
+    pub result: JobResult,
+}
+
+impl BenchJob {
+    /// Creates the job, with `deadline` in place of the default one if it is set.
+    pub async fn create_job(
+        testbed: &Testbed,
+        name: &str,
+        workload: Box<dyn Workload>,
+        bank_indices: Vec<usize>,
+        deadline: Option<Duration>,
+    ) -> anyhow::Result<Self> {
+        let id: JobId = name.parse()?;
+        let mut parameters = workload.build_parameters(id.clone())?;
+        parameters.deadline = deadline.unwrap_or(parameters.deadline);
+        let cost = parameters.program.estimate_cost(&ProgramContext {
+            threshold: testbed.cluster.get_roster().get_parameters().threshold,
+            included_banks: bank_indices.clone(),
+            fresh_banks: bank_indices.clone(),
+        })?;
+        let job = testbed
+            .desk
+            .create_job(&parameters, testbed.desk.compute_deadline(CALL_TIMEOUT))
+            .await?;
+        Ok(Self {
+            id,
+            cost,
+            job,
+            workload,
+            bank_indices,
+            created_at: Instant::now(),
+        })
+    }
+
+    /// Submits the inputs of all banks, or of all but the last.
+    pub async fn submit_inputs(
+        &self,
+        testbed: &Testbed,
+        is_last_included: bool,
+    ) -> anyhow::Result<()> {
+        let bank_count = self.bank_indices.len() - usize::from(!is_last_included);
+        try_join_all(self.bank_indices[..bank_count].iter().map(|&bank_index| {
+            let client = &testbed.banks[bank_index];
+            client.submit_input(
+                &self.job,
+                self.workload.get_values(bank_index),
+                false,
+                client.compute_deadline(CALL_TIMEOUT),
+            )
+        }))
+        .await?;
+        Ok(())
+    }
+
+    /// Uploads the last bank's input without putting it into the plan.
+    pub async fn store_last_input(&self, testbed: &Testbed) -> anyhow::Result<StoredInput> {
+        let bank_index = self.get_last_bank_index();
+        let (client, values) = (
+            &testbed.banks[bank_index],
+            self.workload.get_values(bank_index),
+        );
+        Ok(client
+            .store_input(
+                &self.job,
+                values,
+                false,
+                client.compute_deadline(CALL_TIMEOUT),
+            )
+            .await?)
+    }
+
+    /// Makes the job due with `last_input`, while the risk desk waits for the result.
+    pub async fn finish_after_input(
+        &self,
+        testbed: &Testbed,
+        last_input: StoredInput,
+    ) -> anyhow::Result<FinishedJob> {
+        let client = &testbed.banks[self.get_last_bank_index()];
+        let stored_at = Instant::now();
+        let commit = async {
+            client
+                .commit_input(last_input, client.compute_deadline(CALL_TIMEOUT))
+                .await?;
+            Ok(Instant::now())
+        };
+        let (due_at, finished) =
+            tokio::try_join!(commit, self.wait_for_result(testbed, stored_at))?;
+        Ok(FinishedJob { due_at, ..finished })
+    }
+
+    /// Waits for the result of a job that its deadline makes due.
+    pub async fn finish_after_deadline(&self, testbed: &Testbed) -> anyhow::Result<FinishedJob> {
+        let remaining =
+            self.job.instance.get_deadline() - testbed.desk.compute_deadline(Duration::ZERO);
+        anyhow::ensure!(
+            !remaining.is_zero(),
+            "the submissions took until after the deadline"
+        );
+        self.wait_for_result(testbed, Instant::now() + remaining)
+            .await
+    }
+
+    /// Checks the result against the cleartext computation.
+    pub fn verify_result(&self, result: &JobResult) -> anyhow::Result<()> {
+        self.workload.verify_result(result, &self.bank_indices)
+    }
+
+    async fn wait_for_result(
+        &self,
+        testbed: &Testbed,
+        due_at: Instant,
+    ) -> anyhow::Result<FinishedJob> {
+        let result = testbed
+            .desk
+            .get_result(&self.job, true, testbed.desk.compute_deadline(CALL_TIMEOUT))
+            .await?;
+        Ok(FinishedJob {
+            created_at: self.created_at,
+            stored_at: due_at,
+            due_at,
+            finished_at: Instant::now(),
+            result,
+        })
+    }
+
+    fn get_last_bank_index(&self) -> usize {
+        self.bank_indices[self.bank_indices.len() - 1]
+    }
+}

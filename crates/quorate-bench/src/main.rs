@@ -1,0 +1,41 @@
+//! `quorate-bench`: runs a scenario on real party processes and checks every result.
+
+mod faults;
+mod floors;
+mod jobs;
+mod measurement;
+mod options;
+mod resume;
+mod round;
+mod scenarios;
+mod testbed;
+mod usage;
+mod workload;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::options::Options;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[tokio::main]
+async fn main() -> anyhow::Result<ExitCode> {
+    let options = Options::parse();
+    let summary = scenarios::run_scenario(&options).await?;
+    println!(
+        "{}",
+        if options.json {
+            serde_json::to_string_pretty(&summary)?
+        } else {
+            summary.format_table()?
+        }
+    );
+    Ok(if summary.has_passed() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}

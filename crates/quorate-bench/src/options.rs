@@ -1,0 +1,61 @@
+//! The command line.
+
+use std::path::PathBuf;
+
+/// Runs a scenario on real party processes, through the real client, and checks every result.
+#[derive(Clone, clap::Parser)]
+#[command(version)]
+pub struct Options {
+    pub scenario: Scenario,
+    /// Seed of the latencies, the data and the faults
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    pub seed: u64,
+    /// Print the figures as a JSON object
+    #[arg(long)]
+    pub json: bool,
+    /// Number of repetitions, each on a new cluster with new latencies [default: by scenario]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    pub rounds: Option<u64>,
+    /// Number of parties [default: 11]
+    #[arg(long, value_name = "N")]
+    pub parties: Option<usize>,
+    /// Number of counterparties
+    #[arg(long, value_name = "N", default_value_t = 40_000)]
+    pub counterparties: usize,
+    /// Number of jobs in a round [default: by scenario]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub jobs: Option<u16>,
+    /// Number of parties that hold a job's live state [default: all]
+    #[arg(long, value_name = "M")]
+    pub committee_size: Option<usize>,
+    /// Stages of each shuffle network: 1, 3, 5 or 7 [default: by cost]
+    #[arg(long, value_name = "N")]
+    pub shuffle_stages: Option<u8>,
+    /// Sets an integer in the [engine] table of every party.toml
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub engine: Vec<String>,
+    /// Copies the parties' logs to this directory after each round
+    #[arg(long, value_name = "DIR")]
+    pub log_directory: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// One job
+    Single,
+    /// 30 jobs due at once
+    Burst,
+    /// The burst with one party killed, one on a 10 Mbit/s link, and random 2 s freezes
+    BurstFaults,
+    /// One job with n-(2t+1) parties killed, frozen or cut off, before or during it
+    FourDown,
+    /// The burst with a committee of 2t+2, and two members killed together
+    HandoffStorm,
+    /// One job with a bank and its party away past the deadline
+    LateBank,
+    /// The burst with all parties killed, and 2t+1 restarted
+    Resume,
+    /// 300 jobs of 500 to 400,000 counterparties, in bursts
+    Mixed,
+}

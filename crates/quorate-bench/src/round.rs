@@ -1,0 +1,241 @@
+//! One round of a scenario: jobs become due on a cluster, faults strike, and the results arrive.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures_util::future::try_join_all;
+use quorate_client::StoredInput;
+use quorate_protocol::ids::PartySet;
+
+use crate::faults::Faults;
+use crate::floors;
+use crate::jobs::{BenchJob, CALL_TIMEOUT, FinishedJob};
+use crate::measurement::{Measurement, compute_mean, find_maximum};
+use crate::testbed::Testbed;
+use crate::usage::{CPU_SECONDS, FILE_DESCRIPTOR_COUNT, PEAK_MEMORY_BYTES, Usage};
+use crate::workload::Workload;
+
+const SENT_BYTES: &str = "quorate_sent_bytes_total";
+const MEGA: f64 = 1e6;
+
+/// Jobs that lack only the commit of their last input.
+pub struct PreparedJobs {
+    pub jobs: Vec<BenchJob>,
+    last_inputs: Vec<StoredInput>,
+}
+
+impl PreparedJobs {
+    /// Creates the jobs, submits all inputs but the last bank's, and then uploads those.
+    pub async fn prepare_jobs(
+        testbed: &Testbed,
+        name: &str,
+        workloads: Vec<Box<dyn Workload>>,
+    ) -> anyhow::Result<Self> {
+        let jobs = try_join_all(workloads.into_iter().enumerate().map(
+            |(index, workload)| async move {
+                let bank_indices = (0..testbed.banks.len()).collect();
+                let job = BenchJob::create_job(
+                    testbed,
+                    &format!("{name}-{index}"),
+                    workload,
+                    bank_indices,
+                    None,
+                )
+                .await?;
+                job.submit_inputs(testbed, false).await?;
+                anyhow::Ok(job)
+            },
+        ))
+        .await?;
+        let last_inputs =
+            try_join_all(jobs.iter().map(|job| job.store_last_input(testbed))).await?;
+        Ok(Self { jobs, last_inputs })
+    }
+
+    /// Makes all jobs due at once. The future yields their results.
+    pub fn finish_jobs<'a>(
+        &'a mut self,
+        testbed: &'a Testbed,
+    ) -> (
+        &'a [BenchJob],
+        impl Future<Output = anyhow::Result<Vec<FinishedJob>>>,
+    ) {
+        let pairs = self.jobs.iter().zip(std::mem::take(&mut self.last_inputs));
+        (
+            &self.jobs,
+            try_join_all(pairs.map(|(job, input)| job.finish_after_input(testbed, input))),
+        )
+    }
+}
+
+/// Waits for `results` under `faults`, and measures the jobs and the parties in `observed_parties`.
+pub async fn measure_round(
+    testbed: &Testbed,
+    jobs: &[BenchJob],
+    results: impl Future<Output = anyhow::Result<Vec<FinishedJob>>>,
+    faults: Faults,
+    observed_parties: PartySet,
+) -> anyhow::Result<Measurement> {
+    let before = Usage::sample_parties(&testbed.cluster, observed_parties);
+    let is_finished = Arc::new(AtomicBool::new(false));
+    let injection = tokio::task::spawn_blocking({
+        let (cluster, slack, is_finished) = (
+            testbed.cluster.clone(),
+            testbed.get_slack(),
+            is_finished.clone(),
+        );
+        move || faults.inject_faults(&cluster, slack, &|| is_finished.load(Ordering::Relaxed))
+    });
+    let results = results.await;
+    is_finished.store(true, Ordering::Relaxed);
+    injection.await??;
+    let results = results?;
+    let after = Usage::sample_parties(&testbed.cluster, observed_parties);
+
+    let mut measurement = measure_jobs(jobs, &results);
+    measure_usage(&mut measurement, &before, &after, jobs.len());
+    measure_floors(&mut measurement, testbed, jobs, &before, &after).await?;
+    Ok(measurement)
+}
+
+/// Checks the results and records the job times.
+pub fn measure_jobs(jobs: &[BenchJob], results: &[FinishedJob]) -> Measurement {
+    let mut measurement = Measurement::default();
+    for (job, finished) in jobs.iter().zip(results) {
+        if let Err(error) = job.verify_result(&finished.result) {
+            eprintln!("{}: {error}", job.id);
+            measurement.wrong_count += 1;
+        }
+        let get_seconds_since = |time| {
+            finished
+                .finished_at
+                .saturating_duration_since(time)
+                .as_secs_f64()
+        };
+        measurement
+            .job_seconds
+            .push(get_seconds_since(finished.due_at));
+        measurement.add_to_mean(
+            "mean_from_last_receipt_seconds",
+            [get_seconds_since(finished.stored_at)],
+        );
+        measurement.add_to_mean(
+            "mean_from_first_submission_seconds",
+            [get_seconds_since(finished.created_at)],
+        );
+    }
+    measurement
+}
+
+/// Records the resources per party and job.
+pub fn measure_usage(
+    measurement: &mut Measurement,
+    before: &Usage,
+    after: &Usage,
+    job_count: usize,
+) {
+    let scale = |values: Vec<f64>, unit: f64| values.into_iter().map(move |value| value / unit);
+    let job_count = job_count as f64;
+    measurement.add_to_mean(
+        "sent_before_due_mb",
+        scale(before.get_values(SENT_BYTES), MEGA * job_count),
+    );
+    measurement.add_to_mean(
+        "received_before_due_mb",
+        scale(
+            before.get_values("quorate_received_bytes_total"),
+            MEGA * job_count,
+        ),
+    );
+    measurement.add_to_mean(
+        "sent_after_due_mb",
+        scale(after.get_increases(before, SENT_BYTES), MEGA * job_count),
+    );
+    measurement.add_to_mean(
+        "catch_up_sent_mb",
+        scale(
+            after.get_increases(before, "quorate_catch_up_sent_bytes"),
+            MEGA * job_count,
+        ),
+    );
+    measurement.add_to_mean(
+        "cpu_before_due_seconds",
+        scale(before.get_values(CPU_SECONDS), job_count),
+    );
+    measurement.add_to_mean(
+        "cpu_after_due_seconds",
+        scale(after.get_increases(before, CPU_SECONDS), job_count),
+    );
+    measurement.add_to_mean(
+        "compute_after_due_seconds",
+        scale(
+            after.get_increases(before, "quorate_compute_seconds_total"),
+            job_count,
+        ),
+    );
+    measurement.add_to_mean(
+        "disk_written_mb",
+        scale(
+            after.get_values("quorate_disk_written_bytes_total"),
+            MEGA * job_count,
+        ),
+    );
+    measurement.add_to_maximum(
+        "peak_memory_mb",
+        scale(after.get_values(PEAK_MEMORY_BYTES), MEGA),
+    );
+    measurement.add_to_maximum(
+        "file_descriptor_count",
+        after.get_values(FILE_DESCRIPTOR_COUNT),
+    );
+}
+
+async fn measure_floors(
+    measurement: &mut Measurement,
+    testbed: &Testbed,
+    jobs: &[BenchJob],
+    before: &Usage,
+    after: &Usage,
+) -> anyhow::Result<()> {
+    let (cluster, desk) = (&testbed.cluster, &testbed.desk);
+    let statuses = try_join_all(
+        jobs.iter()
+            .map(|job| desk.get_status(&job.id, desk.compute_deadline(CALL_TIMEOUT))),
+    )
+    .await?;
+    let layer_counts: Vec<f64> = statuses.iter().map(|status| status.layer.into()).collect();
+    let hop_seconds = floors::compute_quorum_hop_seconds(cluster)?;
+    measurement.add_to_mean(
+        "handoff_count",
+        statuses.iter().map(|status| status.handoff_count as f64),
+    );
+    measurement.add_to_mean("quorum_hop_seconds", [hop_seconds]);
+    measurement.add_to_mean(
+        "floor_hops_seconds",
+        [floors::compute_hop_floor_seconds(
+            compute_mean(&layer_counts),
+            hop_seconds,
+        )],
+    );
+    measurement.add_to_mean("layer_count", layer_counts);
+
+    let opened_bytes: f64 = jobs.iter().map(|job| job.cost.opened_bytes as f64).sum();
+    measurement.add_to_mean("opened_mb", [opened_bytes / MEGA / jobs.len() as f64]);
+    if let Some(bandwidth_mbit) = cluster.get_options().bandwidth_mbit {
+        let bytes_per_second = bandwidth_mbit * MEGA / 8.0;
+        measurement.add_to_mean(
+            "floor_coded_bytes_seconds",
+            [floors::compute_coded_bytes(cluster, opened_bytes) / bytes_per_second],
+        );
+        measurement.add_to_mean(
+            "floor_sent_bytes_seconds",
+            [find_maximum(&after.get_increases(before, SENT_BYTES)) / bytes_per_second],
+        );
+    }
+    let cpu_seconds: f64 = after.get_increases(before, CPU_SECONDS).iter().sum();
+    measurement.add_to_mean(
+        "floor_cpu_seconds",
+        [cpu_seconds / std::thread::available_parallelism()?.get() as f64],
+    );
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! A temporary cluster with a client for every organization.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use quorate::cluster::{ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
+use quorate_client::NetworkClient;
+use quorate_protocol::engine::EngineConfig;
+use tokio::task::block_in_place;
+
+use crate::options::Options;
+
+/// The bandwidth of each party, in each direction, unless a scenario has no cap.
+pub const BANDWIDTH_MBIT: f64 = 1000.0;
+
+/// A running cluster and its clients.
+pub struct Testbed {
+    pub cluster: TemporaryCluster,
+    pub banks: Vec<NetworkClient>,
+    pub desk: NetworkClient,
+}
+
+impl Testbed {
+    /// Starts the parties on wide-area links drawn from `seed`.
+    pub fn start_cluster(
+        options: &Options,
+        bandwidth_mbit: Option<f64>,
+        seed: u64,
+    ) -> anyhow::Result<Self> {
+        let cluster_options = ClusterOptions {
+            party_count: options.parties,
+            committee_size: options.committee_size,
+            latency_ms: Some(LatencyRange::WIDE_AREA),
+            bandwidth_mbit,
+            seed: Some(seed),
+            ..ClusterOptions::default()
+        };
+        let cluster = TemporaryCluster::create(&cluster_options, &find_party_executable()?)?;
+        for party in cluster.get_parties().iter() {
+            let mut outcome = Ok(());
+            cluster.change_party_config(party, |config| {
+                outcome = apply_settings(&mut config.engine, &options.engine)
+            })?;
+            outcome?;
+        }
+        block_in_place(|| cluster.start_cluster(DEFAULT_START_TIMEOUT))?;
+        let bank_paths = cluster
+            .get_parties()
+            .iter()
+            .map(|party| cluster.get_client_config_path(party));
+        Ok(Self {
+            banks: bank_paths
+                .map(|path| NetworkClient::connect_from_file(&path))
+                .collect::<Result<_, _>>()?,
+            desk: NetworkClient::connect_from_file(
+                &cluster.get_client_config_path(cluster.get_risk_desk()),
+            )?,
+            cluster,
+        })
+    }
+
+    /// Returns how many parties may be unresponsive.
+    pub fn get_slack(&self) -> usize {
+        let parameters = self.cluster.get_roster().get_parameters();
+        parameters.party_count - parameters.get_quorum_size()
+    }
+
+    /// Copies the parties' logs to `output_directory`.
+    pub fn copy_logs(&self, output_directory: &Path) -> anyhow::Result<()> {
+        std::fs::create_dir_all(output_directory)?;
+        for party in self.cluster.get_parties().iter() {
+            std::fs::copy(
+                self.cluster.get_log_path(party),
+                output_directory.join(format!("{party}.log")),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the `quorate` binary beside this one.
+pub fn find_party_executable() -> anyhow::Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name("quorate");
+    ensure!(
+        path.exists(),
+        "{} is missing; build it with `cargo build --release`",
+        path.display()
+    );
+    Ok(path)
+}
+
+fn apply_settings(config: &mut EngineConfig, settings: &[String]) -> anyhow::Result<()> {
+    let mut table = serde_json::to_value(&*config)?;
+    for setting in settings {
+        let (key, value) = setting
+            .split_once('=')
+            .with_context(|| format!("--engine {setting}: expected KEY=VALUE"))?;
+        table[key] = value
+            .parse()
+            .with_context(|| format!("--engine {setting}"))?;
+    }
+    *config = serde_json::from_value(table).context("--engine")?;
+    Ok(())
+}
