@@ -167,3 +167,18 @@ async fn a_storage_receipt_holds_across_restarts_until_the_job_closes() {
         .unwrap();
     assert_eq!(cluster.wait_for_total(&job).await, 12);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_party_with_a_short_retention_deletes_nothing() {
+    let cluster = Cluster::start().await;
+    cluster.lock_world().nodes[0].config.directory.retention = Duration::from_secs(1);
+    cluster.start_parties([0]);
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    sleep_seconds(20).await;
+    cluster.stop_parties([1]);
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+}

@@ -22,7 +22,7 @@ pub const LATENCY: Duration = TICK_INTERVAL;
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 
 pub struct Node {
-    config: PartyConfig,
+    pub config: PartyConfig,
     pub party: Option<Party>,
     pub stored: StoredState,
     pub blobs: BTreeMap<BlobName, Bytes>,

@@ -5,6 +5,9 @@
 //! data stays in memory only while it is being hashed, written or sent.
 
 mod fetcher;
+mod message;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -14,12 +17,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::fetcher::Fetcher;
-use crate::action::{self, Action, Delivery, SendTag, TrafficClass};
+pub use self::message::{Message, Urgency};
+use self::message::{cancel_blob, send_blob};
+use crate::action::{self, Action};
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::directory;
+use crate::ids::{Digest, PartyId};
 use crate::storage::{BlobName, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
-use crate::{directory, message};
 
 /// One stored blob is read per interval, so that corruption is found before the blob is needed.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
@@ -43,28 +48,6 @@ impl ContentId {
             size_bytes: data.len() as u64,
         }
     }
-}
-
-/// Why a blob is fetched. The lowest value is served first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Urgency {
-    /// A job or a client waits for it, with this priority.
-    Needed(u64),
-    /// It restores the replication factor.
-    Repair,
-}
-
-/// A content message between parties.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {
-    /// Asks for a blob.
-    Fetch(Digest, Urgency),
-    /// Withdraws a `Fetch`.
-    Cancel(Digest),
-    /// The sender does not hold the blob.
-    Missing(Digest),
-    /// The blob. The receiver verifies the digest.
-    Data(Digest, Bytes),
 }
 
 /// A blob from a peer, hashed by a compute task.
@@ -254,11 +237,7 @@ impl Content {
                 if let Some(entry) = self.entries.get_mut(&digest) {
                     entry.waiting_peers.remove(&peer);
                 }
-                context.outbox.push_action(Action::CancelSends {
-                    receivers: PartySet::from_iter([peer]),
-                    group: digest.to_prefix(),
-                    sequences: 0..1,
-                });
+                cancel_blob(context, peer, digest);
             }
             Message::Missing(digest) => self.fetcher.handle_missing(context, peer, digest),
             Message::Data(digest, data) => self.verify_blob(context, peer, digest, data),
@@ -398,37 +377,4 @@ impl Entry {
             context.outbox.push_action(Action::ReadBlob(name));
         }
     }
-}
-
-impl From<Message> for message::Message {
-    fn from(message: Message) -> Self {
-        Self::Directory(directory::Message::Content(message))
-    }
-}
-
-fn send_blob(
-    context: &mut Context,
-    peer: PartyId,
-    digest: Digest,
-    urgency: Urgency,
-    data: Option<Bytes>,
-) {
-    let Some(data) = data else {
-        return (context.outbox).send_control(peer, Message::Missing(digest).into());
-    };
-    let (class, priority) = match urgency {
-        Urgency::Needed(priority) => (TrafficClass::CatchUp, priority),
-        Urgency::Repair => (TrafficClass::Repair, 0),
-    };
-    let tag = Some(SendTag {
-        group: digest.to_prefix(),
-        sequence: 0,
-    });
-    let delivery = Delivery::Bulk {
-        class,
-        priority,
-        tag,
-    };
-    let message = Message::Data(digest, data).into();
-    (context.outbox).send_message(PartySet::from_iter([peer]), message, delivery);
 }

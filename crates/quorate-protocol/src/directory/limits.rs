@@ -9,7 +9,7 @@ pub const MAX_RECIPIENT_COUNT: usize = 128;
 /// The largest encoded program.
 pub const MAX_PROGRAM_BYTES: u64 = 64 << 20;
 /// The largest encoded counterparty list.
-pub const MAX_COUNTERPARTY_LIST_BYTES: u64 = 192 << 20;
+pub const MAX_COUNTERPARTY_LIST_BYTES: u64 = 160 << 20;
 /// The largest input bundle, all parts together.
 pub const MAX_BUNDLE_BYTES: u64 = 192 << 20;
 /// The most parts of one input bundle.

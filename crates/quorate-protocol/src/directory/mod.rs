@@ -23,6 +23,8 @@ mod specification;
 mod statement;
 mod status;
 mod task;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,6 +75,8 @@ pub enum Message {
     Content(content::Message),
     /// Generation of PRSS keys.
     KeySetup(key_setup::Message),
+    /// The register groups whose retention has ended by the sender's clock and settings.
+    Expired(BTreeSet<Vec<u8>>),
 }
 
 /// The settings of a directory. All parties of a cluster should use the same ones.
@@ -179,6 +183,10 @@ impl Directory {
         match message {
             Message::Content(message) => self.content.handle_message(context, peer, message),
             Message::KeySetup(message) => self.keys.handle_message(peer, message),
+            Message::Expired(groups) => {
+                self.retention
+                    .record_announcement(context.now, peer, groups)
+            }
         }
         self.process_events(context, engine);
     }

@@ -1,21 +1,25 @@
 //! Deletes jobs, blobs and keys that are no longer needed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Directory;
 use super::job::Job;
 use super::job_id::JobId;
 use super::plan::Closing;
+use super::{Directory, Message};
+use crate::action::Delivery;
 use crate::context::Context;
 use crate::engine::Engine;
-use crate::ids::{Digest, encode_value};
+use crate::ids::{Digest, PartyId, encode_value};
+use crate::message;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
+const MAX_ANNOUNCED_GROUP_COUNT: usize = 256;
 /// How long a party must have been part of a quorum before it deletes anything, and how long a blob
 /// outlives its last reference. Both give late decisions time to arrive.
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(60);
@@ -33,6 +37,8 @@ pub(super) struct Retention {
     has_pinned_stored_blobs: bool,
     /// The plans that had a checkpoint at start, until the first scan.
     stored_plans: BTreeSet<Digest>,
+    /// The register groups that each peer last reported as expired.
+    announcements: BTreeMap<PartyId, (Timestamp, BTreeSet<Vec<u8>>)>,
 }
 
 impl Retention {
@@ -46,6 +52,18 @@ impl Retention {
             connected_since: None,
             has_pinned_stored_blobs: false,
             stored_plans: plans.collect(),
+            announcements: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn record_announcement(
+        &mut self,
+        now: Timestamp,
+        peer: PartyId,
+        groups: BTreeSet<Vec<u8>>,
+    ) {
+        if groups.len() <= MAX_ANNOUNCED_GROUP_COUNT {
+            self.announcements.insert(peer, (now, groups));
         }
     }
 }
@@ -80,10 +98,32 @@ impl Directory {
             .keys
             .find_expired_groups(&self.find_used_epochs(), cutoff);
         deletions.extend(key_groups.into_iter().map(|group| (group, Vec::new())));
+        deletions.truncate(MAX_ANNOUNCED_GROUP_COUNT);
+        self.delete_agreed_groups(context, deletions);
+    }
+
+    /// Announces this party's expired groups, and deletes those that t peers have announced too.
+    /// A deletion spreads to every party, so one wrong clock or setting must not cause it.
+    fn delete_agreed_groups(&mut self, context: &mut Context, deletions: Vec<(Vec<u8>, Vec<u8>)>) {
+        let announcements = &mut self.retention.announcements;
+        announcements
+            .retain(|_, (received_at, _)| context.now - *received_at <= ANNOUNCEMENT_LIFETIME);
+        let mut undeleted_groups = BTreeSet::new();
         for (group, tombstone) in deletions {
-            if let Err(error) = self.registers.delete_group(group.into(), tombstone.into()) {
+            let supporters = announcements
+                .values()
+                .filter(|(_, groups)| groups.contains(&group));
+            if supporters.count() < self.roster.get_parameters().threshold {
+                undeleted_groups.insert(group);
+            } else if let Err(error) = self.registers.delete_group(group.into(), tombstone.into()) {
                 tracing::warn!(%error, "a deletion was refused");
             }
+        }
+        if !undeleted_groups.is_empty() {
+            let message = message::Message::Directory(Message::Expired(undeleted_groups));
+            context
+                .outbox
+                .send_message(context.responsive_peers, message, Delivery::Control);
         }
     }
 

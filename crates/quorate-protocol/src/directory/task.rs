@@ -43,3 +43,13 @@ pub(super) fn spawn_task(
         action::TaskOutput::Directory(TaskOutput(Box::new(run())))
     });
 }
+
+#[cfg(test)]
+impl TaskOutput {
+    pub(crate) fn into_content(self) -> content::TaskOutput {
+        match *self.0 {
+            Computed::Content(output) => output,
+            _ => panic!("expected the output of a content task"),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Job IDs, and snapshots of the formats that are stored in registers or signed.
+
+use super::job_id::JobRegister;
+use super::plan::SlotValue;
+use super::retention::Tombstone;
+use super::*;
+use crate::content::ContentId;
+use crate::ids::{MemberId, encode_value};
+use crate::signed::Signed;
+use crate::time::Timestamp;
+
+fn build_plan() -> Plan {
+    let content = ContentId::from_bytes(b"content");
+    let specification = Specification {
+        id: "hourly".parse().unwrap(),
+        program: content,
+        counterparties: Some(content),
+        recipients: vec![Recipient {
+            member: MemberId(4),
+            view: 1,
+        }],
+        deadline: Duration::from_secs(600),
+        min_bank_count: 3,
+        currency: Some("EUR".to_owned()),
+        as_of: Some(Timestamp(5)),
+        series: Some(Series {
+            period: Duration::from_secs(3600),
+            max_input_age: Duration::from_secs(7200),
+        }),
+    };
+    let definition = Definition {
+        specification,
+        created_at: Timestamp(7),
+    };
+    let record = InputRecord {
+        bundle: BundleId {
+            header: content,
+            parts: vec![content],
+        },
+        amounts_tag: Digest([9; 32]),
+        committed_at: Timestamp(8),
+        occurrence: Some(2),
+    };
+    Plan {
+        job: JobInstance {
+            definition: Signed::new(
+                &Identity::from_secret_bytes(&[1; 32]),
+                MemberId(4),
+                definition,
+            ),
+            occurrence: Some(2),
+        },
+        closing: Closing::Run { key_epoch: 6 },
+        inputs: vec![Some(record), None],
+    }
+}
+
+#[test]
+fn job_ids_round_trip_and_invalid_ones_are_refused() {
+    for text in ["a", "EOD-2027_01.06:17", "hourly@17", &"x".repeat(64)] {
+        let id: JobId = text.parse().unwrap();
+        assert_eq!(id.to_string(), text);
+        assert_eq!(JobId::from_group(&id.to_group()), Some(id));
+    }
+    for text in [
+        "",
+        "@1",
+        "a@",
+        "a@0",
+        "a@1@2",
+        "a b",
+        "../a",
+        "a\n",
+        "é",
+        &"x".repeat(65),
+    ] {
+        assert!(text.parse::<JobId>().is_err(), "{text:?}");
+        assert!(postcard::from_bytes::<JobId>(&encode_value(&text)).is_err());
+    }
+}
+
+#[test]
+fn register_keys_and_values_keep_their_format() {
+    let plan = build_plan();
+    let slot = JobRegister::Slot {
+        bank: 99,
+        revision: 2,
+    };
+    for (register, index) in [
+        (JobRegister::Definition, 0),
+        (JobRegister::Closing, 1),
+        (slot, 357),
+    ] {
+        let key = plan.job.get_id().to_register_key(register);
+        assert_eq!((&key.group[..], key.index), (&b"jhourly@2"[..], index));
+        assert_eq!(JobRegister::from_index(index), register);
+    }
+    let record = plan.inputs[0].clone().unwrap();
+    let slot_values = [
+        SlotValue::Fresh(record.clone()),
+        SlotValue::Carried(record),
+        SlotValue::Closed,
+    ];
+    assert_eq!(slot_values.map(|value| encode_value(&value)[0]), [0, 1, 2]);
+    assert_eq!(
+        encode_value(&Tombstone(Closing::Cancelled { ends_series: true })),
+        [1, 1]
+    );
+    assert_eq!(
+        format!(
+            "{:?} {:?}",
+            plan.job.compute_digest(),
+            plan.compute_digest()
+        ),
+        "cf59c51c82a534aa 69afc9080c7602b4"
+    );
+}
+
+#[test]
+fn requests_and_responses_keep_their_format() {
+    let job: JobId = "a@2".parse().unwrap();
+    let requests = [
+        RequestBody::Withdraw,
+        RequestBody::StoreBundle {
+            job: job.clone(),
+            header: Bytes::from_static(b"h"),
+            parts: vec![Bytes::from_static(b"p")],
+        },
+        RequestBody::CommitInput {
+            job: job.clone(),
+            revision: 1,
+            proposal: None,
+        },
+        RequestBody::GetResult(job.clone()),
+        RequestBody::GetPartyStatus,
+    ];
+    let responses = [
+        ResponseBody::Refused(Refusal::NotRecipient(job)),
+        ResponseBody::Slot(SlotStatus::default()),
+        ResponseBody::Failed(JobFailure::Cancelled),
+    ];
+    let requests = requests.map(|body| hex::encode(encode_value(&Request { id: 7, body })));
+    let responses = responses.map(|body| hex::encode(encode_value(&Response { id: 7, body })));
+    assert_eq!(
+        [requests.join(" "), responses.join(" ")].join(" "),
+        concat!(
+            "0700 0706036140320168010170 0707036140320100 070a03614032 070c ",
+            "07000a03614032 0705000000 070b00"
+        )
+    );
+}
+
+#[test]
+fn the_due_time_is_the_last_input_within_the_jobs_window_or_else_the_deadline() {
+    let mut plan = build_plan();
+    let (opening, deadline) = (plan.job.get_opening_time(), plan.job.get_deadline());
+    assert_eq!(
+        (opening, plan.get_due_time()),
+        (Timestamp(3_600_000_007), deadline)
+    );
+    let within = opening + Duration::from_secs(1);
+    for (committed_at, expected) in [
+        (Timestamp(0), opening),
+        (within, within),
+        (Timestamp(u64::MAX), deadline),
+    ] {
+        plan.inputs[1] = plan.inputs[0].clone().map(|record| InputRecord {
+            committed_at,
+            ..record
+        });
+        assert_eq!(plan.get_due_time(), expected);
+    }
+}
