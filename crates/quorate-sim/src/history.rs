@@ -159,6 +159,8 @@ pub enum FaultKind {
     OneWayCut,
     /// The party's links are slow.
     SlowLink,
+    /// Some of the party's messages vanish.
+    LossyLink,
     /// The party's disk is slow.
     SlowDisk,
     /// The party's disk refuses writes.
@@ -167,8 +169,21 @@ pub enum FaultKind {
     LostDisk,
     /// The party is stopped and its data is replaced by an older copy.
     RestoredDisk,
+    /// The whole machine is rolled back, which the party cannot detect.
+    RestoredMachine,
     /// Stored files of the party are corrupted.
     CorruptedDisk,
     /// Shares, checkpoints or inputs that the party holds or sends are corrupted.
     CorruptedMemory,
+}
+
+impl FaultKind {
+    /// The kinds that destroy state. The promises assume that at most t parties have one at a time.
+    pub const DAMAGING: [Self; 5] = [
+        Self::LostDisk,
+        Self::RestoredDisk,
+        Self::RestoredMachine,
+        Self::CorruptedDisk,
+        Self::CorruptedMemory,
+    ];
 }

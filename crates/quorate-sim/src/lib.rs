@@ -1,4 +1,30 @@
 //! A seeded simulator, and checkers that test a history against the five promises.
+//!
+//! A [`Simulation`] runs the production party and client code under a simulated clock, network and
+//! disk. A [`Scenario`] derives a whole run from one seed. [`history`], [`checker`] and [`oracle`]
+//! do not depend on the simulator, and also serve tests with real processes.
 
 pub mod checker;
+mod client_runtime;
+mod config;
+mod corruption;
+mod disk;
+mod event;
+mod fault;
 pub mod history;
+mod link;
+mod network;
+mod observer;
+pub mod oracle;
+mod process;
+mod scenario;
+mod schedule;
+mod simulation;
+mod workload;
+
+pub use config::{ClusterConfig, PlantedBug};
+pub use fault::FaultId;
+pub use scenario::Scenario;
+pub use schedule::ScheduledFault;
+pub use simulation::{RunError, Simulation};
+pub use workload::{JobScript, SubmissionScript};

@@ -37,11 +37,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
 /// Two quorums intersect, so a later status shows at least the layer that an earlier one
 /// reported as committed, unless the common parties' disks were damaged.
 fn check_committed_layers(history: &History) -> Vec<String> {
-    use FaultKind::{CorruptedDisk, CorruptedMemory, LostDisk, RestoredDisk};
-    if has_fault(
-        history,
-        &[LostDisk, RestoredDisk, CorruptedDisk, CorruptedMemory],
-    ) {
+    if has_fault(history, &FaultKind::DAMAGING) {
         return Vec::new();
     }
     let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();

@@ -1,7 +1,8 @@
 //! One mask covers one value.
 //!
 //! The workload repeats cleartexts across inputs and jobs. With independent masks, two masked
-//! values have the same 16-byte prefix with probability 2^-128.
+//! values have the same 16-byte prefix with probability 2^-128. Conversely, a label determines its
+//! mask, so everything that is sent under one label must be equal.
 
 use std::collections::BTreeMap;
 
@@ -9,12 +10,16 @@ use crate::history::{EventKind, History};
 
 pub(super) fn check_events(history: &History) -> Vec<String> {
     let mut labels = BTreeMap::new();
+    let mut prefixes = BTreeMap::new();
     let mut violations = Vec::new();
     for event in &history.events {
         if let EventKind::MaskedValueSeen { label, prefix } = &event.kind {
             let first_label = *labels.entry(prefix).or_insert(label);
             if first_label != label {
                 violations.push(format!("{first_label} and {label} have the same mask"));
+            }
+            if *prefixes.entry(label).or_insert(prefix) != prefix {
+                violations.push(format!("the mask of {label} covers two values"));
             }
         }
     }

@@ -1,0 +1,289 @@
+//! A deterministic executor and [`Environment`] for the production client.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use quorate_client::{Channel, ChannelEvent, Environment};
+use quorate_protocol::directory::{Request, RequestBody, Response};
+use quorate_protocol::ids::{ClientId, MemberId, PartyId, PartySet};
+use quorate_protocol::time::Timestamp;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::event::START_TIMESTAMP;
+use crate::history::{Event, EventKind};
+use crate::network::Signal;
+
+type BoxedTask = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// What the clients ask the simulation to do.
+pub enum Command {
+    Connect(ClientId),
+    Disconnect(ClientId),
+    Send(ClientId, PartySet, Request),
+    WakeAt(Duration, Waker),
+}
+
+#[derive(Default)]
+struct Inbox {
+    events: VecDeque<ChannelEvent>,
+    waker: Option<Waker>,
+}
+
+struct State {
+    now: Duration,
+    random: ChaCha8Rng,
+    is_reusing_seed: bool,
+    id_count: u64,
+    commands: VecDeque<Command>,
+    inboxes: BTreeMap<(ClientId, u64), Inbox>,
+    tasks: BTreeMap<u64, BoxedTask>,
+    ready_tasks: BTreeSet<u64>,
+    events: Vec<Event>,
+}
+
+/// A handle to the state that all clients of one simulation share.
+#[derive(Clone)]
+pub struct ClientRuntime(Arc<Mutex<State>>);
+
+struct TaskWaker(std::sync::Weak<Mutex<State>>, u64);
+
+impl Wake for TaskWaker {
+    fn wake(self: Arc<Self>) {
+        if let Some(state) = self.0.upgrade() {
+            ClientRuntime(state).lock_state().ready_tasks.insert(self.1);
+        }
+    }
+}
+
+impl ClientRuntime {
+    pub fn new(random: ChaCha8Rng, is_reusing_seed: bool) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            now: Duration::ZERO,
+            random,
+            is_reusing_seed,
+            id_count: 0,
+            commands: VecDeque::new(),
+            inboxes: BTreeMap::new(),
+            tasks: BTreeMap::new(),
+            ready_tasks: BTreeSet::new(),
+            events: Vec::new(),
+        })))
+    }
+
+    pub fn allocate_id(&self) -> u64 {
+        let mut state = self.lock_state();
+        state.id_count += 1;
+        state.id_count
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.lock_state().now
+    }
+
+    pub fn set_time(&self, now: Duration) {
+        self.lock_state().now = now;
+    }
+
+    pub fn record_event(&self, kind: EventKind) {
+        let time = self.get_time();
+        if !matches!(kind, EventKind::MaskedValueSeen { .. }) {
+            tracing::info!("{time:?} {kind:?}");
+        }
+        self.lock_state().events.push(Event { time, kind });
+    }
+
+    pub fn copy_events(&self) -> Vec<Event> {
+        self.lock_state().events.clone()
+    }
+
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let id = self.allocate_id();
+        let mut state = self.lock_state();
+        state.tasks.insert(id, Box::pin(task));
+        state.ready_tasks.insert(id);
+    }
+
+    pub fn get_task_count(&self) -> usize {
+        self.lock_state().tasks.len()
+    }
+
+    /// Drops all tasks, which hold handles to this runtime.
+    pub fn cancel_tasks(&self) {
+        let tasks = std::mem::take(&mut self.lock_state().tasks);
+        drop(tasks);
+    }
+
+    /// Runs the tasks that are ready until one of them has a command.
+    pub fn poll_command(&self) -> Option<Command> {
+        loop {
+            let mut state = self.lock_state();
+            if let Some(command) = state.commands.pop_front() {
+                return Some(command);
+            }
+            let id = state.ready_tasks.pop_first()?;
+            let Some(mut task) = state.tasks.remove(&id) else {
+                continue;
+            };
+            drop(state);
+            let waker = Waker::from(Arc::new(TaskWaker(Arc::downgrade(&self.0), id)));
+            if task
+                .as_mut()
+                .poll(&mut Context::from_waker(&waker))
+                .is_pending()
+            {
+                self.lock_state().tasks.insert(id, task);
+            }
+        }
+    }
+
+    pub fn deliver_signal(&self, client: ClientId, party: PartyId, signal: Signal) {
+        let (request_ids, event) = match signal {
+            Signal::Connected => (0..=u64::MAX, ChannelEvent::Connected(party)),
+            Signal::Disconnected => return,
+            Signal::Frame(frame) => {
+                let Response { id, body } =
+                    postcard::from_bytes(&frame).expect("a party sent the frame");
+                (id..=id, ChannelEvent::Response(party, body))
+            }
+        };
+        let keys = (client, *request_ids.start())..=(client, *request_ids.end());
+        let mut wakers = Vec::new();
+        for (_, inbox) in self.lock_state().inboxes.range_mut(keys) {
+            inbox.events.push_back(event.clone());
+            wakers.extend(inbox.waker.take());
+        }
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    /// Starts a client process. It disconnects when the environment is dropped.
+    pub fn connect_client(&self, member: MemberId) -> SimulatedEnvironment {
+        let client = ClientId {
+            member,
+            connection: self.allocate_id(),
+        };
+        self.push_command(Command::Connect(client));
+        SimulatedEnvironment {
+            runtime: self.clone(),
+            client,
+        }
+    }
+
+    pub async fn sleep_for(&self, duration: Duration) {
+        self.run_until(self.get_time() + duration, std::future::pending::<()>())
+            .await;
+    }
+
+    /// Returns the output of `future`, or drops it and returns `None` at `time`.
+    pub async fn run_until<T>(&self, time: Duration, future: impl Future<Output = T>) -> Option<T> {
+        let mut future = pin!(future);
+        let mut has_timer = false;
+        poll_fn(|context| match future.as_mut().poll(context) {
+            Poll::Pending if self.get_time() >= time => Poll::Ready(None),
+            Poll::Pending if !std::mem::replace(&mut has_timer, true) => {
+                self.push_command(Command::WakeAt(time, context.waker().clone()));
+                Poll::Pending
+            }
+            poll => poll.map(Some),
+        })
+        .await
+    }
+
+    fn push_command(&self, command: Command) {
+        self.lock_state().commands.push_back(command);
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The surroundings of one client process.
+pub struct SimulatedEnvironment {
+    runtime: ClientRuntime,
+    client: ClientId,
+}
+
+impl Drop for SimulatedEnvironment {
+    fn drop(&mut self) {
+        self.runtime.push_command(Command::Disconnect(self.client));
+    }
+}
+
+impl Environment for SimulatedEnvironment {
+    type Channel = SimulatedChannel;
+
+    fn open_channel(&self) -> SimulatedChannel {
+        let key = (self.client, self.runtime.allocate_id());
+        self.runtime
+            .lock_state()
+            .inboxes
+            .insert(key, Inbox::default());
+        SimulatedChannel {
+            runtime: self.runtime.clone(),
+            key,
+        }
+    }
+
+    fn get_time(&self) -> Timestamp {
+        START_TIMESTAMP + self.runtime.get_time()
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        let mut state = self.runtime.lock_state();
+        if state.is_reusing_seed {
+            [0; 32]
+        } else {
+            state.random.random()
+        }
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        compute()
+    }
+}
+
+pub struct SimulatedChannel {
+    runtime: ClientRuntime,
+    /// The client and the request ID.
+    key: (ClientId, u64),
+}
+
+impl Drop for SimulatedChannel {
+    fn drop(&mut self) {
+        self.runtime.lock_state().inboxes.remove(&self.key);
+    }
+}
+
+impl Channel for SimulatedChannel {
+    fn send_request(&mut self, parties: PartySet, body: &RequestBody) {
+        let (client, id) = self.key;
+        self.runtime.push_command(Command::Send(
+            client,
+            parties,
+            Request {
+                id,
+                body: body.clone(),
+            },
+        ));
+    }
+
+    async fn receive_event(&mut self, deadline: Timestamp) -> Option<ChannelEvent> {
+        let next_event = poll_fn(|context| {
+            let mut state = self.runtime.lock_state();
+            let inbox = state.inboxes.entry(self.key).or_default();
+            inbox.waker = Some(context.waker().clone());
+            inbox.events.pop_front().map_or(Poll::Pending, Poll::Ready)
+        });
+        self.runtime
+            .run_until(deadline - START_TIMESTAMP, next_event)
+            .await
+    }
+}

@@ -1,0 +1,59 @@
+//! The fixed properties of a simulated cluster.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::engine::EngineConfig;
+
+/// The size, settings and environment of a simulated cluster.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// The party count and the threshold.
+    pub parameters: SharingParameters,
+    /// The engine settings of every party.
+    pub engine: EngineConfig,
+    /// The directory settings of every party.
+    pub directory: DirectoryConfig,
+    /// Each pair of organizations has a fixed one-way latency from this range.
+    pub latency: RangeInclusive<Duration>,
+    /// The bandwidth of each link.
+    pub link_bandwidth_mbit: u64,
+    /// The probability that a message between parties arrives a second time, up to seconds later.
+    pub duplicate_probability: f64,
+    /// Each party's clock is behind by up to this much.
+    pub max_clock_skew: Duration,
+    /// Each compute task takes a random time up to this.
+    pub max_task_time: Duration,
+    /// A defect that the checkers are expected to report.
+    pub planted_bug: Option<PlantedBug>,
+}
+
+impl ClusterConfig {
+    /// Returns the default settings, with links whose latencies are within P3's factor of 3.
+    pub fn new(parameters: SharingParameters) -> Self {
+        Self {
+            parameters,
+            engine: EngineConfig::default(),
+            directory: DirectoryConfig::default(),
+            latency: Duration::from_millis(60)..=Duration::from_millis(120),
+            link_bandwidth_mbit: 100,
+            duplicate_probability: 0.0,
+            max_clock_skew: Duration::from_millis(10),
+            max_task_time: Duration::from_millis(4),
+            planted_bug: None,
+        }
+    }
+}
+
+/// Defects that are planted in the environment, so that the production code has no hook for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    /// Disks report a write at once, and make it durable seconds later.
+    AcknowledgeBeforeFsync,
+    /// The first party acknowledges blobs without storing them, so that a quorum has 2t copies.
+    QuorumOfTwoT,
+    /// The clients' random generators all start from one seed.
+    ReusedMask,
+}

@@ -1,0 +1,72 @@
+//! Bit flips in the data that a party with faulty memory reads and sends.
+
+use bytes::Bytes;
+use quorate_protocol::directory::{self, Response, ResponseBody, ResultShare};
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::PartyId;
+use quorate_protocol::message::Message;
+use quorate_protocol::sealing::Sealed;
+use quorate_protocol::{content, engine};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+const PIECE_PROBABILITY: f64 = 0.03;
+const BLOB_PROBABILITY: f64 = 0.3;
+
+/// Corrupts shares, opened values, checkpoints and bundles on their way to other parties.
+pub fn corrupt_message(message: &mut Message, random: &mut ChaCha8Rng) {
+    match message {
+        Message::Engine(engine::Message::Job {
+            body: engine::Body::Snapshot,
+            payload: data,
+            ..
+        })
+        | Message::Directory(directory::Message::Content(content::Message::Data(_, data))) => {
+            flip_bit(data, BLOB_PROBABILITY, random);
+        }
+        Message::Engine(engine::Message::Job { payload, .. }) => {
+            flip_bit(payload, PIECE_PROBABILITY, random)
+        }
+        _ => {}
+    }
+}
+
+/// Corrupts a blob after its checksum was verified, which makes the party compute on a wrong operand.
+pub fn corrupt_read(data: &mut Option<Bytes>, random: &mut ChaCha8Rng) {
+    if let Some(data) = data {
+        flip_bit(data, BLOB_PROBABILITY, random);
+    }
+}
+
+/// Corrupts a result share as if that had happened before `party` sealed it.
+pub fn corrupt_response(
+    response: &mut Response,
+    party: PartyId,
+    recipient: &Identity,
+    random: &mut ChaCha8Rng,
+) {
+    let ResponseBody::ResultShare(result) = &mut response.body else {
+        return;
+    };
+    let context = ResultShare::compute_sealing_context(
+        result.plan.compute_digest(),
+        result.attempt,
+        0,
+        party,
+    );
+    if let Ok(share) = result.share.open(recipient, context) {
+        let mut share = Bytes::copy_from_slice(&share);
+        flip_bit(&mut share, BLOB_PROBABILITY, random);
+        result.share = Sealed::seal(&recipient.get_public_keys(), context, &share, random)
+            .expect("the key is valid");
+    }
+}
+
+fn flip_bit(data: &mut Bytes, probability: f64, random: &mut ChaCha8Rng) {
+    if !data.is_empty() && random.random_bool(probability) {
+        let mut corrupted = data.to_vec();
+        corrupted[random.random_range(0..data.len())] ^= 1 << random.random_range(0..8);
+        tracing::debug!(size_bytes = data.len(), "a bit is flipped");
+        *data = corrupted.into();
+    }
+}

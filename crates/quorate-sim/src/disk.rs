@@ -1,0 +1,203 @@
+//! A party's disk: operations take time, and only completed ones are sure to survive a crash.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::ids::PartyId;
+use quorate_protocol::storage::{
+    BlobName, DiskCondition, RecordKey, StoredState, WriteError, WriteId,
+};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::config::PlantedBug;
+use crate::event::{Event, EventQueue};
+use crate::process::ProcessEvent;
+
+const MAX_LATENCY: Duration = Duration::from_millis(10);
+const MAX_SLOW_LATENCY: Duration = Duration::from_secs(2);
+
+/// The durable content of a disk.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    pub condition: DiskCondition,
+    pub records: BTreeMap<RecordKey, Bytes>,
+    /// `None` is a file whose checksum does not match.
+    pub blobs: BTreeMap<BlobName, Option<Bytes>>,
+}
+
+pub enum DiskOperation {
+    WriteRecords(WriteId, Vec<(RecordKey, Option<Bytes>)>),
+    MarkIntact,
+    WriteBlob(WriteId, BlobName, Bytes),
+    ReadBlob(BlobName),
+    DeleteBlob(BlobName),
+}
+
+impl DiskOperation {
+    /// Operations with the same key complete in order. `None` is the record store.
+    fn get_ordering_key(&self) -> Option<BlobName> {
+        match *self {
+            Self::WriteRecords(..) | Self::MarkIntact => None,
+            Self::WriteBlob(_, name, _) | Self::ReadBlob(name) | Self::DeleteBlob(name) => {
+                Some(name)
+            }
+        }
+    }
+
+    /// Returns the ID under which a write is acknowledged.
+    pub fn get_write_id(&self) -> Option<WriteId> {
+        match *self {
+            Self::WriteRecords(id, _) | Self::WriteBlob(id, ..) => Some(id),
+            _ => None,
+        }
+    }
+}
+
+pub struct Disk {
+    pub image: DiskImage,
+    /// Every blob that has ever been durable here.
+    pub written_blobs: BTreeSet<BlobName>,
+    /// The number of active faults that make the disk slow.
+    pub slow_count: u32,
+    /// The number of active faults that make it refuse blobs; from two on, also records.
+    pub full_count: u32,
+    party: PartyId,
+    planted_bug: Option<PlantedBug>,
+    random: ChaCha8Rng,
+    pending: BTreeMap<u64, (Duration, DiskOperation)>,
+    operation_count: u64,
+}
+
+impl Disk {
+    pub fn new(party: PartyId, planted_bug: Option<PlantedBug>, random: ChaCha8Rng) -> Self {
+        Self {
+            image: DiskImage::default(),
+            written_blobs: BTreeSet::new(),
+            slow_count: 0,
+            full_count: 0,
+            party,
+            planted_bug,
+            random,
+            pending: BTreeMap::new(),
+            operation_count: 0,
+        }
+    }
+
+    pub fn load_state(&self, incarnation: u64) -> StoredState {
+        StoredState {
+            condition: self.image.condition,
+            incarnation,
+            records: self.image.records.clone(),
+            blobs: self.image.blobs.keys().copied().collect(),
+        }
+    }
+
+    /// Queues `operation`, and returns an acknowledgement if the planted bug gives one at once.
+    pub fn start_operation(
+        &mut self,
+        queue: &mut EventQueue,
+        operation: DiskOperation,
+    ) -> Option<ProcessEvent> {
+        let early_id = operation
+            .get_write_id()
+            .filter(|_| self.is_acknowledging_early());
+        let is_slow = self.slow_count > 0 || early_id.is_some();
+        let max_latency = if is_slow {
+            MAX_SLOW_LATENCY
+        } else {
+            MAX_LATENCY
+        };
+        let own_time = queue.get_time() + self.random.random_range(Duration::ZERO..max_latency);
+        let time = (self.pending.values())
+            .filter(|(_, earlier)| earlier.get_ordering_key() == operation.get_ordering_key())
+            .fold(own_time, |time, &(earlier_time, _)| time.max(earlier_time));
+        self.operation_count += 1;
+        self.pending.insert(self.operation_count, (time, operation));
+        queue.schedule_at(time, Event::Disk(self.party, self.operation_count));
+        early_id.map(|id| ProcessEvent::Written(id, Ok(())))
+    }
+
+    /// Applies an operation that no crash has dropped, and returns what the party learns.
+    pub fn complete_operation(&mut self, operation_id: u64) -> Option<ProcessEvent> {
+        let (_, operation) = self.pending.remove(&operation_id)?;
+        if let DiskOperation::ReadBlob(name) = operation {
+            return Some(ProcessEvent::Read(
+                name,
+                self.image.blobs.get(&name).cloned().flatten(),
+            ));
+        }
+        let write_id = operation
+            .get_write_id()
+            .filter(|_| !self.is_acknowledging_early());
+        let outcome = self.apply_operation(operation);
+        Some(ProcessEvent::Written(write_id?, outcome))
+    }
+
+    /// Keeps a random prefix of each sequence of unfinished operations. The write that is torn
+    /// fails its checksum, and is lost like those after it.
+    pub fn interrupt_operations(&mut self) {
+        let mut torn_keys = BTreeSet::new();
+        for (_, operation) in std::mem::take(&mut self.pending).into_values() {
+            let key = operation.get_ordering_key();
+            if torn_keys.contains(&key)
+                || self.random.random_bool(0.5)
+                || self.apply_operation(operation).is_err()
+            {
+                torn_keys.insert(key);
+            }
+        }
+    }
+
+    /// Makes about half of the blobs unreadable, and perhaps some records.
+    pub fn corrupt_files(&mut self) {
+        for blob in self.image.blobs.values_mut() {
+            blob.take_if(|_| self.random.random_bool(0.5));
+        }
+        if self.random.random_bool(0.5) {
+            self.image
+                .records
+                .retain(|_, _| self.random.random_bool(0.8));
+            self.image.condition = DiskCondition::Damaged;
+        }
+    }
+
+    fn apply_operation(&mut self, operation: DiskOperation) -> Result<(), WriteError> {
+        match operation {
+            DiskOperation::WriteRecords(..) | DiskOperation::MarkIntact if self.full_count > 1 => {
+                return Err(WriteError::DiskFull);
+            }
+            DiskOperation::WriteBlob(..) if self.full_count > 0 => {
+                return Err(WriteError::DiskFull);
+            }
+            DiskOperation::WriteRecords(_, records) => {
+                for (key, value) in records {
+                    match value {
+                        Some(value) => self.image.records.insert(key, value),
+                        None => self.image.records.remove(&key),
+                    };
+                }
+            }
+            DiskOperation::MarkIntact => self.image.condition = DiskCondition::Intact,
+            DiskOperation::WriteBlob(..) if self.is_discarding_blobs() => {}
+            DiskOperation::WriteBlob(_, name, data) => {
+                self.written_blobs.insert(name);
+                self.image.blobs.insert(name, Some(data));
+            }
+            DiskOperation::DeleteBlob(name) => {
+                self.image.blobs.remove(&name);
+            }
+            DiskOperation::ReadBlob(_) => {}
+        }
+        Ok(())
+    }
+
+    fn is_acknowledging_early(&self) -> bool {
+        self.planted_bug == Some(PlantedBug::AcknowledgeBeforeFsync)
+    }
+
+    fn is_discarding_blobs(&self) -> bool {
+        self.planted_bug == Some(PlantedBug::QuorumOfTwoT) && self.party == PartyId(0)
+    }
+}

@@ -1,0 +1,142 @@
+//! The faults that a simulation can start and end.
+
+use quorate_protocol::ids::{MemberId, PartyId, PartySet};
+use quorate_protocol::storage::DiskCondition;
+
+use crate::disk::DiskImage;
+use crate::history::{EventKind, FaultKind};
+use crate::network::Impairment;
+use crate::simulation::Simulation;
+
+/// A fault of some parties. It lasts until [`Simulation::end_fault`], which restarts stopped ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// What happens. [`FaultKind::LinkCut`] cuts the links among `parties`, and they still count
+    /// as responsive.
+    pub kind: FaultKind,
+    /// The affected parties.
+    pub parties: PartySet,
+}
+
+/// Identifies a started fault.
+#[derive(Clone, Copy, Debug)]
+pub struct FaultId(usize);
+
+impl Simulation {
+    /// Copies the disk of each of `parties`, for a later [`FaultKind::RestoredDisk`] or
+    /// [`FaultKind::RestoredMachine`].
+    pub fn take_backup(&mut self, parties: PartySet) {
+        for party in parties.iter() {
+            let machine = &mut self.machines[party.to_index()];
+            machine.backup = machine.disk.image.clone();
+        }
+    }
+
+    /// Starts a fault of `parties`.
+    pub fn start_fault(&mut self, kind: FaultKind, parties: PartySet) -> FaultId {
+        let id = self.faults.len();
+        self.faults.push(Fault { kind, parties });
+        self.observer.has_corrupted_memory |= kind == FaultKind::CorruptedMemory;
+        let unresponsive = parties.iter().filter(|_| kind != FaultKind::LinkCut);
+        self.clients.record_event(EventKind::FaultStarted {
+            id: id as u64,
+            kind,
+            parties: unresponsive.collect(),
+        });
+        self.apply_fault(self.faults[id], true);
+        FaultId(id)
+    }
+
+    /// Ends a fault, which must not have ended before.
+    pub fn end_fault(&mut self, FaultId(id): FaultId) {
+        self.clients
+            .record_event(EventKind::FaultEnded { id: id as u64 });
+        self.apply_fault(self.faults[id], false);
+    }
+
+    fn apply_fault(&mut self, Fault { kind, parties }: Fault, is_active: bool) {
+        let is_affected = |member| {
+            self.roster
+                .get_party(member)
+                .is_some_and(|party| parties.contains(party))
+        };
+        let members = || (0..self.roster.get_members().len() as u16).map(MemberId);
+        let select_pairs = |is_selected: fn(bool, bool) -> bool| -> Vec<_> {
+            let pairs =
+                members().flat_map(|sender| members().map(move |receiver| (sender, receiver)));
+            pairs
+                .filter(|&(sender, receiver)| {
+                    sender != receiver && is_selected(is_affected(sender), is_affected(receiver))
+                })
+                .collect()
+        };
+        let (impairment, pairs) = match kind {
+            FaultKind::Partition => (
+                Impairment::Cut,
+                select_pairs(|sender, receiver| sender != receiver),
+            ),
+            FaultKind::LinkCut => (
+                Impairment::Cut,
+                select_pairs(|sender, receiver| sender && receiver),
+            ),
+            FaultKind::OneWayCut => (
+                Impairment::Cut,
+                select_pairs(|sender, receiver| sender && !receiver),
+            ),
+            FaultKind::SlowLink => (
+                Impairment::Slow,
+                select_pairs(|sender, receiver| sender || receiver),
+            ),
+            FaultKind::LossyLink => (
+                Impairment::Lossy,
+                select_pairs(|sender, receiver| sender || receiver),
+            ),
+            _ => {
+                return parties
+                    .iter()
+                    .for_each(|party| self.apply_machine_fault(kind, party, is_active));
+            }
+        };
+        self.network
+            .set_impairment(&mut self.queue, impairment, &pairs, is_active);
+    }
+
+    fn apply_machine_fault(&mut self, kind: FaultKind, party: PartyId, is_active: bool) {
+        let machine = &mut self.machines[party.to_index()];
+        let count = match kind {
+            FaultKind::Freeze => &mut machine.freeze_count,
+            FaultKind::SlowDisk => &mut machine.disk.slow_count,
+            FaultKind::FullDisk => &mut machine.disk.full_count,
+            FaultKind::CorruptedMemory => &mut machine.corruption_count,
+            _ => &mut machine.stop_count,
+        };
+        *count = if is_active { *count + 1 } else { *count - 1 };
+        // Replacing faulty memory takes a restart.
+        if machine.stop_count > 0 || (kind == FaultKind::CorruptedMemory && !is_active) {
+            self.stop_process(party, kind == FaultKind::PowerLoss);
+        }
+        if is_active {
+            self.damage_disk(kind, party);
+        } else {
+            self.start_process(party);
+            for event in std::mem::take(&mut self.machines[party.to_index()].deferred_events) {
+                self.handle_process_event(party, event);
+            }
+        }
+    }
+
+    fn damage_disk(&mut self, kind: FaultKind, party: PartyId) {
+        let machine = &mut self.machines[party.to_index()];
+        let mark_damaged = |image| DiskImage {
+            condition: DiskCondition::Damaged,
+            ..image
+        };
+        match kind {
+            FaultKind::LostDisk => machine.disk.image = mark_damaged(DiskImage::default()),
+            FaultKind::RestoredDisk => machine.disk.image = mark_damaged(machine.backup.clone()),
+            FaultKind::RestoredMachine => machine.disk.image = machine.backup.clone(),
+            FaultKind::CorruptedDisk => machine.disk.corrupt_files(),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! One direction of the control and bulk connections between two endpoints.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::action::{SendTag, TrafficClass};
+
+/// The order in which the classes take turns while all of them have queued frames.
+const CLASS_ROTATION: [TrafficClass; 8] = {
+    use TrafficClass::{CatchUp, Live, Repair};
+    [Live, Live, CatchUp, Live, Live, CatchUp, Live, Repair]
+};
+
+/// The send queue of an open link.
+#[derive(Default)]
+pub struct Link {
+    /// Distinguishes the link from earlier ones between the same endpoints.
+    pub id: u64,
+    /// When the control connection has transmitted what it holds.
+    pub control_idle_at: Duration,
+    /// The arrival time of the last control frame.
+    pub control_arrival_at: Duration,
+    /// Whether a bulk frame is being transmitted.
+    pub is_transmitting: bool,
+    /// Per class, the frames by priority and age.
+    bulk_queues: [BTreeMap<(u64, u64), QueuedFrame>; 3],
+    queued_count: u64,
+    rotation_index: usize,
+}
+
+struct QueuedFrame {
+    frame: Bytes,
+    tag: Option<SendTag>,
+}
+
+impl Link {
+    pub fn new(id: u64) -> Self {
+        Self {
+            id,
+            ..Self::default()
+        }
+    }
+
+    pub fn push_bulk(
+        &mut self,
+        frame: Bytes,
+        class: TrafficClass,
+        priority: u64,
+        tag: Option<SendTag>,
+    ) {
+        self.queued_count += 1;
+        self.bulk_queues[class as usize]
+            .insert((priority, self.queued_count), QueuedFrame { frame, tag });
+    }
+
+    pub fn pop_bulk(&mut self) -> Option<Bytes> {
+        (0..CLASS_ROTATION.len()).find_map(|_| {
+            self.rotation_index = (self.rotation_index + 1) % CLASS_ROTATION.len();
+            let queue = &mut self.bulk_queues[CLASS_ROTATION[self.rotation_index] as usize];
+            Some(queue.pop_first()?.1.frame)
+        })
+    }
+
+    pub fn cancel_frames(&mut self, group: u64, sequences: &Range<u64>) {
+        let is_cancelled = |tag: SendTag| tag.group == group && sequences.contains(&tag.sequence);
+        for queue in &mut self.bulk_queues {
+            queue.retain(|_, queued| !queued.tag.is_some_and(is_cancelled));
+        }
+    }
+}

@@ -1,0 +1,361 @@
+//! Connections between parties and clients, with latency, bandwidth, cuts and redials.
+//!
+//! Conditions apply between organizations, so a bank's client shares its party's links.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::action::Delivery;
+use quorate_protocol::ids::{ClientId, MemberId, PartyId};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::config::ClusterConfig;
+use crate::event::{Event, EventQueue};
+use crate::link::Link;
+
+/// The time after which a silent connection is reported as lost.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(4);
+const LOCAL_LATENCY: Duration = Duration::from_micros(200);
+const SLOW_LINK_LATENCY: Duration = Duration::from_millis(400);
+const SLOW_LINK_MBIT: u64 = 1;
+const LOSS_PROBABILITY: f64 = 0.2;
+
+/// A party process or a client process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Endpoint {
+    Party(PartyId),
+    Client(ClientId),
+}
+
+impl Endpoint {
+    fn get_member(self) -> MemberId {
+        match self {
+            Self::Party(party) => party.into(),
+            Self::Client(client) => client.member,
+        }
+    }
+
+    fn is_client(self) -> bool {
+        matches!(self, Self::Client(_))
+    }
+}
+
+/// The sender and the receiver.
+type Route = (Endpoint, Endpoint);
+
+/// What a fault does to the traffic from one organization to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Impairment {
+    /// Everything is dropped, and connections have to be established again.
+    Cut,
+    /// The latency is high and the bandwidth low.
+    Slow,
+    /// Some messages between parties vanish without notice.
+    Lossy,
+}
+
+pub enum NetworkEvent {
+    Dial(Route),
+    /// The receiver notices that the link is gone, unless it has been reopened.
+    Timeout(Route),
+    /// The link with this ID has transmitted a bulk frame.
+    Transmitted(Route, u64),
+    /// A frame arrives if the link with this ID is still open; without an ID, in any case.
+    Arrival(Route, Option<u64>, Bytes),
+}
+
+/// What an endpoint learns about a peer.
+#[derive(Clone)]
+pub enum Signal {
+    Connected,
+    Disconnected,
+    Frame(Bytes),
+}
+
+pub struct Network {
+    random: ChaCha8Rng,
+    latencies: BTreeMap<(MemberId, MemberId), Duration>,
+    bandwidth_mbit: u64,
+    duplicate_probability: f64,
+    /// The number of active faults with this effect, sender and receiver.
+    impairments: BTreeMap<(Impairment, MemberId, MemberId), u32>,
+    endpoints: BTreeSet<Endpoint>,
+    links: BTreeMap<Route, Link>,
+    dials: BTreeSet<Route>,
+    link_count: u64,
+}
+
+impl Network {
+    pub fn new(config: &ClusterConfig, mut random: ChaCha8Rng) -> Self {
+        let mut latencies = BTreeMap::new();
+        for first in (0..=config.parameters.party_count as u16).map(MemberId) {
+            for second in (0..first.0).map(MemberId) {
+                let latency = random.random_range(config.latency.clone());
+                latencies.extend([((first, second), latency), ((second, first), latency)]);
+            }
+        }
+        Self {
+            random,
+            latencies,
+            bandwidth_mbit: config.link_bandwidth_mbit,
+            duplicate_probability: config.duplicate_probability,
+            impairments: BTreeMap::new(),
+            endpoints: BTreeSet::new(),
+            links: BTreeMap::new(),
+            dials: BTreeSet::new(),
+            link_count: 0,
+        }
+    }
+
+    pub fn add_endpoint(&mut self, queue: &mut EventQueue, endpoint: Endpoint) {
+        for peer in self.endpoints.clone() {
+            self.schedule_dial(queue, (endpoint, peer), Duration::ZERO);
+        }
+        self.endpoints.insert(endpoint);
+    }
+
+    /// Closes the links of `endpoint`. Its peers are notified at once unless it `is_silent`.
+    pub fn remove_endpoint(&mut self, queue: &mut EventQueue, endpoint: Endpoint, is_silent: bool) {
+        self.endpoints.remove(&endpoint);
+        for &peer in &self.endpoints {
+            let route = (endpoint, peer);
+            self.links.remove(&(peer, endpoint));
+            if self.links.remove(&route).is_some() {
+                let delay = if is_silent {
+                    SILENCE_TIMEOUT
+                } else {
+                    self.get_latency(route)
+                };
+                queue.schedule_after(delay, Event::Network(NetworkEvent::Timeout(route)));
+            }
+        }
+    }
+
+    /// Starts or ends one fault's `impairment` of the traffic of each pair of sender and receiver.
+    pub fn set_impairment(
+        &mut self,
+        queue: &mut EventQueue,
+        impairment: Impairment,
+        pairs: &[(MemberId, MemberId)],
+        is_active: bool,
+    ) {
+        for &(sender, receiver) in pairs {
+            let count = self
+                .impairments
+                .entry((impairment, sender, receiver))
+                .or_default();
+            *count = if is_active { *count + 1 } else { *count - 1 };
+        }
+        self.impairments.retain(|_, count| *count > 0);
+        let endpoints = self.endpoints.clone();
+        for route in endpoints
+            .iter()
+            .flat_map(|&from| endpoints.iter().map(move |&to| (from, to)))
+        {
+            if self.is_usable(route) && !self.links.contains_key(&route) {
+                let delay = self.random.random_range(Duration::ZERO..MAX_REDIAL_DELAY);
+                self.schedule_dial(queue, route, delay);
+            } else if !self.is_usable(route) && self.links.remove(&route).is_some() {
+                queue.schedule_after(
+                    SILENCE_TIMEOUT,
+                    Event::Network(NetworkEvent::Timeout(route)),
+                );
+            }
+        }
+    }
+
+    /// Queues `frame`, or drops it if the link is not open.
+    pub fn send_frame(
+        &mut self,
+        queue: &mut EventQueue,
+        route: Route,
+        frame: Bytes,
+        delivery: Delivery,
+    ) {
+        let transmission_time = self.compute_transmission_time(route, &frame);
+        let latency = self.get_latency(route);
+        let Some(link) = self.links.get_mut(&route) else {
+            return;
+        };
+        match delivery {
+            Delivery::Control => {
+                link.control_idle_at =
+                    link.control_idle_at.max(queue.get_time()) + transmission_time;
+                link.control_arrival_at =
+                    link.control_arrival_at.max(link.control_idle_at + latency);
+                let (link_id, arrival_at) = (link.id, link.control_arrival_at);
+                self.schedule_arrival(queue, route, link_id, frame, arrival_at);
+            }
+            Delivery::Bulk {
+                class,
+                priority,
+                tag,
+            } => {
+                link.push_bulk(frame, class, priority, tag);
+                if !link.is_transmitting {
+                    self.transmit_bulk(queue, route);
+                }
+            }
+        }
+    }
+
+    pub fn cancel_frames(&mut self, route: Route, group: u64, sequences: &Range<u64>) {
+        if let Some(link) = self.links.get_mut(&route) {
+            link.cancel_frames(group, sequences);
+        }
+    }
+
+    /// Returns the signals that the receiver of each route gets about its sender.
+    pub fn handle_event(
+        &mut self,
+        queue: &mut EventQueue,
+        event: NetworkEvent,
+    ) -> Vec<(Route, Signal)> {
+        match event {
+            NetworkEvent::Dial(route) => return self.open_links(route),
+            NetworkEvent::Timeout(route) if !self.links.contains_key(&route) => {
+                return vec![(route, Signal::Disconnected)];
+            }
+            NetworkEvent::Transmitted(route, link_id) if self.is_open(route, link_id) => {
+                self.transmit_bulk(queue, route);
+            }
+            NetworkEvent::Arrival(route, link_id, frame)
+                if link_id.map_or_else(
+                    || !self.is_impaired(Impairment::Cut, route),
+                    |id| self.is_open(route, id),
+                ) =>
+            {
+                return vec![(route, Signal::Frame(frame))];
+            }
+            _ => {}
+        }
+        Vec::new()
+    }
+
+    fn schedule_dial(&mut self, queue: &mut EventQueue, (first, second): Route, delay: Duration) {
+        let route = (first.min(second), first.max(second));
+        if !route.0.is_client() && self.dials.insert(route) {
+            let handshake_time = self.get_latency(route) * 3;
+            queue.schedule_after(
+                delay + handshake_time,
+                Event::Network(NetworkEvent::Dial(route)),
+            );
+        }
+    }
+
+    fn open_links(&mut self, route: Route) -> Vec<(Route, Signal)> {
+        self.dials.remove(&route);
+        let directions = [route, (route.1, route.0)];
+        let previous_count = self.link_count;
+        for direction in directions {
+            if self.is_usable(direction) && !self.links.contains_key(&direction) {
+                self.link_count += 1;
+                self.links.insert(direction, Link::new(self.link_count));
+            }
+        }
+        let signals = directions
+            .into_iter()
+            .map(|direction| (direction, Signal::Connected));
+        signals
+            .filter(|_| self.link_count > previous_count)
+            .collect()
+    }
+
+    fn transmit_bulk(&mut self, queue: &mut EventQueue, route: Route) {
+        let Some(link) = self.links.get_mut(&route) else {
+            return;
+        };
+        let (link_id, frame) = (link.id, link.pop_bulk());
+        link.is_transmitting = frame.is_some();
+        if let Some(frame) = frame {
+            let sent_at = queue.get_time() + self.compute_transmission_time(route, &frame);
+            queue.schedule_at(
+                sent_at,
+                Event::Network(NetworkEvent::Transmitted(route, link_id)),
+            );
+            self.schedule_arrival(
+                queue,
+                route,
+                link_id,
+                frame,
+                sent_at + self.get_latency(route),
+            );
+        }
+    }
+
+    /// A duplicate models a copy that a relay holds, so it outlives both ends' connections.
+    fn schedule_arrival(
+        &mut self,
+        queue: &mut EventQueue,
+        route: Route,
+        link_id: u64,
+        frame: Bytes,
+        time: Duration,
+    ) {
+        if !route.0.is_client() && !route.1.is_client() {
+            if self.random.random_bool(self.duplicate_probability) {
+                let delay = self
+                    .random
+                    .random_range(Duration::ZERO..MAX_DUPLICATE_DELAY);
+                let arrival = NetworkEvent::Arrival(route, None, frame.clone());
+                queue.schedule_at(time + delay, Event::Network(arrival));
+            }
+            if self.is_impaired(Impairment::Lossy, route)
+                && self.random.random_bool(LOSS_PROBABILITY)
+            {
+                return;
+            }
+        }
+        queue.schedule_at(
+            time,
+            Event::Network(NetworkEvent::Arrival(route, Some(link_id), frame)),
+        );
+    }
+
+    fn is_open(&self, route: Route, link_id: u64) -> bool {
+        self.links
+            .get(&route)
+            .is_some_and(|link| link.id == link_id)
+    }
+
+    /// Parties can use one direction alone; a client needs both.
+    fn is_usable(&self, (sender, receiver): Route) -> bool {
+        let has_client = sender.is_client() || receiver.is_client();
+        let is_cut = self.is_impaired(Impairment::Cut, (sender, receiver))
+            || (has_client && self.is_impaired(Impairment::Cut, (receiver, sender)));
+        sender != receiver
+            && !is_cut
+            && self.endpoints.contains(&sender)
+            && self.endpoints.contains(&receiver)
+    }
+
+    fn is_impaired(&self, impairment: Impairment, (sender, receiver): Route) -> bool {
+        self.impairments
+            .contains_key(&(impairment, sender.get_member(), receiver.get_member()))
+    }
+
+    fn get_latency(&self, route: Route) -> Duration {
+        let members = (route.0.get_member(), route.1.get_member());
+        let latency = self
+            .latencies
+            .get(&members)
+            .copied()
+            .unwrap_or(LOCAL_LATENCY);
+        latency + SLOW_LINK_LATENCY * u32::from(self.is_impaired(Impairment::Slow, route))
+    }
+
+    fn compute_transmission_time(&self, route: Route, frame: &[u8]) -> Duration {
+        let is_slow = self.is_impaired(Impairment::Slow, route);
+        let bandwidth_mbit = if is_slow {
+            SLOW_LINK_MBIT
+        } else {
+            self.bandwidth_mbit
+        };
+        Duration::from_micros(frame.len() as u64 * 8 / bandwidth_mbit)
+    }
+}

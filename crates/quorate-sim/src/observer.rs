@@ -1,0 +1,134 @@
+//! Records what only a simulator can see: the traffic of all parties, and their disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_protocol::directory::{RequestBody, Response, ResponseBody};
+use quorate_protocol::engine::{self, Body, PieceKind};
+use quorate_protocol::ids::{ClientId, Digest, PartyId};
+use quorate_protocol::message::Message;
+use quorate_protocol::storage::{BlobName, DiskCondition};
+
+use crate::history::EventKind;
+use crate::simulation::Simulation;
+
+#[derive(Default)]
+pub struct Observer {
+    /// After this, a party may send wrong shares under a valid label, which P5 excludes.
+    pub has_corrupted_memory: bool,
+    masked_values: BTreeSet<(String, [u8; 16])>,
+    /// The job of each uploaded header, until a party reports the input as saved.
+    unsaved_headers: BTreeMap<Digest, String>,
+    /// The inputs and results of the plans that were released.
+    released_blobs: BTreeSet<BlobName>,
+}
+
+impl Simulation {
+    /// Returns whether every party is ready, and holds the inputs and the result of every released job.
+    pub fn is_repaired(&self) -> bool {
+        self.machines.iter().all(|machine| {
+            let image = &machine.disk.image;
+            machine
+                .party
+                .as_ref()
+                .is_some_and(|party| party.get_statistics().is_ready)
+                && image.condition == DiskCondition::Intact
+                && self
+                    .observer
+                    .released_blobs
+                    .iter()
+                    .all(|name| image.blobs.contains_key(name))
+        })
+    }
+
+    pub(crate) fn observe_message(&mut self, sender: PartyId, message: &Message) {
+        let Message::Engine(engine::Message::Job {
+            plan,
+            attempt,
+            body: Body::Piece(header, kind),
+            payload,
+        }) = message
+        else {
+            return;
+        };
+        if !self.observer.has_corrupted_memory {
+            let label = format!(
+                "layer {} of attempt {attempt} of plan {plan:?}",
+                header.layer
+            );
+            if *kind == PieceKind::Shares {
+                self.observe_masked_value(format!("the share of {sender} in {label}"), payload);
+            }
+            self.observe_masked_value(label, &header.transcript.0);
+        }
+    }
+
+    pub(crate) fn observe_request(&mut self, request: &RequestBody) {
+        if let RequestBody::StoreBundle { job, header, parts } = request {
+            let digest = Digest::from_bytes(header);
+            self.observer
+                .unsaved_headers
+                .insert(digest, job.to_string());
+            for (index, part) in parts.iter().enumerate() {
+                self.observe_masked_value(format!("part {index} of bundle {digest:?}"), part);
+            }
+        }
+    }
+
+    pub(crate) fn observe_response(&mut self, client: ClientId, response: &Response) {
+        match (&response.body, self.roster.get_party(client.member)) {
+            (ResponseBody::InputSaved(record, _), Some(bank)) => {
+                let Some(job) = self
+                    .observer
+                    .unsaved_headers
+                    .remove(&record.bundle.header.digest)
+                else {
+                    return;
+                };
+                let names = || {
+                    record
+                        .bundle
+                        .iter_content()
+                        .map(|blob| BlobName::Content(blob.digest))
+                };
+                let holders = (self.machines.iter()).filter(|machine| {
+                    names().all(|name| machine.disk.written_blobs.contains(&name))
+                });
+                let durable_count = holders.count();
+                self.clients.record_event(EventKind::InputInspected {
+                    job,
+                    bank,
+                    durable_count,
+                });
+            }
+            (ResponseBody::ResultShare(share), Some(_)) => {
+                self.clients.record_event(EventKind::ResultReceived {
+                    job: share.plan.job.get_id().to_string(),
+                    is_recipient: false,
+                    included_banks: Vec::new(),
+                    output: Digest::default(),
+                })
+            }
+            (ResponseBody::ResultShare(share), None) => {
+                let inputs = share
+                    .plan
+                    .inputs
+                    .iter()
+                    .flatten()
+                    .flat_map(|record| record.bundle.iter_content());
+                let blobs = &mut self.observer.released_blobs;
+                blobs.extend(inputs.map(|blob| BlobName::Content(blob.digest)));
+                blobs.insert(BlobName::Checkpoint(share.plan.compute_digest()));
+            }
+            _ => {}
+        }
+    }
+
+    fn observe_masked_value(&mut self, label: String, value: &[u8]) {
+        if let Some(&prefix) = value.first_chunk()
+            && self.observer.masked_values.insert((label.clone(), prefix))
+        {
+            self.clients
+                .record_event(EventKind::MaskedValueSeen { label, prefix });
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Generates the banks' amounts, and computes reports from them with a plain sort.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use quorate_circuit::report::AMOUNT_LIMIT_HUNDREDTHS;
+use quorate_protocol::ids::{Digest, PartyId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::Oracle;
+use crate::history::InputSeed;
+
+/// The size of a report.
+#[derive(Clone, Copy, Debug)]
+pub struct ReportShape {
+    /// The number of amounts per bank.
+    pub counterparty_count: usize,
+    /// The largest number of result rows.
+    pub top_count: usize,
+}
+
+/// Knows the shape of each job by its ID.
+#[derive(Clone, Debug, Default)]
+pub struct ReportOracle(pub BTreeMap<String, ReportShape>);
+
+impl Oracle for ReportOracle {
+    fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
+        let shape = self.0[job];
+        let mut rows: Vec<(usize, i64)> = (0..shape.counterparty_count)
+            .map(|index| (index, 0))
+            .collect();
+        for &input in inputs.values() {
+            for ((_, total), amount) in rows
+                .iter_mut()
+                .zip(generate_amounts(input, shape.counterparty_count))
+            {
+                *total += amount;
+            }
+        }
+        rows.sort_by_key(|&(index, total)| (Reverse(total), index));
+        rows.truncate(shape.top_count);
+        compute_report_digest(&rows)
+    }
+}
+
+/// Hashes result rows, each a zero-based counterparty index and a total in hundredths.
+pub fn compute_report_digest(rows: &[(usize, i64)]) -> Digest {
+    Digest::from_value("quorate-sim report", &rows)
+}
+
+/// Returns amounts in hundredths: by `input` modulo 4, heavy-tailed, mostly tied, at the limits,
+/// or uniform.
+pub fn generate_amounts(input: InputSeed, counterparty_count: usize) -> Vec<i64> {
+    const MAX_AMOUNT: i64 = AMOUNT_LIMIT_HUNDREDTHS - 1;
+    let mut random = ChaCha8Rng::seed_from_u64(input.0);
+    let generate_amount = |_| {
+        let uniform = random.random_range(-MAX_AMOUNT..=MAX_AMOUNT);
+        match input.0 % 4 {
+            0 => uniform >> random.random_range(0..50),
+            1 => uniform % 2,
+            2 => uniform.signum() * MAX_AMOUNT,
+            _ => uniform,
+        }
+    };
+    (0..counterparty_count).map(generate_amount).collect()
+}

@@ -1,0 +1,244 @@
+//! Runs the production [`Party`] on a simulated machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::action::{Action, Delivery, Task};
+use quorate_protocol::directory::Request;
+use quorate_protocol::ids::{PartyId, encode_value};
+use quorate_protocol::message::Message;
+use quorate_protocol::party::{Party, PartyConfig};
+use quorate_protocol::storage::{BlobName, WriteError, WriteId};
+use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
+use rand::Rng;
+
+use crate::corruption::{corrupt_message, corrupt_read, corrupt_response};
+use crate::disk::{Disk, DiskImage, DiskOperation};
+use crate::event::{Event, START_TIMESTAMP};
+use crate::network::{Endpoint, Signal};
+use crate::simulation::Simulation;
+
+/// An input of the state machine.
+pub enum ProcessEvent {
+    Tick,
+    Network(Endpoint, Signal),
+    Written(WriteId, Result<(), WriteError>),
+    Read(BlobName, Option<Bytes>),
+    /// The task runs when this event is handled.
+    Computed(Task),
+}
+
+/// The machine of one party. The counts are those of active faults.
+pub struct Machine {
+    pub disk: Disk,
+    pub backup: DiskImage,
+    pub party: Option<Party>,
+    pub incarnation: u64,
+    pub clock_skew: Duration,
+    pub stop_count: u32,
+    pub freeze_count: u32,
+    pub corruption_count: u32,
+    /// What has happened while the process was frozen.
+    pub deferred_events: Vec<ProcessEvent>,
+}
+
+impl Machine {
+    pub fn new(disk: Disk, clock_skew: Duration) -> Self {
+        Self {
+            disk,
+            backup: DiskImage::default(),
+            party: None,
+            incarnation: 0,
+            clock_skew,
+            stop_count: 0,
+            freeze_count: 0,
+            corruption_count: 0,
+            deferred_events: Vec::new(),
+        }
+    }
+
+    fn read_clock(&self, time: Duration) -> Timestamp {
+        Timestamp((START_TIMESTAMP + time).0 - self.clock_skew.as_micros() as u64)
+    }
+}
+
+impl Simulation {
+    /// Starts the process of `party`, unless it runs or a fault keeps it stopped.
+    pub(crate) fn start_process(&mut self, party: PartyId) {
+        let machine = &mut self.machines[party.to_index()];
+        if machine.party.is_some() || machine.stop_count > 0 {
+            return;
+        }
+        machine.incarnation += 1;
+        let config = PartyConfig {
+            party,
+            roster: Arc::clone(&self.roster),
+            identity: Arc::clone(&self.identities[party.to_index()]),
+            engine: self.config.engine.clone(),
+            directory: self.config.directory,
+        };
+        let stored = machine.disk.load_state(machine.incarnation);
+        let now = machine.read_clock(self.queue.get_time());
+        machine.party = Some(Party::new(config, stored, now, self.random.random()));
+        self.network
+            .add_endpoint(&mut self.queue, Endpoint::Party(party));
+        self.handle_process_event(party, ProcessEvent::Tick);
+    }
+
+    /// Ends the process of `party`. Its peers do not notice at once if the end `is_silent`.
+    pub(crate) fn stop_process(&mut self, party: PartyId, is_silent: bool) {
+        let machine = &mut self.machines[party.to_index()];
+        machine.party = None;
+        machine.deferred_events.clear();
+        machine.disk.interrupt_operations();
+        self.network
+            .remove_endpoint(&mut self.queue, Endpoint::Party(party), is_silent);
+    }
+
+    pub(crate) fn handle_process_event(&mut self, id: PartyId, event: ProcessEvent) {
+        let time = self.queue.get_time();
+        let _span = tracing::error_span!("party", ?time, %id).entered();
+        let machine = &mut self.machines[id.to_index()];
+        let now = machine.read_clock(time);
+        let Some(party) = &mut machine.party else {
+            return;
+        };
+        if machine.freeze_count > 0 {
+            return machine.deferred_events.push(event);
+        }
+        match event {
+            ProcessEvent::Tick => {
+                let next_tick = Event::Process(id, machine.incarnation, ProcessEvent::Tick);
+                self.queue.schedule_after(TICK_INTERVAL, next_tick);
+                party.handle_tick(now);
+            }
+            ProcessEvent::Network(peer, signal) => deliver_signal(party, now, peer, signal),
+            ProcessEvent::Written(write_id, outcome) => {
+                party.handle_written(now, write_id, outcome)
+            }
+            ProcessEvent::Read(name, mut data) => {
+                if machine.corruption_count > 0 {
+                    corrupt_read(&mut data, &mut self.random);
+                }
+                party.handle_read(now, name, data);
+            }
+            ProcessEvent::Computed(task) => party.handle_computed(now, (task.run)()),
+        }
+        while let Some(action) = self.machines[id.to_index()]
+            .party
+            .as_mut()
+            .and_then(Party::poll_action)
+        {
+            self.perform_action(id, action);
+        }
+    }
+
+    fn perform_action(&mut self, party: PartyId, action: Action) {
+        let sender = Endpoint::Party(party);
+        let is_corrupting = self.machines[party.to_index()].corruption_count > 0;
+        match action {
+            Action::Send {
+                receivers,
+                mut message,
+                delivery,
+            } => {
+                assert!(
+                    !receivers.contains(party),
+                    "{party} sends a message to itself"
+                );
+                self.observe_message(party, &message);
+                if is_corrupting {
+                    corrupt_message(&mut message, &mut self.random);
+                }
+                if !matches!(message, Message::Heartbeat(_)) {
+                    tracing::trace!("to {receivers:?}: {:.400}", format!("{message:?}"));
+                }
+                let frame = Bytes::from(message.to_frame().concat());
+                for receiver in receivers.iter().map(Endpoint::Party) {
+                    self.network.send_frame(
+                        &mut self.queue,
+                        (sender, receiver),
+                        frame.clone(),
+                        delivery,
+                    );
+                }
+            }
+            Action::CancelSends {
+                receivers,
+                group,
+                sequences,
+            } => {
+                for receiver in receivers.iter().map(Endpoint::Party) {
+                    self.network
+                        .cancel_frames((sender, receiver), group, &sequences);
+                }
+            }
+            Action::Respond {
+                client,
+                mut response,
+            } => {
+                self.observe_response(client, &response);
+                if is_corrupting {
+                    let recipient = &self.identities[usize::from(client.member.0)];
+                    corrupt_response(&mut response, party, recipient, &mut self.random);
+                }
+                tracing::trace!("to {client:?}: {:.300}", format!("{response:?}"));
+                let route = (sender, Endpoint::Client(client));
+                self.network.send_frame(
+                    &mut self.queue,
+                    route,
+                    encode_value(&response).into(),
+                    Delivery::Control,
+                );
+            }
+            Action::WriteRecords { id, records } => {
+                self.access_disk(party, DiskOperation::WriteRecords(id, records))
+            }
+            Action::WriteBlob { id, name, data } => {
+                self.access_disk(party, DiskOperation::WriteBlob(id, name, data))
+            }
+            Action::ReadBlob(name) => self.access_disk(party, DiskOperation::ReadBlob(name)),
+            Action::DeleteBlob(name) => self.access_disk(party, DiskOperation::DeleteBlob(name)),
+            Action::MarkDiskIntact => self.access_disk(party, DiskOperation::MarkIntact),
+            Action::Compute(task) => self.schedule_completion(party, ProcessEvent::Computed(task)),
+        }
+    }
+
+    fn access_disk(&mut self, party: PartyId, operation: DiskOperation) {
+        let disk = &mut self.machines[party.to_index()].disk;
+        if let Some(event) = disk.start_operation(&mut self.queue, operation) {
+            self.schedule_completion(party, event);
+        }
+    }
+
+    fn schedule_completion(&mut self, party: PartyId, event: ProcessEvent) {
+        let delay = self
+            .random
+            .random_range(Duration::ZERO..self.config.max_task_time);
+        let incarnation = self.machines[party.to_index()].incarnation;
+        self.queue
+            .schedule_after(delay, Event::Process(party, incarnation, event));
+    }
+}
+
+fn deliver_signal(party: &mut Party, now: Timestamp, peer: Endpoint, signal: Signal) {
+    match (peer, signal) {
+        (Endpoint::Party(peer), Signal::Frame(frame)) => {
+            party.handle_message(
+                now,
+                peer,
+                Message::from_frame(frame).expect("a party sent the frame"),
+            );
+        }
+        (Endpoint::Party(peer), signal) => {
+            party.handle_connection_change(now, peer, matches!(signal, Signal::Connected));
+        }
+        (Endpoint::Client(client), Signal::Frame(frame)) => {
+            let request: Request = postcard::from_bytes(&frame).expect("a client sent the frame");
+            party.handle_request(now, client, request);
+        }
+        // A new connection of a client process ends its previous one.
+        (Endpoint::Client(client), _) => party.handle_client_closed(now, client),
+    }
+}

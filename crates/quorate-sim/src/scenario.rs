@@ -1,0 +1,236 @@
+//! Turns a seed into a cluster, a workload and a fault schedule, and runs them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_protocol::ids::PartySet;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::measure_job_times;
+use crate::config::ClusterConfig;
+use crate::history::{History, InputSeed};
+use crate::oracle::ReportShape;
+use crate::schedule::{ScheduleBuilder, ScheduledFault};
+use crate::simulation::{RunError, Simulation};
+use crate::workload::{JobScript, SubmissionScript};
+
+/// Pairs of party count and threshold. Small clusters repeat because their runs are cheaper.
+const CLUSTER_SIZES: [(usize, usize); 16] = [
+    (3, 1),
+    (4, 1),
+    (4, 1),
+    (4, 1),
+    (4, 1),
+    (4, 1),
+    (5, 2),
+    (6, 2),
+    (6, 2),
+    (7, 2),
+    (7, 2),
+    (7, 3),
+    (8, 2),
+    (9, 3),
+    (10, 3),
+    (11, 3),
+];
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Everything that a run depends on.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Seeds the keys, the latencies and the timing of disks and tasks.
+    pub seed: u64,
+    /// The cluster.
+    pub config: ClusterConfig,
+    /// The workload.
+    pub jobs: Vec<JobScript>,
+    /// When the backups that faults restore are taken.
+    pub backup_time: Duration,
+    /// The faults.
+    pub faults: Vec<ScheduledFault>,
+    /// Whether a first run without faults measures the job times, so that P3 is checked.
+    pub is_timed: bool,
+}
+
+enum Step {
+    TakeBackup,
+    StartFault(usize),
+    EndFault(usize),
+}
+
+impl Scenario {
+    /// Draws the scenario of `seed`.
+    pub fn generate(seed: u64) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let (party_count, threshold) = choose_item(random, &CLUSTER_SIZES);
+        let parameters =
+            SharingParameters::new(party_count, threshold).expect("the size is allowed");
+        let is_timed = party_count > parameters.get_quorum_size() && random.random_bool(0.15);
+        let config = generate_config(parameters, is_timed, random);
+        let job_count = choose_item(random, &[1, 1, 2, 3]);
+        let jobs = (0..job_count)
+            .map(|index| generate_job(index, party_count, is_timed, random))
+            .collect();
+        let period = Duration::from_secs(if is_timed { 3 } else { 0 })..Duration::from_secs(9);
+        let backup_time = random.random_range(Duration::ZERO..Duration::from_secs(6));
+        let mut builder = ScheduleBuilder {
+            parameters,
+            period,
+            random,
+        };
+        let faults = if is_timed {
+            builder.draw_minority_outages()
+        } else {
+            builder.draw_any_faults()
+        };
+        Self {
+            seed,
+            config,
+            jobs,
+            backup_time,
+            faults,
+            is_timed,
+        }
+    }
+
+    /// Runs the scenario, and returns its history if every check passes.
+    pub fn run(mut self) -> Result<History, RunError> {
+        if self.is_timed {
+            let baseline = Self {
+                faults: Vec::new(),
+                is_timed: false,
+                ..self.clone()
+            };
+            let job_times = measure_job_times(&baseline.run()?);
+            for job in &mut self.jobs {
+                job.no_fault_time = job_times.get(&job.id).copied();
+            }
+        }
+        let mut steps = vec![(self.backup_time, Step::TakeBackup)];
+        for (index, fault) in self.faults.iter().enumerate() {
+            steps.push((fault.start, Step::StartFault(index)));
+            steps.extend(fault.end.map(|end| (end, Step::EndFault(index))));
+        }
+        steps.sort_by_key(|&(time, _)| time);
+
+        let parties = PartySet::with_all(self.config.parameters.party_count);
+        let mut simulation = Simulation::new(self.config, self.seed);
+        self.jobs
+            .into_iter()
+            .for_each(|job| simulation.start_job(job));
+        let mut active_faults = BTreeMap::new();
+        for (time, step) in steps {
+            simulation.run_for(time - simulation.get_time());
+            match step {
+                Step::TakeBackup => simulation.take_backup(parties),
+                Step::StartFault(index) => {
+                    let fault = &self.faults[index];
+                    active_faults.insert(index, simulation.start_fault(fault.kind, fault.parties));
+                }
+                Step::EndFault(index) => active_faults
+                    .remove(&index)
+                    .into_iter()
+                    .for_each(|id| simulation.end_fault(id)),
+            }
+        }
+        let history = simulation.finish_run()?;
+        active_faults
+            .into_values()
+            .for_each(|id| simulation.end_fault(id));
+        simulation.run_until(
+            "all parties are repaired",
+            REPAIR_TIMEOUT,
+            Simulation::is_repaired,
+        )?;
+        Ok(history)
+    }
+}
+
+fn generate_config(
+    parameters: SharingParameters,
+    is_timed: bool,
+    random: &mut ChaCha8Rng,
+) -> ClusterConfig {
+    let mut config = ClusterConfig::new(parameters);
+    let committee_size = random.random_range(parameters.get_quorum_size()..=parameters.party_count);
+    config.engine.committee_size = choose_item(random, &[None, Some(committee_size)]);
+    let engine = &mut config.engine;
+    engine.coding_threshold_bytes =
+        choose_item(random, &[0, 2 << 10, engine.coding_threshold_bytes]);
+    if is_timed {
+        return config;
+    }
+    // The jobs are small, so only small budgets exercise admission and the catch-up limit.
+    for budget_bytes in [
+        &mut engine.memory_budget_bytes,
+        &mut engine.buffer_budget_bytes,
+        &mut engine.catch_up_window_bytes,
+    ] {
+        *budget_bytes = choose_item(
+            random,
+            &[16 << 10, *budget_bytes, *budget_bytes, *budget_bytes],
+        );
+    }
+    let (min_ms, max_ms) = choose_item(random, &[(1, 30), (20, 150), (20, 150), (60, 120)]);
+    config.latency = Duration::from_millis(min_ms)..=Duration::from_millis(max_ms);
+    config.link_bandwidth_mbit = choose_item(random, &[5, 100]);
+    config.duplicate_probability = choose_item(random, &[0.0, 0.0, 0.02]);
+    config.max_clock_skew = Duration::from_millis(choose_item(random, &[10, 10, 300, 3000]));
+    config.directory.key_rotation_period =
+        choose_item(random, &[None, None, Some(Duration::from_secs(7))]);
+    config
+}
+
+fn generate_job(
+    index: usize,
+    bank_count: usize,
+    is_timed: bool,
+    random: &mut ChaCha8Rng,
+) -> JobScript {
+    let max_counterparty_count = choose_item(random, &[4, 40, 40, 300]);
+    let counterparty_count = random.random_range(1..=max_counterparty_count);
+    let shape = ReportShape {
+        counterparty_count,
+        top_count: random.random_range(1..=12),
+    };
+    let mut job = JobScript::new(
+        &format!("job-{index}"),
+        shape,
+        PartySet::with_all(bank_count).iter(),
+    );
+    if is_timed {
+        job.delay = Duration::from_secs(2);
+        job.deadline = Duration::from_secs(6);
+        return job;
+    }
+    job.delay = draw_duration(random, 2000);
+    job.deadline = Duration::from_secs(choose_item(random, &[3, 5, 12]));
+    job.creator_lifetime = random.random_bool(0.2).then(|| draw_duration(random, 1500));
+    let mut submissions = Vec::new();
+    for submission in job.submissions {
+        // Few distinct inputs, so that a reused mask gives equal masked values.
+        for attempt_index in
+            0..choose_item(random, &[0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2])
+        {
+            submissions.push(SubmissionScript {
+                delay: draw_duration(random, 1000 + 2000 * attempt_index),
+                input: InputSeed(random.random_range(0..8)),
+                is_replacement: attempt_index > 0 && random.random_bool(0.7),
+                lifetime: random.random_bool(0.1).then(|| draw_duration(random, 1200)),
+                is_retried: random.random_bool(0.8),
+                ..submission
+            });
+        }
+    }
+    JobScript { submissions, ..job }
+}
+
+fn draw_duration(random: &mut ChaCha8Rng, max_ms: u64) -> Duration {
+    Duration::from_millis(random.random_range(0..max_ms))
+}
+
+fn choose_item<T: Copy>(random: &mut ChaCha8Rng, items: &[T]) -> T {
+    items[random.random_range(0..items.len())]
+}

@@ -1,0 +1,138 @@
+//! Random fault schedules that stay within the assumptions of the promises.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_protocol::ids::PartySet;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::history::FaultKind::{self, *};
+
+/// Faults of parties that P3 counts as unresponsive.
+const OUTAGES: [FaultKind; 7] = [
+    Kill, PowerLoss, Freeze, Partition, OneWayCut, SlowLink, SlowDisk,
+];
+const OTHER_FAULTS: [FaultKind; 3] = [LinkCut, LossyLink, FullDisk];
+
+/// One fault and its time.
+#[derive(Clone, Debug)]
+pub struct ScheduledFault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// To whom.
+    pub parties: PartySet,
+    /// When it starts.
+    pub start: Duration,
+    /// When it ends, if ever.
+    pub end: Option<Duration>,
+}
+
+/// Draws faults that start within a period.
+pub(crate) struct ScheduleBuilder<'a> {
+    pub parameters: SharingParameters,
+    pub period: Range<Duration>,
+    pub random: &'a mut ChaCha8Rng,
+}
+
+impl ScheduleBuilder<'_> {
+    /// Returns outages of at most n-(2t+1) parties, so that P3 applies throughout.
+    pub fn draw_minority_outages(&mut self) -> Vec<ScheduledFault> {
+        let victims = self.choose_parties(self.get_parties(), self.get_slack());
+        let draw_outage = |party| {
+            let mut fault = self.draw_fault(&OUTAGES, PartySet::from_iter([party]));
+            fault.end.take_if(|_| self.random.random_bool(0.5));
+            fault
+        };
+        victims.iter().map(draw_outage).collect()
+    }
+
+    /// Returns faults of any kind and extent. At most t parties lose or corrupt state, and the
+    /// faults that never end leave a quorum with n-2t intact parties.
+    pub fn draw_any_faults(&mut self) -> Vec<ScheduledFault> {
+        let SharingParameters {
+            party_count,
+            threshold,
+            ..
+        } = self.parameters;
+        let kinds: Vec<_> = OUTAGES.into_iter().chain(OTHER_FAULTS).collect();
+        let mut faults = Vec::new();
+        for _ in 0..self.random.random_range(0..8) {
+            let count = match self.random.random_range(0..6) {
+                0 => party_count,
+                1 | 2 => self.random.random_range(1..party_count),
+                _ => 1,
+            };
+            let parties = self.choose_parties(self.get_parties(), count);
+            faults.push(self.draw_fault(&kinds, parties));
+        }
+
+        let damaged_count = self
+            .random
+            .random_range(0..=2 * threshold)
+            .saturating_sub(threshold);
+        let damaged = self.choose_parties(self.get_parties(), damaged_count);
+        for (index, party) in damaged.iter().enumerate() {
+            let is_rollback_safe = party_count + index <= 4 * threshold;
+            let mut kinds = FaultKind::DAMAGING.to_vec();
+            kinds.retain(|&kind| is_rollback_safe || kind != RestoredMachine);
+            for _ in 0..self.random.random_range(1..=2) {
+                faults.push(self.draw_fault(&kinds, PartySet::from_iter([party])));
+            }
+        }
+
+        let max_absent_count = self.get_slack().min(2 * threshold - damaged_count);
+        let absent_count = *[0, max_absent_count].choose(self.random).unwrap_or(&0);
+        let absent = self.choose_parties(self.get_parties(), absent_count);
+        let link = self.choose_parties(self.get_parties() - absent, 2);
+        if absent_count > 0 {
+            let outage = self.draw_fault(&[Kill, Freeze, Partition, OneWayCut], absent);
+            faults.push(ScheduledFault {
+                end: None,
+                ..outage
+            });
+        }
+        if self.random.random_bool(0.15) {
+            faults.push(ScheduledFault {
+                end: None,
+                ..self.draw_fault(&[LinkCut], link)
+            });
+        }
+        faults
+    }
+
+    fn draw_fault(&mut self, kinds: &[FaultKind], parties: PartySet) -> ScheduledFault {
+        let start = self.random.random_range(self.period.clone());
+        let max_duration_ms = if self.random.random_bool(0.5) {
+            500
+        } else {
+            6000
+        };
+        let duration = Duration::from_millis(self.random.random_range(1..max_duration_ms));
+        let kind = kinds[self.random.random_range(0..kinds.len())];
+        ScheduledFault {
+            kind,
+            parties,
+            start,
+            end: Some(start + duration),
+        }
+    }
+
+    fn choose_parties(&mut self, candidates: PartySet, count: usize) -> PartySet {
+        candidates
+            .iter()
+            .choose_multiple(self.random, count)
+            .into_iter()
+            .collect()
+    }
+
+    fn get_parties(&self) -> PartySet {
+        PartySet::with_all(self.parameters.party_count)
+    }
+
+    fn get_slack(&self) -> usize {
+        self.parameters.party_count - self.parameters.get_quorum_size()
+    }
+}

@@ -1,0 +1,259 @@
+//! A whole cluster with its clients, in one thread.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_protocol::action::{Delivery, TrafficClass};
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::{PartyId, encode_value};
+use quorate_protocol::party::PartyStatistics;
+use quorate_protocol::roster::Roster;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::{RESUME_TIMEOUT, Violation, check_history};
+use crate::client_runtime::{ClientRuntime, Command};
+use crate::config::{ClusterConfig, PlantedBug};
+use crate::disk::Disk;
+use crate::event::{Event, EventQueue};
+use crate::fault::Fault;
+use crate::history::{EventKind, History};
+use crate::network::{Endpoint, Network};
+use crate::observer::Observer;
+use crate::oracle::ReportOracle;
+use crate::process::{Machine, ProcessEvent};
+use crate::workload::{JobScript, Workload};
+
+/// How often [`Simulation::run_until`] evaluates its condition.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Covers the redial, the register sync and the time for which peers suspect a returning party.
+const RECOVERY_TIME: Duration = Duration::from_secs(5);
+/// The time that the clients get to finish: the longest deadline, and then resumption.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The production parties and clients under a simulated clock, network and disk.
+///
+/// The same seed and the same calls give the same history.
+pub struct Simulation {
+    pub(crate) config: ClusterConfig,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) identities: Vec<Arc<Identity>>,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) queue: EventQueue,
+    pub(crate) network: Network,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) clients: ClientRuntime,
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) observer: Observer,
+    oracle: ReportOracle,
+}
+
+/// Why a run has failed.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// The history breaks promises.
+    #[error("{} violations, first {}", .0.len(), .0[0])]
+    Violations(Vec<Violation>),
+    /// A quorum did not complete the named activity in time.
+    #[error("timeout while {0}")]
+    Timeout(&'static str),
+}
+
+impl Simulation {
+    /// Starts all parties with empty disks.
+    pub fn new(config: ClusterConfig, seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (roster, identities) = Roster::generate(config.parameters, &mut random);
+        let build_machine = |party| {
+            let disk = Disk::new(party, config.planted_bug, ChaCha8Rng::from_rng(&mut random));
+            Machine::new(
+                disk,
+                random.random_range(Duration::ZERO..=config.max_clock_skew),
+            )
+        };
+        let is_reusing_seed = config.planted_bug == Some(PlantedBug::ReusedMask);
+        let mut simulation = Self {
+            machines: roster.get_parties().iter().map(build_machine).collect(),
+            network: Network::new(&config, ChaCha8Rng::from_rng(&mut random)),
+            clients: ClientRuntime::new(ChaCha8Rng::from_rng(&mut random), is_reusing_seed),
+            roster: Arc::new(roster),
+            identities: identities.into_iter().map(Arc::new).collect(),
+            queue: EventQueue::default(),
+            faults: Vec::new(),
+            observer: Observer::default(),
+            oracle: ReportOracle::default(),
+            config,
+            random,
+        };
+        for party in simulation.roster.get_parties().iter() {
+            simulation.start_process(party);
+        }
+        simulation
+    }
+
+    /// Returns the time since the start.
+    pub fn get_time(&self) -> Duration {
+        self.queue.get_time()
+    }
+
+    /// Returns the figures of `party`, if its process runs.
+    pub fn get_statistics(&self, party: PartyId) -> Option<PartyStatistics> {
+        Some(
+            self.machines[party.to_index()]
+                .party
+                .as_ref()?
+                .get_statistics(),
+        )
+    }
+
+    /// Returns the history so far.
+    pub fn get_history(&self) -> History {
+        History {
+            parameters: self.config.parameters,
+            recovery_time: RECOVERY_TIME,
+            events: self.clients.copy_events(),
+        }
+    }
+
+    /// Starts the clients of a job.
+    pub fn start_job(&mut self, script: JobScript) {
+        self.oracle.0.insert(script.id.clone(), script.shape);
+        self.clients.spawn_task(self.get_workload().run_job(script));
+    }
+
+    /// Advances the clock by `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        let limit = self.get_time() + duration;
+        self.run_clients();
+        while let Some(event) = self.queue.pop_event(limit) {
+            self.clients.set_time(self.get_time());
+            self.handle_event(event);
+            self.run_clients();
+        }
+        self.clients.set_time(limit);
+    }
+
+    /// Runs until `condition` holds, or fails after `timeout` with the name of the `activity`.
+    pub fn run_until(
+        &mut self,
+        activity: &'static str,
+        timeout: Duration,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<(), RunError> {
+        let limit = self.get_time() + timeout;
+        while !condition(self) {
+            if self.get_time() >= limit {
+                return Err(RunError::Timeout(activity));
+            }
+            self.run_for(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Lets all clients finish, fetches every result once more, and checks the history.
+    ///
+    /// The faults that have not ended must leave a quorum.
+    pub fn finish_run(&mut self) -> Result<History, RunError> {
+        let is_idle = |simulation: &Self| simulation.clients.get_task_count() == 0;
+        let completion = self
+            .run_until("the clients finish", COMPLETION_TIMEOUT, is_idle)
+            .and_then(|()| {
+                for job in self.oracle.0.keys() {
+                    self.clients
+                        .spawn_task(self.get_workload().fetch_result(job.clone()));
+                }
+                self.run_until("the results are fetched again", RESUME_TIMEOUT, is_idle)
+            });
+        self.clients.record_event(EventKind::RunEnded);
+        let history = self.get_history();
+        match check_history(&history, &self.oracle) {
+            violations if violations.is_empty() => completion.map(|()| history),
+            violations => Err(RunError::Violations(violations)),
+        }
+    }
+
+    fn get_workload(&self) -> Workload {
+        Workload {
+            runtime: self.clients.clone(),
+            roster: Arc::clone(&self.roster),
+            identities: self.identities.clone(),
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Network(event) => {
+                for (route, signal) in self.network.handle_event(&mut self.queue, event) {
+                    match route {
+                        (peer, Endpoint::Party(party)) => {
+                            self.handle_process_event(party, ProcessEvent::Network(peer, signal))
+                        }
+                        (Endpoint::Party(party), Endpoint::Client(client)) => {
+                            self.clients.deliver_signal(client, party, signal)
+                        }
+                        (Endpoint::Client(_), Endpoint::Client(_)) => {
+                            unreachable!("clients do not dial each other")
+                        }
+                    }
+                }
+            }
+            Event::Disk(party, operation_id) => {
+                if let Some(event) = self.machines[party.to_index()]
+                    .disk
+                    .complete_operation(operation_id)
+                {
+                    self.handle_process_event(party, event);
+                }
+            }
+            Event::Process(party, incarnation, event) => {
+                if self.machines[party.to_index()].incarnation == incarnation {
+                    self.handle_process_event(party, event);
+                }
+            }
+            Event::Wake(waker) => waker.wake(),
+        }
+    }
+
+    fn run_clients(&mut self) {
+        while let Some(command) = self.clients.poll_command() {
+            match command {
+                Command::Connect(client) => self
+                    .network
+                    .add_endpoint(&mut self.queue, Endpoint::Client(client)),
+                Command::Disconnect(client) => {
+                    self.network
+                        .remove_endpoint(&mut self.queue, Endpoint::Client(client), false)
+                }
+                Command::Send(client, parties, request) => {
+                    self.observe_request(&request.body);
+                    tracing::trace!(
+                        "{:?} {client:?} to {parties:?}: {:.200}",
+                        self.get_time(),
+                        format!("{request:?}")
+                    );
+                    let delivery = match request.is_upload() {
+                        true => Delivery::Bulk {
+                            class: TrafficClass::Live,
+                            priority: 0,
+                            tag: None,
+                        },
+                        false => Delivery::Control,
+                    };
+                    let frame = bytes::Bytes::from(encode_value(&request));
+                    for party in parties.iter() {
+                        let route = (Endpoint::Client(client), Endpoint::Party(party));
+                        self.network
+                            .send_frame(&mut self.queue, route, frame.clone(), delivery);
+                    }
+                }
+                Command::WakeAt(time, waker) => self.queue.schedule_at(time, Event::Wake(waker)),
+            }
+        }
+    }
+}
+
+impl Drop for Simulation {
+    fn drop(&mut self) {
+        self.clients.cancel_tasks();
+    }
+}

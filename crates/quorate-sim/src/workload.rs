@@ -1,0 +1,289 @@
+//! What the risk desk and the banks do, through the production client.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_circuit::report::{ReportParameters, ReportView};
+use quorate_client::{
+    Channel, Client, ClientError, Environment, JobId, JobParameters, JobState, Policy,
+};
+use quorate_files::{Counterparty, CounterpartyList};
+use quorate_protocol::directory::RequestBody;
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::{MemberId, PartyId};
+use quorate_protocol::roster::Roster;
+use quorate_protocol::time::Timestamp;
+
+use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
+use crate::event::START_TIMESTAMP;
+use crate::history::{EventKind, InputSeed, Submission, SubmitOutcome};
+use crate::oracle::{ReportShape, compute_report_digest, generate_amounts};
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+/// A bank gives up after this many commands with an unknown outcome.
+const MAX_SUBMIT_ATTEMPT_COUNT: usize = 3;
+const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
+
+/// The client commands of one job.
+#[derive(Clone, Debug)]
+pub struct JobScript {
+    /// The job ID.
+    pub id: String,
+    /// The size of the report.
+    pub shape: ReportShape,
+    /// The time until the risk desk creates the job.
+    pub delay: Duration,
+    /// The time from creation to the deadline.
+    pub deadline: Duration,
+    /// If set, the first `job create` dies after this time, and another follows.
+    pub creator_lifetime: Option<Duration>,
+    /// The job time without faults, if P3 is to be checked.
+    pub no_fault_time: Option<Duration>,
+    /// The submissions, which may overlap.
+    pub submissions: Vec<SubmissionScript>,
+}
+
+/// One bank's attempts to submit one input.
+#[derive(Clone, Debug)]
+pub struct SubmissionScript {
+    /// The bank.
+    pub bank: PartyId,
+    /// The time from the creation of the job to the first attempt.
+    pub delay: Duration,
+    /// The values.
+    pub input: InputSeed,
+    /// Whether they may replace an earlier input.
+    pub is_replacement: bool,
+    /// If set, the first attempt dies this long after it has read the job.
+    pub lifetime: Option<Duration>,
+    /// Whether an attempt with an unknown outcome is repeated.
+    pub is_retried: bool,
+}
+
+impl JobScript {
+    /// Returns a job to which each of `banks` submits at once, with a deadline of one minute.
+    pub fn new(id: &str, shape: ReportShape, banks: impl Iterator<Item = PartyId>) -> Self {
+        let build_submission = |bank: PartyId| SubmissionScript {
+            bank,
+            delay: Duration::ZERO,
+            input: InputSeed(bank.0.into()),
+            is_replacement: false,
+            lifetime: None,
+            is_retried: true,
+        };
+        Self {
+            id: id.to_owned(),
+            shape,
+            delay: Duration::ZERO,
+            deadline: Duration::from_secs(60),
+            creator_lifetime: None,
+            no_fault_time: None,
+            submissions: banks.map(build_submission).collect(),
+        }
+    }
+}
+
+/// Runs scripts. Each command is a new client process. An error that no fault explains panics.
+#[derive(Clone)]
+pub(crate) struct Workload {
+    pub runtime: ClientRuntime,
+    pub roster: Arc<Roster>,
+    pub identities: Vec<Arc<Identity>>,
+}
+
+impl Workload {
+    pub async fn run_job(self, script: JobScript) {
+        self.runtime.sleep_for(script.delay).await;
+        let parameters = build_parameters(&script);
+        if let Some(lifetime) = script.creator_lifetime {
+            let client = self.start_risk_desk();
+            let end = self.runtime.get_time() + lifetime;
+            self.runtime
+                .run_until(end, client.create_job(&parameters, NO_DEADLINE))
+                .await;
+        }
+        let job = loop {
+            let client = self.start_risk_desk();
+            match client
+                .create_job(&parameters, client.compute_deadline(COMMAND_TIMEOUT))
+                .await
+            {
+                Ok(job) => break job,
+                Err(error) => self.wait_for_retry(&error).await,
+            }
+        };
+        self.runtime.record_event(EventKind::JobCreated {
+            job: script.id.clone(),
+            deadline: job.instance.get_deadline() - START_TIMESTAMP,
+            no_fault_time: script.no_fault_time,
+        });
+        for submission in script.submissions {
+            self.runtime
+                .spawn_task(self.clone().submit_input(job.get_id(), submission));
+        }
+        self.runtime
+            .spawn_task(self.clone().poll_status(job.get_id()));
+        self.fetch_result(script.id).await;
+    }
+
+    /// Waits for the result as the risk desk, while a bank, which is no recipient, asks for it too.
+    pub async fn fetch_result(self, name: String) {
+        let id: JobId = name.parse().expect("the job ID is valid");
+        let bank = self.runtime.connect_client(MemberId(0));
+        let client = self.start_risk_desk();
+        let job = client
+            .get_job(&id, NO_DEADLINE)
+            .await
+            .expect("the job exists");
+        bank.open_channel()
+            .send_request(self.roster.get_parties(), &RequestBody::GetResult(id));
+        let event = match client.get_result(&job, true, NO_DEADLINE).await {
+            Ok(result) => {
+                let Program::Report(parameters) = &*job.program;
+                let rows = parameters.decode_output(ReportView::Totals, &result.output);
+                let rows: Vec<_> = (rows.unwrap_or_default().iter())
+                    .map(|row| {
+                        (
+                            row.counterparty_index,
+                            row.total_hundredths.unwrap_or_default(),
+                        )
+                    })
+                    .collect();
+                let find_party =
+                    |name: &String| self.roster.get_party(self.roster.find_by_name(name)?);
+                EventKind::ResultReceived {
+                    job: name,
+                    is_recipient: true,
+                    included_banks: result
+                        .included_banks
+                        .iter()
+                        .filter_map(find_party)
+                        .collect(),
+                    output: compute_report_digest(&rows),
+                }
+            }
+            Err(error) => EventKind::JobFailed {
+                job: name,
+                reason: error.to_string(),
+            },
+        };
+        self.runtime.record_event(event);
+    }
+
+    async fn submit_input(self, id: JobId, script: SubmissionScript) {
+        self.runtime.sleep_for(script.delay).await;
+        let mut lifetime = script.lifetime;
+        for _ in 0..if script.is_retried {
+            MAX_SUBMIT_ATTEMPT_COUNT
+        } else {
+            1
+        } {
+            let client = self.start_client(script.bank.into());
+            let deadline = client.compute_deadline(COMMAND_TIMEOUT);
+            let job = match client.get_job(&id, deadline).await {
+                Ok(job) => job,
+                Err(error) => {
+                    self.wait_for_retry(&error).await;
+                    continue;
+                }
+            };
+            let submission = Submission {
+                id: self.runtime.allocate_id(),
+                job: id.to_string(),
+                bank: script.bank,
+                input: script.input,
+                is_replacement: script.is_replacement,
+            };
+            self.runtime
+                .record_event(EventKind::SubmitStarted(submission.clone()));
+            let row_count = job.counterparties.as_ref().map_or(0, |list| list.len());
+            let values = generate_amounts(script.input, row_count);
+            let command = client.submit_input(&job, values, script.is_replacement, deadline);
+            let end = self.runtime.get_time() + lifetime.take().unwrap_or(2 * COMMAND_TIMEOUT);
+            let result = self.runtime.run_until(end, command).await;
+            let outcome =
+                match result.map(|result| result.inspect_err(|error| tracing::info!(%error))) {
+                    Some(Ok(_)) => SubmitOutcome::Saved,
+                    Some(Err(error)) if error.get_exit_status() != 3 => SubmitOutcome::Refused,
+                    _ => SubmitOutcome::Unknown,
+                };
+            self.runtime
+                .record_event(EventKind::SubmitEnded(submission, outcome));
+            if outcome != SubmitOutcome::Unknown {
+                return;
+            }
+        }
+    }
+
+    async fn poll_status(self, id: JobId) {
+        let client = self.start_risk_desk();
+        loop {
+            self.runtime.sleep_for(STATUS_INTERVAL).await;
+            let requested_at = self.runtime.get_time();
+            match client
+                .get_status(&id, client.compute_deadline(COMMAND_TIMEOUT))
+                .await
+            {
+                Ok(status) if status.state > JobState::Running => return,
+                Ok(status) if status.state == JobState::Running => {
+                    self.runtime.record_event(EventKind::StatusReceived {
+                        job: id.to_string(),
+                        requested_at,
+                        layer: status.layer.into(),
+                        committed_layer: status.committed_layer.into(),
+                    });
+                }
+                Ok(_) => {}
+                Err(error) => self.wait_for_retry(&error).await,
+            }
+        }
+    }
+
+    async fn wait_for_retry(&self, error: &ClientError) {
+        use quorate_protocol::directory::Refusal::Storage;
+        let is_explained = matches!(
+            error,
+            ClientError::Timeout { .. } | ClientError::Refused(Storage(_))
+        );
+        assert!(is_explained, "a client got an unexpected error: {error}");
+        self.runtime.sleep_for(RETRY_DELAY).await;
+    }
+
+    fn start_risk_desk(&self) -> Client<SimulatedEnvironment> {
+        self.start_client(MemberId(self.roster.get_parameters().party_count as u16))
+    }
+
+    fn start_client(&self, member: MemberId) -> Client<SimulatedEnvironment> {
+        let identity = Arc::clone(&self.identities[usize::from(member.0)]);
+        let environment = self.runtime.connect_client(member);
+        Client::new(
+            environment,
+            Arc::clone(&self.roster),
+            identity,
+            Policy::default(),
+        )
+        .expect("the identity is in the roster")
+    }
+}
+
+fn build_parameters(script: &JobScript) -> JobParameters {
+    let ReportShape {
+        counterparty_count,
+        top_count,
+    } = script.shape;
+    let build_counterparty = |index| Counterparty {
+        id: format!("C{index}"),
+        name: String::new(),
+        group_id: None,
+    };
+    let list = CounterpartyList::new((0..counterparty_count).map(build_counterparty).collect());
+    let program = Program::Report(ReportParameters::new(counterparty_count, top_count));
+    JobParameters {
+        counterparties: Some(Arc::new(list.expect("the counterparty IDs are distinct"))),
+        deadline: script.deadline,
+        ..JobParameters::new(script.id.parse().expect("the job ID is valid"), program)
+    }
+}
