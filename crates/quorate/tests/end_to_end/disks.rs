@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use quorate::cluster::{LinkChange, LinkSelection};
+
 use crate::command::wait_until;
 use crate::harness::{RISK_DESK, TestCluster, to_party};
 
@@ -21,8 +23,11 @@ fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
 
 fn corrupt_files(directory: &Path) {
     for (path, mut content) in read_files(directory) {
-        let offset = content.iter().rposition(|&byte| byte != 0).unwrap() / 2;
-        content[offset] ^= 1;
+        let offset = content.len() / 2;
+        // A killed party may leave an empty temporary file.
+        if let Some(byte) = content.get_mut(offset) {
+            *byte ^= 1;
+        }
         fs::write(path, content).unwrap();
     }
 }
@@ -41,31 +46,40 @@ fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
     });
 }
 
+/// Slows all links between parties except those of `fast_banks`. A quorum then advances the job
+/// slowly, while those banks recover quickly.
+fn slow_links_except(cluster: &TestCluster, fast_banks: &[usize]) {
+    for bank in 1..=11 {
+        for peer in 1..bank {
+            let is_fast = fast_banks.contains(&bank) || fast_banks.contains(&peer);
+            let selection = LinkSelection { member: to_party(bank).into(), peer: Some(to_party(peer).into()), is_one_way: false };
+            let change = if is_fast { LinkChange::Heal } else { LinkChange::LatencyMs(1000.0) };
+            cluster.change_links(selection, change).unwrap();
+        }
+    }
+}
+
 #[test]
 fn every_party_in_turn_loses_its_disk_during_one_job() {
     let cluster = TestCluster::start("--latency-ms 1");
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_inputs(1..=10);
-    for bank in 1..=11 {
-        cluster
-            .run(&format!(
-                "cluster link cluster --party {bank} --latency-ms 500"
-            ))
-            .expect_success();
-    }
+    slow_links_except(&cluster, &[1, 2, 3]);
     job.submit_inputs([11]);
+    let mut layer = 0;
     for banks in [&[1, 2, 3][..], &[4, 5, 6], &[7, 8, 9], &[10, 11]] {
-        assert_ne!(job.get_status()["state"], "finished");
+        slow_links_except(&cluster, banks);
+        layer = job.wait_for_layer(layer + 2)["layer"].as_u64().unwrap();
         for &bank in banks {
             cluster.wipe_party(to_party(bank)).unwrap();
         }
         cluster.start_banks(banks.iter().copied());
-        if banks[0] < 10 {
-            banks
-                .iter()
-                .for_each(|&bank| wait_until_repaired(&cluster, bank, 11));
+        let source_bank = if banks.contains(&11) { 1 } else { 11 };
+        for &bank in banks {
+            wait_until_repaired(&cluster, bank, source_bank);
         }
     }
+    slow_links_except(&cluster, &Vec::from_iter(1..=11));
     job.verify_complete_result();
     assert!(job.get_status()["handoff_count"].as_u64() > Some(0));
 }
