@@ -25,6 +25,8 @@ use crate::reconstruction::reconstruct_robustly;
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// The same, after a quorum has answered `Unfinished`.
 const QUORUM_GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// A party that has failed alone is asked again after this delay, since a quorum may need its share.
+const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// One recipient's view of a result.
 #[derive(Clone)]
@@ -115,6 +117,7 @@ impl<E: Environment> Client<E> {
                     if failures.len() > self.roster.get_parameters().threshold {
                         return Err(ClientError::JobFailed(id, failure));
                     }
+                    exchange.repeat_request(party, FAILURE_RETRY_DELAY);
                 }
                 Some((party, _)) => {
                     unfinished_parties.insert(party);

@@ -29,6 +29,7 @@ pub struct Event {
 }
 
 /// Names the values that a bank submits. The [`crate::checker::Oracle`] regenerates them.
+/// Different seeds of one bank and job must give different values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct InputSeed(pub u64);
 

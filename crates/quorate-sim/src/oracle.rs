@@ -63,5 +63,10 @@ pub fn generate_amounts(input: InputSeed, counterparty_count: usize) -> Vec<i64>
             _ => uniform,
         }
     };
-    (0..counterparty_count).map(generate_amount).collect()
+    let mut amounts: Vec<i64> = (0..counterparty_count).map(generate_amount).collect();
+    // The cluster treats equal amounts as a repeated submission, so different seeds must differ.
+    if let Some(last) = amounts.last_mut() {
+        *last = *last >> 17 << 16 | i64::from(input.0 as u16);
+    }
+    amounts
 }

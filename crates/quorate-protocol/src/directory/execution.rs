@@ -83,7 +83,10 @@ impl Directory {
                 self.started_plans.insert(plan.digest, id.clone());
                 job.started_plan = Some(plan);
                 job.is_started_final = is_final;
+                let digest = assignment.plan;
                 engine.start_job(context, assignment);
+                // The result may be on disk already, or have arrived before the plan's decision.
+                self.end_job(context, engine, digest);
             }
             _ => {}
         }
@@ -103,6 +106,7 @@ impl Directory {
         }
     }
 
+    /// Records the outcome of `plan`, if it is decided and has one.
     pub(super) fn end_job(&mut self, context: &Context, engine: &Engine, plan: Digest) {
         let Some(id) = self.started_plans.get(&plan) else {
             return;
@@ -112,8 +116,9 @@ impl Directory {
             return;
         };
         job.failure = match status.state {
-            RunState::Failed(cause) => Some(JobFailure::Execution(cause)),
-            _ => None,
+            RunState::Failed(cause) if job.is_started_final => Some(JobFailure::Execution(cause)),
+            RunState::Finished if job.is_started_final => None,
+            _ => return,
         };
         tracing::info!(job = %id, failure = ?job.failure, "the job ended");
         if job.ended_at.is_some() {

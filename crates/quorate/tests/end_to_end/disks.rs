@@ -52,8 +52,16 @@ fn slow_links_except(cluster: &TestCluster, fast_banks: &[usize]) {
     for bank in 1..=11 {
         for peer in 1..bank {
             let is_fast = fast_banks.contains(&bank) || fast_banks.contains(&peer);
-            let selection = LinkSelection { member: to_party(bank).into(), peer: Some(to_party(peer).into()), is_one_way: false };
-            let change = if is_fast { LinkChange::Heal } else { LinkChange::LatencyMs(1000.0) };
+            let selection = LinkSelection {
+                member: to_party(bank).into(),
+                peer: Some(to_party(peer).into()),
+                is_one_way: false,
+            };
+            let change = if is_fast {
+                LinkChange::Heal
+            } else {
+                LinkChange::LatencyMs(1000.0)
+            };
             cluster.change_links(selection, change).unwrap();
         }
     }

@@ -117,8 +117,12 @@ fn a_job_pauses_below_quorum_and_resumes_with_another_quorum_after_all_parties_d
 
 fn cut_links_inside_the_only_quorum(cluster: &TestCluster) {
     cluster.kill_banks(8..=11);
-    cluster.run("cluster link cluster --party 1 --peer 2 --cut").expect_success();
-    cluster.run("cluster link cluster --party 3 --peer 4 --one-way --cut").expect_success();
+    cluster
+        .run("cluster link cluster --party 1 --peer 2 --cut")
+        .expect_success();
+    cluster
+        .run("cluster link cluster --party 3 --peer 4 --one-way --cut")
+        .expect_success();
 }
 
 #[test]
@@ -135,7 +139,10 @@ fn a_quorum_with_a_cut_and_a_one_way_link_makes_progress() {
 fn banks_behind_a_cut_link_inside_the_quorum_can_submit() {
     let cluster = TestCluster::start("--latency-ms 5-20");
     cut_links_inside_the_only_quorum(&cluster);
-    cluster.create_generated_job("report", 2000, "").submit_all_inputs().verify_complete_result();
+    cluster
+        .create_generated_job("report", 2000, "")
+        .submit_all_inputs()
+        .verify_complete_result();
 }
 
 #[test]
@@ -155,10 +162,7 @@ fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
     }
     job.verify_complete_result();
     cluster
-        .run_as(
-            "bank-01",
-            "job status report --timeout 2s",
-        )
+        .run_as("bank-01", "job status report --timeout 2s")
         .expect_error(3, "");
 
     for bank in 1..=4 {
