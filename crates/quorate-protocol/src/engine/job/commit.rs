@@ -330,6 +330,8 @@ impl Job {
         if mark.is_result {
             self.stop_run(context, shared);
             (self.attempt, self.failure) = (mark.attempt, None);
+            self.committee
+                .add_final_voters(certified.certificate.votes.keys().copied().collect());
         } else if mark.attempt > self.attempt {
             self.stop_run(context, shared);
             self.start_run(shared, certified.snapshot.clone());

@@ -94,6 +94,11 @@ impl Committee {
             .for_each(|(count, stored)| *count = *stored);
     }
 
+    /// Records the parties that certified the result, which were members whatever they announced.
+    pub fn add_final_voters(&mut self, voters: PartySet) {
+        self.serving_members = self.serving_members | voters;
+    }
+
     /// Counts that this party continues from a peer's checkpoint.
     pub fn count_handoff(&mut self, shared: &mut Shared) {
         if !std::mem::take(&mut self.is_handoff_counted) {
