@@ -57,8 +57,8 @@ fn main() -> Result<(), ParseIntError> {
     for seed in 0..get_argument(3, 3)? {
         let timer = Timer::default();
         let stages = ReportJob::new(party_count, counterparty_count, seed as u64).run_job(&timer);
-        println!("stage rounds opened_MB memory_MB critical_ms deferred_ms");
-        let (mut total_critical_ms, mut total_deferred_ms) = (0.0, 0.0);
+        println!("stage rounds opened_MB memory_MB first_round_ms critical_ms deferred_ms");
+        let mut total_ms = 0.0;
         for (index, stage) in stages.iter().enumerate() {
             let round_count = stage.get_round_count();
             let opened_bytes: usize = (0..round_count)
@@ -66,17 +66,15 @@ fn main() -> Result<(), ParseIntError> {
                 .sum();
             let [opened_mb, memory_mb] =
                 [opened_bytes, stage.estimate_memory_bytes()].map(|bytes| bytes as f64 / 1e6);
-            let [critical_ms, deferred_ms] =
-                [Phase::Critical, Phase::Deferred].map(|phase| timer.get_median_ms(index, phase));
+            let [first_ms, critical_ms, deferred_ms] =
+                [Phase::FirstRound, Phase::Critical, Phase::Deferred]
+                    .map(|phase| timer.get_median_ms(index, phase));
             println!(
-                "{index:5} {round_count:6} {opened_mb:9.2} {memory_mb:9.1} {critical_ms:11.1} {deferred_ms:11.1}"
+                "{index:5} {round_count:6} {opened_mb:9.2} {memory_mb:9.1} {first_ms:14.1} {critical_ms:11.1} {deferred_ms:11.1}"
             );
-            total_critical_ms += critical_ms;
-            total_deferred_ms += deferred_ms;
+            total_ms += first_ms + critical_ms + deferred_ms;
         }
-        println!(
-            "job {seed}: {total_critical_ms:.1} ms critical, {total_deferred_ms:.1} ms deferred\n"
-        );
+        println!("job {seed}: {total_ms:.1} ms per party\n");
     }
     Ok(())
 }

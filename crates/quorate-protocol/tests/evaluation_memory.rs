@@ -33,14 +33,14 @@ impl Hooks for Recorder {
 #[test]
 fn memory_estimate_is_close_to_the_peak() {
     let mut job = ReportJob::new(4, 40_000, 0);
-    let mut party = job.cluster.parties[0].clone();
+    let mut party = ReportJob::new(4, 40_000, 0).cluster.parties.swap_remove(0);
     let recorder = Recorder::default();
     let stages = job.run_job(&recorder);
     let mut transcript = recorder.0.take().into_iter();
     let mut consumed = Vec::with_capacity(transcript.len());
+    let baseline_bytes = ALLOCATOR.current_usage();
     for (index, stage) in stages.iter().enumerate() {
         ALLOCATOR.reset_peak_usage();
-        let baseline_bytes = ALLOCATOR.current_usage();
         let mut evaluator = party.start_stage(stage);
         for opened in transcript.by_ref().take(stage.get_round_count()) {
             evaluator.compute_shares();

@@ -15,10 +15,7 @@ pub struct Buffer {
 impl Buffer {
     /// Allocates `size_bytes` zero bytes.
     pub fn new(size_bytes: usize) -> Self {
-        Self {
-            storage: vec![0; size_bytes],
-            size_bytes,
-        }
+        vec![0; size_bytes].into()
     }
 
     /// Changes the size. The content is unspecified afterwards.
@@ -27,6 +24,15 @@ impl Buffer {
             *self = Self::new(size_bytes);
         }
         self.size_bytes = size_bytes;
+    }
+}
+
+impl From<Vec<u8>> for Buffer {
+    fn from(storage: Vec<u8>) -> Self {
+        Self {
+            size_bytes: storage.len(),
+            storage,
+        }
     }
 }
 

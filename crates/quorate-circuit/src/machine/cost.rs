@@ -10,6 +10,9 @@ use crate::stage::{Encoding, InputId, Opening, OpeningId, Operation, Stage};
 /// Allowance for the tiles of fused values.
 const SCRATCH_BYTES: usize = 256 << 10;
 
+/// Allowance for the description and the instructions of one value or pass.
+const BOOKKEEPING_BYTES: usize = 256;
+
 impl Opening {
     /// Returns the number of elements of `Mask` and of `Opened`.
     pub fn get_mask_length(&self) -> usize {
@@ -74,8 +77,8 @@ impl Stage {
 
     /// Returns the peak memory of one party's evaluation, or zero for a malformed stage.
     ///
-    /// It covers stored values, opened results and outgoing shares, but neither the input bundles
-    /// nor the previous checkpoint.
+    /// It covers stored values, opened results, outgoing shares and the cached masks of variables,
+    /// but neither the input bundles nor the previous checkpoint.
     pub fn estimate_memory_bytes(&self) -> usize {
         if self.validate().is_err() {
             return 0;
@@ -89,6 +92,23 @@ impl Stage {
             estimate = estimate.max(peaks[start] + opened_bytes + size_bytes);
             start = ends.sent.min(peaks.len() - 1);
         }
-        estimate + SCRATCH_BYTES
+        let graph_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len());
+        estimate
+            + self.count_kept_elements() * self.field.get_element_size_bytes()
+            + graph_bytes
+            + SCRATCH_BYTES
+    }
+
+    /// Counts the elements of the output variables and of the retained variables that are read.
+    fn count_kept_elements(&self) -> usize {
+        let outputs = self
+            .outputs
+            .iter()
+            .map(|(_, id)| self.openings[id.0 as usize].get_mask_length());
+        let retained = self.nodes.iter().map(|node| match node.operation {
+            Operation::Variable(id) if self.retained.contains(&id) => node.length,
+            _ => 0,
+        });
+        outputs.chain(retained).sum()
     }
 }

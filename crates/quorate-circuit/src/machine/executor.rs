@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_math::pack_bits;
+use quorate_math::add_packed_bits;
 
 use super::buffer::{Buffer, BufferPool, Scratch};
 use super::graph::Kind;
@@ -191,11 +191,9 @@ fn evaluate_pass(
         }
         match &mut wire {
             Some(wire) if wire.is_packed => {
-                let mut packed = reader.take_tile(range.len().div_ceil(8));
-                pack_bits(&mut packed, &sum);
-                field.add_vector(
+                add_packed_bits(
                     &mut wire.shares[range.start / 8..range.end.div_ceil(8)],
-                    &packed,
+                    &sum,
                 );
             }
             Some(wire) => field.add_vector(&mut wire.shares[reader.to_bytes(range)], &sum),

@@ -1,6 +1,8 @@
 //! Strided and indexed copies.
 
-use quorate_math::Field;
+use quorate_math::{Field, transpose_elements};
+
+use super::buffer::Buffer;
 
 /// Shorter runs are cheaper to copy once than to visit in every read.
 const MIN_FUSED_RUN_BYTES: usize = 512;
@@ -113,16 +115,51 @@ struct Plane {
 impl Plane {
     fn copy_planes(&self, outer_axes: &[Axis], source: &[u8], output: &mut [u8]) {
         let Some((axis, inner_axes)) = outer_axes.split_last() else {
-            // A constant run size lets the compiler replace `memcpy` with one move.
-            return match self.run_bytes {
-                1 => self.copy_plane(1, source, output),
-                8 => self.copy_plane(8, source, output),
-                run_bytes => self.copy_plane(run_bytes, source, output),
+            let is_transposed = self.row.source_stride == 1 && self.row.count >= 16;
+            return match (self.run_bytes, self.column.source_stride) {
+                (1, 0) => self.copy_rows(source, output, |source, row| row.fill(source[0])),
+                (1, 8) => self.copy_rows(source, output, copy_bit_plane),
+                (1, _) if is_transposed => self.transpose_bytes(source, output),
+                // A constant run size lets the compiler replace `memcpy` with one move.
+                (1, _) => self.copy_plane(1, source, output),
+                (8, _) => self.copy_plane(8, source, output),
+                (run_bytes, _) => self.copy_plane(run_bytes, source, output),
             };
         };
         for index in 0..axis.count {
             let output = &mut output[index * axis.output_stride..];
             self.copy_planes(inner_axes, &source[index * axis.source_stride..], output);
+        }
+    }
+
+    fn copy_rows(&self, source: &[u8], output: &mut [u8], copy_row: impl Fn(&[u8], &mut [u8])) {
+        for index in 0..self.row.count {
+            let row = &mut output[index * self.row.output_stride..][..self.column.count];
+            copy_row(&source[index * self.row.source_stride..], row);
+        }
+    }
+
+    /// Passes each block through dense buffers, which is what the transposition kernel takes.
+    fn transpose_bytes(&self, source: &[u8], output: &mut [u8]) {
+        let (row, column) = (self.row, self.column);
+        let mut buffer = Buffer::new(2 * BLOCK_LENGTH * BLOCK_LENGTH);
+        for first_row in (0..row.count).step_by(BLOCK_LENGTH) {
+            let row_count = BLOCK_LENGTH.min(row.count - first_row);
+            for first_column in (0..column.count).step_by(BLOCK_LENGTH) {
+                let column_count = BLOCK_LENGTH.min(column.count - first_column);
+                let block_bytes = row_count * column_count;
+                let (columns, rows) = buffer[..2 * block_bytes].split_at_mut(block_bytes);
+                for (index, bytes) in (first_column..).zip(columns.chunks_exact_mut(row_count)) {
+                    bytes.copy_from_slice(
+                        &source[index * column.source_stride + first_row..][..row_count],
+                    );
+                }
+                transpose_elements(Field::Binary, rows, columns, column_count, row_count);
+                for (index, bytes) in (first_row..).zip(rows.chunks_exact(column_count)) {
+                    output[index * row.output_stride + first_column..][..column_count]
+                        .copy_from_slice(bytes);
+                }
+            }
         }
     }
 
@@ -143,6 +180,15 @@ impl Plane {
             }
         }
     }
+}
+
+/// Copies every eighth byte, in a form that the compiler vectorizes.
+fn copy_bit_plane(source: &[u8], output: &mut [u8]) {
+    let last = output.len() - 1;
+    for (byte, word) in output[..last].iter_mut().zip(source.as_chunks().0) {
+        *byte = u64::from_le_bytes(*word) as u8;
+    }
+    output[last] = source[8 * last];
 }
 
 /// Overwrites `output` with the elements of `source` at `indices`.

@@ -12,7 +12,7 @@ use super::secret::unpack_range;
 use crate::stage::{NodeId, Term};
 
 /// Several tiles of this size fit in the L1 data cache together.
-const TILE_BYTES: usize = 8 << 10;
+const TILE_BYTES: usize = 16 << 10;
 
 /// The number of summands that one kernel call adds.
 const COMBINATION_WIDTH: usize = 8;
@@ -127,22 +127,17 @@ impl<'a> Reader<'a> {
     pub fn write_sum(self, terms: &[Term], start: usize, output: &mut [u8]) {
         let field = self.graph.field;
         let range = self.get_range(start, output);
-        let mut summands = terms.iter().filter_map(|term| match *term {
-            Term::Scaled(scalar, source) => Some((scalar, self.read_range(source, range.clone()))),
-            _ => None,
-        });
-        let mut is_written = false;
-        loop {
-            let (scalars, tiles): (Vec<_>, Vec<_>) =
-                summands.by_ref().take(COMBINATION_WIDTH).unzip();
-            let inputs: Vec<&[u8]> = tiles.iter().map(|tile| &**tile).collect();
-            match (inputs.is_empty(), is_written) {
-                (true, true) => break,
-                (true, false) => output.fill(0),
-                (false, true) => field.add_combination(output, &scalars, &inputs),
-                (false, false) => field.write_combination(output, &scalars, &inputs),
-            }
-            is_written = true;
+        let summands: Vec<_> = terms
+            .iter()
+            .filter_map(|term| match *term {
+                Term::Scaled(scalar, source) => Some((scalar, source)),
+                _ => None,
+            })
+            .collect();
+        match summands[..] {
+            [] => output.fill(0),
+            [(1, source)] => self.write_range(source, start, output),
+            _ => self.write_combination(&summands, start, output),
         }
         for factors in terms
             .iter()
@@ -265,6 +260,23 @@ impl<'a> Reader<'a> {
                     self.write_range(source, run.start, part);
                     index = end;
                 }
+            }
+        }
+    }
+
+    fn write_combination(self, summands: &[(u64, NodeId)], start: usize, output: &mut [u8]) {
+        let (field, range) = (self.graph.field, self.get_range(start, output));
+        for (index, summands) in summands.chunks(COMBINATION_WIDTH).enumerate() {
+            let mut scalars = [0; COMBINATION_WIDTH];
+            let mut tiles = [const { Tile::Borrowed(&[]) }; COMBINATION_WIDTH];
+            for (index, &(scalar, source)) in summands.iter().enumerate() {
+                (scalars[index], tiles[index]) = (scalar, self.read_range(source, range.clone()));
+            }
+            let inputs = tiles.each_ref().map(|tile| &**tile);
+            let (scalars, inputs) = (&scalars[..summands.len()], &inputs[..summands.len()]);
+            match index {
+                0 => field.write_combination(output, scalars, inputs),
+                _ => field.add_combination(output, scalars, inputs),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Checks that a stage or a release is well formed, so that evaluation cannot panic.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_math::{Field, MatrixShape};
 
@@ -136,6 +136,8 @@ struct Validator<'a> {
     field: Field,
     openings: &'a [Opening],
     facts: Vec<Facts>,
+    /// By address, because the bit planes of a value share one index list.
+    largest_indices: BTreeMap<*const u32, u32>,
 }
 
 impl<'a> Validator<'a> {
@@ -148,6 +150,7 @@ impl<'a> Validator<'a> {
             field,
             openings,
             facts: Vec::with_capacity(nodes.len()),
+            largest_indices: BTreeMap::new(),
         };
         for (index, node) in nodes.iter().enumerate() {
             let facts = validator.validate_node(node);
@@ -157,7 +160,7 @@ impl<'a> Validator<'a> {
         Ok(validator)
     }
 
-    fn validate_node(&self, node: &Node) -> Result<Facts, Defect> {
+    fn validate_node(&mut self, node: &Node) -> Result<Facts, Defect> {
         let mut facts = Facts {
             length: node.length,
             ..Facts::default()
@@ -188,7 +191,7 @@ impl<'a> Validator<'a> {
             }
             Operation::Gather { source, indices } => {
                 let source = self.get_facts(*source)?;
-                validate_indices(indices, node.length, source.length)?;
+                self.validate_indices(indices, node.length, source.length)?;
                 facts.merge_summand(source);
             }
             Operation::Concatenate(parts) => {
@@ -213,6 +216,32 @@ impl<'a> Validator<'a> {
             }
         }
         Ok(facts)
+    }
+
+    fn validate_indices(
+        &mut self,
+        indices: &Indices,
+        length: usize,
+        source_length: usize,
+    ) -> Result<(), Defect> {
+        let (index_count, largest_index) = match indices {
+            Indices::Strided { offset, axes } => (
+                multiply_counts(axes.iter().map(|&(count, _)| count)),
+                axes.iter().fold(*offset, |index, &(count, stride)| {
+                    index.saturating_add(count.saturating_sub(1).saturating_mul(stride))
+                }),
+            ),
+            Indices::List(list) => {
+                let find_largest = || list.iter().fold(0, |largest, &index| largest.max(index));
+                let entry = self.largest_indices.entry(list.as_ptr());
+                (list.len(), *entry.or_insert_with(find_largest) as usize)
+            }
+        };
+        require_length(length, index_count)?;
+        match length == 0 || largest_index < source_length {
+            true => Ok(()),
+            false => Err(Defect::IndexOutOfRange(source_length)),
+        }
     }
 
     fn validate_sum(&self, terms: &[Term], length: usize) -> Result<Facts, Defect> {
@@ -309,23 +338,6 @@ impl<'a> Validator<'a> {
             true => Err(Defect::RevealedMask(id.0)),
             false => Ok(opening),
         }
-    }
-}
-
-fn validate_indices(indices: &Indices, length: usize, source_length: usize) -> Result<(), Defect> {
-    let (index_count, largest_index) = match indices {
-        Indices::Strided { offset, axes } => (
-            multiply_counts(axes.iter().map(|&(count, _)| count)),
-            axes.iter().fold(*offset, |index, &(count, stride)| {
-                index.saturating_add(count.saturating_sub(1).saturating_mul(stride))
-            }),
-        ),
-        Indices::List(list) => (list.len(), list.iter().copied().max().unwrap_or(0) as usize),
-    };
-    require_length(length, index_count)?;
-    match length == 0 || largest_index < source_length {
-        true => Ok(()),
-        false => Err(Defect::IndexOutOfRange(source_length)),
     }
 }
 

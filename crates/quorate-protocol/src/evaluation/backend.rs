@@ -3,19 +3,22 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quorate_circuit::machine::{Backend, CheckTerm, Secret, SecretSource, WireVector};
+use quorate_circuit::machine::{Backend, Buffer, CheckTerm, Secret, SecretSource, WireVector};
 use quorate_circuit::stage::{Encoding, InputId, OpeningId, Stage, VariableId};
 
 use super::check::CheckAccumulator;
 use super::checkpoint::Checkpoint;
 use super::input::InputShares;
 use super::label::{Label, Purpose};
+use super::mask_cache::MaskKey;
 use super::randomness::JobRandomness;
 
 /// The shares of the variables of a checkpoint.
 pub(super) struct CheckpointShares<'a> {
     pub checkpoint: &'a Checkpoint,
     pub randomness: &'a JobRandomness,
+    /// The variables whose masks a later stage needs again.
+    pub retained: &'a [VariableId],
 }
 
 impl SecretSource for CheckpointShares<'_> {
@@ -33,16 +36,28 @@ impl SecretSource for CheckpointShares<'_> {
         };
         let variable = &self.checkpoint.variables[&id];
         let (label, masked) = (variable.label, &variable.masked);
-        let mut mask = quorate_circuit::machine::Buffer::new(output.len());
-        self.randomness.add_mask(
+        let (field, is_bits) = (masked.field, masked.is_packed);
+        let key = MaskKey {
             label,
-            Purpose::OpeningMask,
-            masked.field,
-            masked.is_packed,
-            &mut mask,
-        );
+            is_bits,
+            length: masked.length,
+            size_bytes: output.len(),
+        };
+        let mask = self
+            .randomness
+            .mask_cache
+            .take_mask(key)
+            .unwrap_or_else(|| {
+                let mut mask = Buffer::new(output.len());
+                self.randomness
+                    .write_mask(label, Purpose::OpeningMask, field, is_bits, &mut mask);
+                mask
+            });
         masked.write_elements(0, output);
-        masked.field.subtract_vector(output, &mask);
+        field.subtract_vector(output, &mask);
+        if self.retained.contains(&id) {
+            self.randomness.mask_cache.insert_mask(key, mask);
+        }
     }
 }
 
@@ -64,6 +79,29 @@ impl StageBackend {
     pub fn get_label(&self, opening: OpeningId) -> Label {
         self.randomness.get_label(self.get_stage_index(), opening.0)
     }
+
+    fn write_mask(&self, id: OpeningId, output: &mut [u8]) {
+        let opening = &self.stage.openings[id.0 as usize];
+        let (label, is_bits) = (self.get_label(id), opening.encoding != Encoding::Elements);
+        self.randomness.write_mask(
+            label,
+            Purpose::OpeningMask,
+            self.stage.field,
+            is_bits,
+            output,
+        );
+        if self.stage.outputs.iter().any(|&(_, opening)| opening == id) {
+            let key = MaskKey {
+                label,
+                is_bits,
+                length: opening.get_mask_length(),
+                size_bytes: output.len(),
+            };
+            self.randomness
+                .mask_cache
+                .insert_mask(key, Buffer::from(output.to_vec()));
+        }
+    }
 }
 
 impl SecretSource for StageBackend {
@@ -82,16 +120,11 @@ impl SecretSource for StageBackend {
                 let mut shares = CheckpointShares {
                     checkpoint: &self.checkpoint,
                     randomness: &self.randomness,
+                    retained: &self.stage.retained,
                 };
                 shares.write_secret(secret, output);
             }
-            Secret::Mask(id) => {
-                let is_bits = self.stage.openings[id.0 as usize].encoding != Encoding::Elements;
-                let (label, field) = (self.get_label(id), self.stage.field);
-                output.fill(0);
-                self.randomness
-                    .add_mask(label, Purpose::OpeningMask, field, is_bits, output);
-            }
+            Secret::Mask(id) => self.write_mask(id, output),
         }
     }
 }

@@ -122,7 +122,9 @@ impl CheckAccumulator {
             field.write_combination(&mut share, &[1, 1], &[&linear, &hash.finish()]);
             share
         });
-        randomness.add_mask(label, Purpose::CheckMask, field, false, &mut degree);
+        let mut mask = HashShare::default();
+        randomness.write_mask(label, Purpose::CheckMask, field, false, &mut mask);
+        field.add_vector(&mut degree, &mask);
         randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut identity);
         CheckShare { degree, identity }
     }

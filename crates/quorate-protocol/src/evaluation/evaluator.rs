@@ -46,6 +46,8 @@ impl StageEvaluator {
         if checkpoint.revealed.len() >= Label::MAX_STAGE_COUNT {
             return Err(EvaluationError::TooManyStages);
         }
+        let labels = checkpoint.variables.values().map(|variable| variable.label);
+        randomness.mask_cache.retain_labels(&labels.collect());
         let seed = randomness.get_check_seed(checkpoint.revealed.len() as u32);
         let backend = StageBackend {
             check: CheckAccumulator::new(stage.field, &seed),
@@ -123,6 +125,7 @@ pub fn compute_release(
     let mut shares = CheckpointShares {
         checkpoint,
         randomness,
+        retained: &[],
     };
     Ok(evaluate_view(release, view, &mut shares)?)
 }

@@ -7,9 +7,6 @@ use quorate_circuit::InputKind;
 use quorate_circuit::machine::WireVector;
 use quorate_math::{PrssDealer, PrssKeys};
 
-/// A part is expanded in pieces that stay in the L2 cache between the two summands.
-const PIECE_BYTES: usize = 256 << 10;
-
 /// Shares of an input part, expanded on demand.
 #[derive(Debug)]
 pub struct InputShares {
@@ -49,17 +46,14 @@ impl InputShares {
     ///
     /// Panics if the range exceeds the part.
     pub fn write_shares(&self, offset: usize, output: &mut [u8]) {
-        let field = self.masked.field;
-        let piece_length = PIECE_BYTES / field.get_element_size_bytes();
-        for (index, piece) in output.chunks_mut(PIECE_BYTES).enumerate() {
-            let start = offset + index * piece_length;
-            self.masked.write_elements(start, piece);
-            match self.masked.is_packed {
-                true => self.keys.add_random_bits(self.stream, start, piece),
-                false => self
-                    .keys
-                    .add_random_elements(field, self.stream, start, piece),
-            }
+        let masked = &self.masked;
+        if masked.is_packed {
+            self.keys
+                .fill_unmasked_bits(self.stream, offset, &masked.data, output);
+        } else {
+            masked.write_elements(offset, output);
+            self.keys
+                .add_random_elements(masked.field, self.stream, offset, output);
         }
     }
 }

@@ -8,6 +8,7 @@ mod checkpoint;
 mod evaluator;
 mod input;
 mod label;
+mod mask_cache;
 mod randomness;
 
 pub use check::{CheckError, CheckShare, verify_check};

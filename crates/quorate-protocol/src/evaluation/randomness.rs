@@ -6,6 +6,7 @@ use std::sync::{Mutex, PoisonError};
 use quorate_math::{Field, PrssKeys};
 
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
+use super::mask_cache::MaskCache;
 use crate::ids::{Digest, encode_value};
 
 /// One party's shares of all randomness of one attempt, addressed by label.
@@ -16,6 +17,7 @@ pub struct JobRandomness {
     attempt: u32,
     plan_keys: PrssKeys,
     attempt_keys: PrssKeys,
+    pub(super) mask_cache: MaskCache,
     /// Filled in debug builds only.
     registry: Mutex<LabelRegistry>,
 }
@@ -29,6 +31,7 @@ impl JobRandomness {
             attempt,
             attempt_keys: derive_attempt_keys(&plan_keys, attempt),
             plan_keys,
+            mask_cache: MaskCache::default(),
             registry: Mutex::default(),
         }
     }
@@ -46,8 +49,8 @@ impl JobRandomness {
         encode_value(&(self.plan, self.attempt, stage_index))
     }
 
-    /// Adds degree-t shares of uniform elements, or of uniform bits if `is_bits`.
-    pub(super) fn add_mask(
+    /// Overwrites `output` with degree-t shares of uniform elements, or of uniform bits if `is_bits`.
+    pub(super) fn write_mask(
         &self,
         label: Label,
         purpose: Purpose,
@@ -57,8 +60,8 @@ impl JobRandomness {
     ) {
         let (keys, stream) = (self.get_keys(label), label.to_stream(purpose));
         match is_bits {
-            true => keys.add_random_bits(stream, 0, output),
-            false => keys.add_random_elements(field, stream, 0, output),
+            true => keys.fill_random_bits(stream, 0, output),
+            false => keys.fill_random_elements(field, stream, 0, output),
         }
     }
 

@@ -51,6 +51,9 @@ impl Party {
 /// Whether the other parties wait for a computation.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
+    /// From the previous checkpoint to the shares of the first round.
+    FirstRound,
+    /// From an opened value to the next shares or to the checkpoint.
     Critical,
     Deferred,
 }
@@ -125,14 +128,18 @@ impl Cluster {
     ) -> Vec<(usize, CheckShare)> {
         let start = |party: &Party| {
             let stage = hooks.get_stage(party.index, stage);
-            hooks.run_phase(party, Phase::Critical, || party.start_stage(&stage))
+            hooks.run_phase(party, Phase::FirstRound, || party.start_stage(&stage))
         };
         let mut evaluators: Vec<_> = self.parties.iter().map(start).collect();
         for round in 0..stage.get_round_count() {
+            let phase = if round == 0 {
+                Phase::FirstRound
+            } else {
+                Phase::Critical
+            };
             let mut shares = Vec::new();
             for (party, evaluator) in self.parties.iter().zip(&mut evaluators) {
-                let mut sent =
-                    hooks.run_phase(party, Phase::Critical, || evaluator.compute_shares());
+                let mut sent = hooks.run_phase(party, phase, || evaluator.compute_shares());
                 hooks.intercept_sent(party.index, round, &mut sent);
                 shares.push(sent);
                 hooks.run_phase(party, Phase::Deferred, || evaluator.run_deferred_work());

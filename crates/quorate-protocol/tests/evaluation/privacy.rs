@@ -144,6 +144,7 @@ fn assert_rank(field: Field, vectors: &[Vec<u8>], expected_rank: usize, descript
         ),
         Field::Prime => (vectors.to_vec(), expected_rank),
     };
+    // `Field::compute_rank` is scalar, and too slow for thousands of matrices of this size.
     let mut rank = 0;
     while let Some(row) = rows.pop() {
         let Some(pivot) = row.iter().position(|&byte| byte != 0) else {
