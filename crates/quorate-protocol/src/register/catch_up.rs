@@ -31,7 +31,7 @@ const FULL_PAGE_DELIVERY: Delivery = Delivery::Bulk {
 pub(super) struct CatchUp {
     /// This party has every entry of a peer's log before that peer's cursor.
     pub cursors: BTreeMap<PartyId, Cursor>,
-    /// The latest request of each peer. During a sync it waits for a write.
+    /// The latest request of each peer, until it can be answered.
     pub unanswered_requests: BTreeMap<PartyId, PullRequest>,
     /// The only peer whose next page is requested at once, and the time of its last page. After
     /// its log is read, the log digest usually spares reading those of the others.
@@ -71,7 +71,12 @@ impl Registers {
             let Some(&requester) = self.incarnations.get_vector().get(&peer) else {
                 continue;
             };
-            if request.first_vote.is_some() && !self.writer.is_recorded(peer, requester) {
+            let is_answerable = match request.first_vote {
+                Some(_) => self.writer.is_recorded(peer, requester),
+                // The log of a recovering party differs from all others, and holds nothing new.
+                None => self.is_source,
+            };
+            if !is_answerable {
                 self.catch_up.unanswered_requests.insert(peer, request);
                 continue;
             }

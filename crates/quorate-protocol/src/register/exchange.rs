@@ -30,6 +30,10 @@ impl Registers {
             Body::Outcomes(entries) => self.learn_entries(entries),
             Body::Superseded => {}
             Body::PullRequest(request) => {
+                if changed.contains(from) && !self.is_synced() {
+                    // The peer has just started, so it missed this party's request.
+                    self.send_pull_request(context, from);
+                }
                 self.catch_up.unanswered_requests.insert(from, request);
             }
             Body::PullResponse(response) => self.handle_pull_response(context, from, response),
@@ -73,8 +77,9 @@ impl Registers {
         for peer in (parties & context.peers).iter() {
             self.writer.mark_dirty(RecordName::Incarnations);
             self.forget_votes(peer);
-            self.forget_sync_answer(peer);
-            self.handle_peer_returned(context, peer);
+            self.catch_up.unanswered_requests.remove(&peer);
+            self.forget_sync_answer(context, peer);
+            self.resend_votes(context, peer);
         }
         if parties.contains(context.party) {
             tracing::warn!("a peer knows a later incarnation of this party: it was rolled back");

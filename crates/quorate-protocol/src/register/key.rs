@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// The longest name of a group.
 pub const MAX_GROUP_BYTES: usize = 256;
 
-/// The longest value or tombstone.
+/// The longest value or tombstone. Every party sends a value to every other party twice.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// The name of a register. Keys are ordered by `group`, then by `index`.

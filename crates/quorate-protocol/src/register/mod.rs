@@ -15,6 +15,8 @@ mod quorums;
 mod records;
 mod retry;
 mod sync;
+#[cfg(test)]
+mod tests;
 mod vote;
 mod voting;
 mod writer;

@@ -22,6 +22,10 @@ impl RetryTimer {
         }
     }
 
+    pub fn postpone_expiry(&mut self, delay: Duration) {
+        self.expires_at = self.expires_at + delay;
+    }
+
     /// Returns whether the timer has expired, and if so restarts it with a longer timeout.
     pub fn poll_expiry(&mut self, now: Timestamp) -> bool {
         let is_expired = now >= self.expires_at;

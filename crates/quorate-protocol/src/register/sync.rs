@@ -60,13 +60,14 @@ impl Registers {
         (!sync.sources.contains(peer)).then_some(key)
     }
 
-    /// Discards the exchanges with an earlier incarnation of `peer`, which may have forgotten them.
-    pub(super) fn forget_sync_answer(&mut self, peer: PartyId) {
-        self.catch_up.unanswered_requests.remove(&peer);
-        if let Some(sync) = &mut self.sync {
+    /// Replaces the answer of an earlier incarnation of `peer`, which may have forgotten giving it.
+    pub(super) fn forget_sync_answer(&mut self, context: &mut Context, peer: PartyId) {
+        if let Some(sync) = &mut self.sync
+            && (sync.partial_reads.remove(&peer).is_some() || sync.responders.contains(peer))
+        {
             sync.responders = sync.responders.without(peer);
             sync.sources = sync.sources.without(peer);
-            sync.partial_reads.remove(&peer);
+            self.send_pull_request(context, peer);
         }
     }
 

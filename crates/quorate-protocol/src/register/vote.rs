@@ -14,7 +14,7 @@ pub(super) struct Ballot {
 }
 
 /// A value that may be decided.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Proposal {
     pub value: Bytes,
     /// The value follows from a party's clock, so it spreads only after t+1 endorsements.
@@ -33,7 +33,7 @@ pub(super) enum EndorsementState {
 }
 
 /// The value that an acceptor supports.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Choice {
     #[default]
     Empty,
@@ -44,7 +44,7 @@ pub(super) enum Choice {
 }
 
 /// The state of an acceptor.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Vote {
     /// The highest known ballot.
     pub promised: Ballot,

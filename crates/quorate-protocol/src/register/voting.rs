@@ -14,7 +14,7 @@ use super::records::RecordName;
 use super::retry::RetryTimer;
 use super::vote::{Proposal, Vote};
 use super::{RegisterEvent, Registers};
-use crate::action::Delivery;
+use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -30,6 +30,12 @@ const BALLOT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The timeout grows linearly with the round, up to this factor.
 const MAX_BALLOT_TIMEOUT_FACTOR: u32 = 5;
+
+/// Timeouts are extended by the time to broadcast the value at this rate.
+const MIN_BYTES_PER_SECOND: f64 = 2.5e6;
+
+/// A message with a longer value stays off the control connection.
+const MAX_CONTROL_VALUE_BYTES: usize = 16 << 10;
 
 /// An undecided register and its timers.
 #[derive(Default)]
@@ -86,7 +92,8 @@ impl Registers {
         }
         for page in split_pages(outcomes) {
             let receivers = PartySet::from_iter([from]);
-            self.send_body(context, receivers, Body::Outcomes(page), Delivery::Control);
+            let delivery = select_delivery(page.iter().map(|entry| entry.value.len()));
+            self.send_body(context, receivers, Body::Outcomes(page), delivery);
         }
     }
 
@@ -158,14 +165,17 @@ impl Registers {
                 .promised
                 .round
                 .clamp(1, MAX_BALLOT_TIMEOUT_FACTOR);
-            let timeout = BALLOT_TIMEOUT * factor;
+            let broadcast_bytes = get_value_length(&instance.vote) * context.peers.len();
+            let transfer_time = Duration::from_secs_f64(broadcast_bytes as f64 / MIN_BYTES_PER_SECOND);
+            let timeout = BALLOT_TIMEOUT * factor + transfer_time;
             let mut draw_ballot_time = || context.now + self.rng.random_range(timeout..timeout * 2);
             let timers = timers.get_or_insert_with(|| Timers {
-                retry: RetryTimer::new(context.now),
+                retry: RetryTimer::new(context.now + transfer_time),
                 ballot_at: draw_ballot_time(),
             });
             let durable_vote = instance.durable_votes.get(&context.party);
             if timers.retry.poll_expiry(context.now) {
+                timers.retry.postpone_expiry(transfer_time);
                 // An empty vote asks for the outcome.
                 retries.push((key.clone(), durable_vote.cloned().unwrap_or_default()));
             }
@@ -200,8 +210,8 @@ impl Registers {
         is_retry: bool,
     ) {
         for votes in split_pages(votes) {
-            let body = Body::Votes { votes, is_retry };
-            self.send_body(context, receivers, body, Delivery::Control);
+            let delivery = select_delivery(votes.iter().map(|(_, vote)| get_value_length(vote)));
+            self.send_body(context, receivers, Body::Votes { votes, is_retry }, delivery);
         }
     }
 
@@ -270,5 +280,20 @@ impl Registers {
     fn get_responsive_quorum(&self, context: &Context) -> Option<PartySet> {
         let parties = context.responsive_peers | PartySet::from_iter([context.party]);
         (parties.len() >= self.quorums.vote_count).then_some(parties)
+    }
+}
+
+fn get_value_length(vote: &Vote) -> usize {
+    vote.get_value().map_or(0, Bytes::len)
+}
+
+fn select_delivery(mut value_lengths: impl Iterator<Item = usize>) -> Delivery {
+    if value_lengths.all(|length| length <= MAX_CONTROL_VALUE_BYTES) {
+        return Delivery::Control;
+    }
+    Delivery::Bulk {
+        class: TrafficClass::Live,
+        priority: 0,
+        tag: None,
     }
 }

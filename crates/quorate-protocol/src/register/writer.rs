@@ -61,6 +61,11 @@ impl Writer {
         }
     }
 
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        !self.is_write_needed && self.pending_write.is_none()
+    }
+
     /// Returns whether the disk holds `incarnation` of `party`.
     pub fn is_recorded(&self, party: PartyId, incarnation: Incarnation) -> bool {
         self.durable_vector.get(&party) == Some(&incarnation)

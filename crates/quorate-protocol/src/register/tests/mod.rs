@@ -1,0 +1,10 @@
+//! Scenario tests, a randomized test and a model of the registers.
+
+mod cluster;
+mod formats;
+mod model;
+mod model_checks;
+mod randomized;
+mod recovery;
+mod retention;
+mod voting;

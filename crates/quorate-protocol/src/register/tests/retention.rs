@@ -1,0 +1,81 @@
+//! Deletion of groups.
+
+use bytes::Bytes;
+
+use super::cluster::{Cluster, INPUT, OTHER_INPUT, make_key};
+use crate::register::{ProposeError, RegisterEvent, RegisterKey, Registers};
+
+const TOMBSTONE: Bytes = Bytes::from_static(b"finished");
+
+fn delete_job(registers: &mut Registers) {
+    registers.delete_group("job".into(), TOMBSTONE).unwrap();
+}
+
+fn is_job_deleted(registers: &Registers) -> bool {
+    registers.get_tombstone(b"job") == Some(&TOMBSTONE)
+}
+
+#[test]
+fn deletion_at_one_party_leaves_only_a_tombstone_everywhere() {
+    let mut cluster = Cluster::start(4, 1);
+    let initial_record_count = cluster.nodes[3].disk.records.len();
+    cluster.propose(0..4, 0, INPUT);
+    cluster.pass_deadline([3], 1);
+    cluster.wait_for_decision(0);
+    cluster.call_parties([0], delete_job);
+    cluster.wait_until(is_job_deleted);
+    cluster.run_for(100);
+    for node in &cluster.nodes {
+        assert_eq!(node.disk.records.len(), initial_record_count + 1);
+        let expected = RegisterEvent::Deleted {
+            group: "job".into(),
+            tombstone: TOMBSTONE,
+            decisions: vec![(make_key(0), INPUT)],
+        };
+        assert_eq!(node.events.last(), Some(&expected));
+    }
+    cluster.call_parties(0..4, |registers| {
+        assert!(!registers.is_pending(&make_key(1)));
+        assert_eq!(registers.iter_group(b"job").count(), 0);
+        assert_eq!(registers.propose(make_key(0), INPUT), Err(ProposeError::Deleted));
+    });
+}
+
+#[test]
+fn stale_and_wiped_parties_cannot_decide_a_deleted_register_again() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.crash_parties(7..11);
+    cluster.propose(0..7, 0, INPUT);
+    cluster.wait_for_decision(0);
+    cluster.call_parties(0..7, delete_job);
+    cluster.run_for(100);
+    cluster.wipe_parties(0..3);
+    let forgetful_parties = [0, 1, 2, 7, 8, 9, 10];
+    cluster.partition(forgetful_parties);
+    cluster.start_parties(forgetful_parties);
+    cluster.propose(forgetful_parties, 0, OTHER_INPUT);
+    cluster.run_for(10_000);
+    cluster.heal_links();
+    cluster.wait_until(|registers| is_job_deleted(registers) && registers.is_synced());
+    assert!(cluster.iter_running().all(|registers| registers.open_registers.is_empty()));
+}
+
+#[test]
+fn groups_that_share_a_prefix_are_independent() {
+    let mut cluster = Cluster::start(3, 1);
+    let longer_key = RegisterKey::new(b"job2", 0);
+    cluster.call_parties([0], |registers| {
+        for key in [make_key(0), longer_key.clone(), RegisterKey::new(b"keys", 0)] {
+            registers.propose(key, INPUT).unwrap();
+        }
+    });
+    cluster.wait_for_decision(0);
+    cluster.call_parties([0], |registers| {
+        assert_eq!(registers.iter_group(b"job").count(), 1);
+        assert_eq!(registers.iter_decisions(b"job").count(), 2);
+        delete_job(registers);
+        assert!(registers.iter_decisions(b"job").eq([(&longer_key, &INPUT)]));
+        assert_eq!(registers.iter_tombstones(b"j").count(), 1);
+        assert_eq!(registers.iter_tombstones(b"i").count(), 0);
+    });
+}

@@ -1,0 +1,181 @@
+//! Decisions without restarts. Durations are in fake time, so they count hops and writes.
+
+use bytes::Bytes;
+
+use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, make_key};
+use crate::register::message::PAGE_BYTES;
+use crate::register::{
+    MAX_GROUP_BYTES, MAX_UNDECIDED_COUNT, MAX_VALUE_BYTES, ProposeError, RegisterEvent, RegisterKey,
+};
+
+const STEP_MS: u64 = HOP_MS + WRITE_MS;
+
+#[test]
+fn common_proposal_is_decided_in_two_hops_by_any_quorum() {
+    for crashed in [0..0, 0..4, 7..11] {
+        let mut cluster = Cluster::start(11, 3);
+        cluster.crash_parties(crashed);
+        cluster.propose(0..11, 0, INPUT);
+        assert_eq!(cluster.wait_for_decision(0), 2 * STEP_MS);
+    }
+}
+
+#[test]
+fn probable_value_is_reported_before_any_write() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.propose([0], 0, INPUT);
+    let (key, value) = (make_key(0), INPUT);
+    assert_eq!(cluster.get_registers(0).get_probable(&key), Some(&value));
+    assert_eq!(cluster.get_registers(0).get_decision(&key), None);
+    let expected = RegisterEvent::Probable { key, value };
+    assert_eq!(cluster.nodes[0].events.last(), Some(&expected));
+}
+
+#[test]
+fn acceptors_finish_the_proposal_of_a_crashed_party() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.partition([0, 1]);
+    cluster.propose([0], 0, INPUT);
+    cluster.run_for(WRITE_MS);
+    cluster.crash_parties([0]);
+    cluster.heal_links();
+    assert_eq!(cluster.wait_for_decision(0), HOP_MS + 3 * STEP_MS);
+}
+
+#[test]
+fn split_endorsements_fall_back_to_one_classic_round() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.propose(0..5, 0, INPUT);
+    cluster.propose(5..11, 0, OTHER_INPUT);
+    assert_eq!(cluster.wait_for_decision(0) / HOP_MS, 5);
+}
+
+#[test]
+fn deadline_at_t_parties_leaves_the_slot_open() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.pass_deadline(0..3, 0);
+    cluster.run_for(20_000);
+    assert!(cluster.decisions.is_empty());
+    cluster.propose([5], 0, INPUT);
+    assert_eq!(cluster.wait_for_decision(0), 3 * STEP_MS);
+    assert_eq!(cluster.decisions[&make_key(0)], INPUT);
+}
+
+#[test]
+fn deadline_at_t_plus_one_parties_closes_the_slot() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.pass_deadline(0..4, 0);
+    assert_eq!(cluster.wait_for_decision(0), 3 * STEP_MS);
+    assert_eq!(cluster.decisions[&make_key(0)], ABSENT);
+}
+
+#[test]
+fn input_wins_a_slot_that_is_contested_at_the_deadline() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.crash_parties(7..11);
+    cluster.pass_deadline(0..6, 0);
+    cluster.propose([6], 0, INPUT);
+    cluster.wait_for_decision(0);
+    assert_eq!(cluster.decisions[&make_key(0)], INPUT);
+}
+
+#[test]
+fn nothing_is_decided_below_quorum() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.partition(0..6);
+    cluster.propose(0..11, 0, INPUT);
+    cluster.run_for(60_000);
+    assert!(cluster.decisions.is_empty());
+    cluster.heal_links();
+    assert!(cluster.wait_for_decision(0) < 5000);
+}
+
+#[test]
+fn party_with_a_full_disk_votes_only_after_its_write_succeeds() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.nodes[2].is_disk_full = true;
+    cluster.propose(0..3, 0, INPUT);
+    cluster.run_for(10_000);
+    assert!(cluster.decisions.is_empty());
+    cluster.nodes[2].is_disk_full = false;
+    cluster.wait_for_decision(0);
+}
+
+#[test]
+fn party_that_missed_every_vote_learns_the_decision() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.partition([10]);
+    cluster.propose(0..10, 0, INPUT);
+    cluster.run_for(1000);
+    cluster.heal_links();
+    assert!(cluster.wait_for_decision(0) < 1000);
+}
+
+#[test]
+fn slots_of_thirty_jobs_share_their_writes_and_messages() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.call_parties(0..11, |registers| {
+        for index in 0..330 {
+            registers.propose(make_key(index), INPUT).unwrap();
+        }
+    });
+    assert_eq!(cluster.wait_for_decision(329), 2 * STEP_MS);
+    assert_eq!(cluster.decisions.len(), 330);
+    for node in &cluster.nodes {
+        assert_eq!(node.write_count, 3);
+        assert!(node.sent_message_count < 30, "{}", node.sent_message_count);
+    }
+}
+
+#[test]
+fn votes_of_a_hundred_parties_omit_the_incarnation_vector() {
+    let mut cluster = Cluster::start(100, 33);
+    cluster.propose(0..100, 0, INPUT);
+    cluster.run_for(3 * STEP_MS);
+    cluster.reset_counters();
+    cluster.propose(0..100, 1, INPUT);
+    assert_eq!(cluster.wait_for_decision(1), 2 * STEP_MS);
+    let node = &cluster.nodes[0];
+    assert!(node.sent_bytes < 2 * 99 * 64, "{}", node.sent_bytes);
+}
+
+#[test]
+fn large_batches_are_split_into_bounded_messages() {
+    let mut cluster = Cluster::start(4, 1);
+    let value = Bytes::from(vec![7; 20_000]);
+    cluster.crash_parties([2, 3]);
+    cluster.call_parties([0], |registers| {
+        for index in 0..100 {
+            registers.propose(make_key(index), value.clone()).unwrap();
+        }
+    });
+    cluster.run_for(1000);
+    cluster.start_parties([2]);
+    cluster.wait_until(|registers| registers.iter_group(b"job").count() == 100);
+    assert!(cluster.max_message_bytes < PAGE_BYTES + 2 * value.len());
+}
+
+#[test]
+fn largest_value_is_sent_twice_over_slow_links() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.latency_ms = 1500..=1500;
+    cluster.propose(0..4, 0, vec![7; MAX_VALUE_BYTES].into());
+    cluster.wait_for_decision(0);
+    assert_eq!(cluster.nodes[0].sent_bytes / MAX_VALUE_BYTES, 2 * 3);
+}
+
+#[test]
+fn proposals_beyond_the_limits_are_refused() {
+    Cluster::start(3, 1).call_parties([0], |registers| {
+        let result = registers.propose(make_key(0), vec![0; MAX_VALUE_BYTES + 1].into());
+        assert_eq!(result, Err(ProposeError::ValueTooLong(MAX_VALUE_BYTES + 1)));
+        let result = registers.propose(RegisterKey::new(&[0; MAX_GROUP_BYTES + 1], 0), INPUT);
+        assert_eq!(result, Err(ProposeError::GroupTooLong(MAX_GROUP_BYTES + 1)));
+        for index in 0..MAX_UNDECIDED_COUNT as u32 {
+            registers.propose(make_key(index), INPUT).unwrap();
+        }
+        let result = registers.propose(make_key(u32::MAX), INPUT);
+        assert_eq!(result, Err(ProposeError::TooManyUndecided(MAX_UNDECIDED_COUNT)));
+        assert_eq!(registers.propose(make_key(0), INPUT), Ok(()));
+    });
+}
