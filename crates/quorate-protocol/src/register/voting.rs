@@ -166,7 +166,8 @@ impl Registers {
                 .round
                 .clamp(1, MAX_BALLOT_TIMEOUT_FACTOR);
             let broadcast_bytes = get_value_length(&instance.vote) * context.peers.len();
-            let transfer_time = Duration::from_secs_f64(broadcast_bytes as f64 / MIN_BYTES_PER_SECOND);
+            let transfer_time =
+                Duration::from_secs_f64(broadcast_bytes as f64 / MIN_BYTES_PER_SECOND);
             let timeout = BALLOT_TIMEOUT * factor + transfer_time;
             let mut draw_ballot_time = || context.now + self.rng.random_range(timeout..timeout * 2);
             let timers = timers.get_or_insert_with(|| Timers {
@@ -211,7 +212,12 @@ impl Registers {
     ) {
         for votes in split_pages(votes) {
             let delivery = select_delivery(votes.iter().map(|(_, vote)| get_value_length(vote)));
-            self.send_body(context, receivers, Body::Votes { votes, is_retry }, delivery);
+            self.send_body(
+                context,
+                receivers,
+                Body::Votes { votes, is_retry },
+                delivery,
+            );
         }
     }
 

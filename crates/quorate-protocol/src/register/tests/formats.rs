@@ -14,30 +14,74 @@ fn format_bytes(bytes: &[u8]) -> String {
 
 #[test]
 fn message_encodings_are_stable() {
-    let sender = Incarnation { counter: 1, nonce: 2 };
+    let sender = Incarnation {
+        counter: 1,
+        nonce: 2,
+    };
     let ballot = Ballot { round: 3, owner: 4 };
-    let votes = vec![(make_key(5), Vote { promised: ballot, choice: Choice::Accepted(ballot, INPUT) })];
-    let entries = vec![Entry { subject: Subject::Group("job".into()), value: ABSENT }];
-    let cursor = Cursor { segment: 6, sequence: 7 };
-    let request = PullRequest { cursor, log_digest: 8, first_vote: Some(make_key(5)) };
+    let votes = vec![(
+        make_key(5),
+        Vote {
+            promised: ballot,
+            choice: Choice::Accepted(ballot, INPUT),
+        },
+    )];
+    let entries = vec![Entry {
+        subject: Subject::Group("job".into()),
+        value: ABSENT,
+    }];
+    let cursor = Cursor {
+        segment: 6,
+        sequence: 7,
+    };
+    let request = PullRequest {
+        cursor,
+        log_digest: 8,
+        first_vote: Some(make_key(5)),
+    };
     let response = PullResponse {
         requester: sender,
         request: request.clone(),
         entries: Vec::new(),
         next_cursor: cursor,
         has_more_entries: false,
-        vote_page: Some(VotePage { is_source: true, votes: Vec::new(), next_key: None }),
+        vote_page: Some(VotePage {
+            is_source: true,
+            votes: Vec::new(),
+            next_key: None,
+        }),
     };
     let full_vector = VectorEncoding::Full([(PartyId(0), sender)].into());
     let encodings = [
-        (VectorEncoding::Digest(9), Body::Votes { votes, is_retry: true }),
+        (
+            VectorEncoding::Digest(9),
+            Body::Votes {
+                votes,
+                is_retry: true,
+            },
+        ),
         (VectorEncoding::Digest(9), Body::Outcomes(entries)),
         (full_vector, Body::Superseded),
         (VectorEncoding::Digest(9), Body::PullRequest(request)),
         (VectorEncoding::Digest(9), Body::PullResponse(response)),
     ]
-    .map(|(vector, body)| format_bytes(&encode_value(&Message { sender, vector, body: Box::new(body) })));
-    assert_eq!(encodings, ["010201090001036a6f6205030402030405696e70757401", "01020109010101036a6f6206616273656e74", "0102000100010202", "010201090306070801036a6f6205", "0102010904010206070801036a6f62050006070001010000"]);
+    .map(|(vector, body)| {
+        format_bytes(&encode_value(&Message {
+            sender,
+            vector,
+            body: Box::new(body),
+        }))
+    });
+    assert_eq!(
+        encodings,
+        [
+            "010201090001036a6f6205030402030405696e70757401",
+            "01020109010101036a6f6206616273656e74",
+            "0102000100010202",
+            "010201090306070801036a6f6205",
+            "0102010904010206070801036a6f62050006070001010000"
+        ]
+    );
 }
 
 #[test]
@@ -54,5 +98,14 @@ fn record_encodings_are_stable() {
     let encodings: Vec<_> = records
         .map(|(key, value)| format!("{} {}", format_bytes(key), format_bytes(value)))
         .collect();
-    assert_eq!(encodings, ["720100 00030001bcf49de9deeedbc6520101e0fccc81cdc3fead490201cff8b2bbf6e8e2b713", "720101 010180ace0adcdf2b7eb0c000201d099c2eaf4fd9ec87400028ba796be9b81bbe12100", "72010200036a6f6200 030005696e707574", "72010200036a6f6201 0200000106616273656e740101", "72010201036f6c64 030106616273656e74"]);
+    assert_eq!(
+        encodings,
+        [
+            "720100 00030001bcf49de9deeedbc6520101e0fccc81cdc3fead490201cff8b2bbf6e8e2b713",
+            "720101 010180ace0adcdf2b7eb0c000201d099c2eaf4fd9ec87400028ba796be9b81bbe12100",
+            "72010200036a6f6200 030005696e707574",
+            "72010200036a6f6201 0200000106616273656e740101",
+            "72010201036f6c64 030106616273656e74"
+        ]
+    );
 }

@@ -66,9 +66,19 @@ pub struct State {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {
-    CastVote { party: usize, vote: Vote, starts_ballot: bool },
-    Crash { party: usize, stored_vote: Vote },
-    ReadPeer { party: usize, peer: usize },
+    CastVote {
+        party: usize,
+        vote: Vote,
+        starts_ballot: bool,
+    },
+    Crash {
+        party: usize,
+        stored_vote: Vote,
+    },
+    ReadPeer {
+        party: usize,
+        peer: usize,
+    },
 }
 
 impl RegisterModel {
@@ -109,7 +119,11 @@ impl RegisterModel {
         let own = &state.parties[party];
         let nonce = (party * 16) as u64 + u64::from(own.vector[party]);
         let mut add_step = |vote: &Vote, starts_ballot| {
-            steps.insert(Step::CastVote { party, vote: vote.clone(), starts_ballot });
+            steps.insert(Step::CastVote {
+                party,
+                vote: vote.clone(),
+                starts_ballot,
+            });
         };
         self.visit_views(state, own.vector, &mut |view| {
             let mut instance = view.clone();
@@ -122,7 +136,8 @@ impl RegisterModel {
                 }
                 let promised = instance.vote.promised;
                 instance.start_ballot(&self.quorums, nonce);
-                if instance.vote.promised != promised && state.ballot_count < self.max_ballot_count {
+                if instance.vote.promised != promised && state.ballot_count < self.max_ballot_count
+                {
                     add_step(&instance.vote, true);
                 }
             }
@@ -148,7 +163,10 @@ impl RegisterModel {
 
     fn finish_sync(&self, own: &mut PartyState) {
         if let Some((responders, sources)) = own.sync
-            && self.quorums.is_sync_complete(responders.len() + 1, sources.len() + usize::from(!own.is_damaged))
+            && self.quorums.is_sync_complete(
+                responders.len() + 1,
+                sources.len() + usize::from(!own.is_damaged),
+            )
         {
             (own.sync, own.is_damaged) = (None, false);
             own.send_vote();
@@ -159,7 +177,9 @@ impl RegisterModel {
     fn find_decisions(&self, state: &State) -> BTreeSet<bytes::Bytes> {
         let mut acceptances = state.clone();
         for party in &mut acceptances.parties {
-            party.sent_votes.retain(|(_, vote)| vote.get_acceptance().is_some());
+            party
+                .sent_votes
+                .retain(|(_, vote)| vote.get_acceptance().is_some());
         }
         let mut decisions = BTreeSet::new();
         self.visit_views(&acceptances, Vector::default(), &mut |view| {
@@ -182,7 +202,9 @@ impl PartyState {
             .map(|party| PartyId(party as u8))
             .collect();
         self.vector = merge_vectors(self.vector, other);
-        self.sync = self.sync.map(|(responders, sources)| (responders - restarted, sources - restarted));
+        self.sync = self
+            .sync
+            .map(|(responders, sources)| (responders - restarted, sources - restarted));
     }
 }
 
@@ -196,7 +218,11 @@ impl Model for RegisterModel {
 
     fn init_states(&self) -> Vec<State> {
         let parties = vec![PartyState::default(); self.proposals.len()];
-        vec![State { parties, ballot_count: 0, fault_count: 0 }]
+        vec![State {
+            parties,
+            ballot_count: 0,
+            fault_count: 0,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Step>) {
@@ -205,7 +231,8 @@ impl Model for RegisterModel {
             match own.sync {
                 None => self.add_voting_steps(state, party, &mut steps),
                 Some((_, sources)) => {
-                    let peers = PartySet::with_all(state.parties.len()).without(PartyId(party as u8));
+                    let peers =
+                        PartySet::with_all(state.parties.len()).without(PartyId(party as u8));
                     let peers = (peers - sources).iter().map(PartyId::to_index);
                     steps.extend(peers.map(|peer| Step::ReadPeer { party, peer }));
                 }
@@ -217,7 +244,11 @@ impl Model for RegisterModel {
                 Some(Fault::Wipe) => vec![Vote::default()],
                 Some(Fault::Rollback) => earlier_votes.chain([Vote::default()]).collect(),
             };
-            steps.extend(stored_votes.into_iter().map(|stored_vote| Step::Crash { party, stored_vote }));
+            steps.extend(
+                stored_votes
+                    .into_iter()
+                    .map(|stored_vote| Step::Crash { party, stored_vote }),
+            );
         }
         actions.extend(steps);
     }
@@ -225,7 +256,11 @@ impl Model for RegisterModel {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut state = state.clone();
         match step {
-            Step::CastVote { party, vote, starts_ballot } => {
+            Step::CastVote {
+                party,
+                vote,
+                starts_ballot,
+            } => {
                 state.ballot_count += usize::from(starts_ballot);
                 state.parties[party].vote = vote;
                 state.parties[party].send_vote();
@@ -254,9 +289,15 @@ impl Model for RegisterModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(AGREEMENT, |model: &Self, state| model.find_decisions(state).len() <= 1),
+            Property::always(AGREEMENT, |model: &Self, state| {
+                model.find_decisions(state).len() <= 1
+            }),
             Property::always(DEADLINE, |model: &Self, state| {
-                let defaults = model.proposals.iter().flatten().filter(|proposal| proposal.is_default);
+                let defaults = model
+                    .proposals
+                    .iter()
+                    .flatten()
+                    .filter(|proposal| proposal.is_default);
                 let mut values = defaults.map(|proposal| &proposal.value);
                 values.clone().count() >= model.min_deadline_count
                     || values.all(|value| !model.find_decisions(state).contains(value))

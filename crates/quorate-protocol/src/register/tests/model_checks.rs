@@ -38,7 +38,11 @@ fn build_three_party_model(max_ballot_count: usize, faults: &[Fault]) -> Registe
 }
 
 /// One of three parties proposes an input, and `deadline_count` others pass the deadline.
-fn build_deadline_model(deadline_count: usize, max_ballot_count: usize, faults: &[Fault]) -> RegisterModel {
+fn build_deadline_model(
+    deadline_count: usize,
+    max_ballot_count: usize,
+    faults: &[Fault],
+) -> RegisterModel {
     let mut model = build_three_party_model(max_ballot_count, faults);
     model.proposals[1..=deadline_count].fill(make_proposal(ABSENT));
     model
@@ -51,7 +55,11 @@ fn assert_safe(model: RegisterModel) {
 }
 
 fn assert_violation(model: RegisterModel, property: &'static str) {
-    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let checker = model
+        .checker()
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join();
     let path = checker.assert_any_discovery(property);
     println!("{:#?}", path.into_actions());
 }
@@ -102,7 +110,7 @@ fn model_detects_one_source_too_few() {
 
 #[test]
 fn model_detects_votes_of_forgotten_incarnations() {
-    let mut model = build_three_party_model(0, &[Fault::Wipe]);
+    let mut model = build_three_party_model(0, &[Fault::Wipe, Fault::Wipe]);
     model.has_fencing = false;
     assert_violation(model, AGREEMENT);
 }

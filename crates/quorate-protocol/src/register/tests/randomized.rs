@@ -46,7 +46,9 @@ impl Run {
             let registers = nodes[party].registers.as_ref();
             !registers.is_some_and(|registers| registers.is_synced() && registers.writer.is_idle())
         });
-        let damaged = nodes.iter().filter(|node| node.disk.condition == DiskCondition::Damaged);
+        let damaged = nodes
+            .iter()
+            .filter(|node| node.disk.condition == DiskCondition::Damaged);
         let limit = match self.has_rollbacks {
             true => 4 * self.threshold + 1 - nodes.len(),
             false => 2 * self.threshold,
@@ -58,7 +60,10 @@ impl Run {
         let cluster = &mut self.cluster;
         cluster.crash_parties([party]);
         let disk = &mut cluster.nodes[party].disk;
-        match cluster.rng.random_range(0..if self.has_rollbacks { 6 } else { 3 }) {
+        match cluster
+            .rng
+            .random_range(0..if self.has_rollbacks { 6 } else { 3 })
+        {
             0 => disk.records.clear(),
             1 => disk.records.retain(|_, _| cluster.rng.random()),
             2 => disk.records = self.backups[party].records.clone(),
@@ -99,7 +104,11 @@ impl Run {
                 self.cluster.start_parties([party]);
             }
             16..20 => self.backups[party] = self.cluster.nodes[party].disk.clone(),
-            20..26 => _ = self.cluster.nodes[party].cut_links.insert(PartyId(peer as u8)),
+            20..26 => {
+                _ = self.cluster.nodes[party]
+                    .cut_links
+                    .insert(PartyId(peer as u8))
+            }
             26..30 => self.cluster.partition(party..peer),
             30..32 => self.cluster.nodes[party].is_disk_full = true,
             32..40 => self.repair_cluster(),
@@ -132,8 +141,9 @@ impl Run {
         let keys: Vec<_> = (0..STEP_COUNT / 8)
             .map(|number| RegisterKey::new(&[(number / 4) as u8], number))
             .collect();
-        let is_deleted =
-            |registers: &Registers, key: &RegisterKey| registers.get_tombstone(&key.group).is_some();
+        let is_deleted = |registers: &Registers, key: &RegisterKey| {
+            registers.get_tombstone(&key.group).is_some()
+        };
         cluster.call_parties(0..cluster.nodes.len(), |registers| {
             for key in &keys {
                 let result = registers.propose_default(key.clone(), ABSENT);
@@ -145,7 +155,11 @@ impl Run {
         assert!(duration_ms < 30_000, "{duration_ms}");
         cluster.run_for(10_000);
         let digest = cluster.get_registers(0).log.get_digest();
-        assert!(cluster.iter_running().all(|registers| registers.log.get_digest() == digest));
+        assert!(
+            cluster
+                .iter_running()
+                .all(|registers| registers.log.get_digest() == digest)
+        );
         for (key, value) in &cluster.decisions {
             assert!(*value == ABSENT || u32::from(value[0]) == key.index);
         }

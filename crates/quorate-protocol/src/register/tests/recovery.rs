@@ -90,7 +90,10 @@ fn disk_stays_damaged_until_the_recovered_state_is_durable() {
 #[test]
 fn party_with_an_unreadable_record_is_no_source() {
     let mut cluster = Cluster::start(4, 1);
-    cluster.nodes[0].disk.records.insert(vec![RECORD_PREFIX, 0xff], INPUT);
+    cluster.nodes[0]
+        .disk
+        .records
+        .insert(vec![RECORD_PREFIX, 0xff], INPUT);
     cluster.start_parties([0]);
     assert!(!cluster.get_registers(0).is_source);
     cluster.wait_until(Registers::is_synced);
@@ -176,9 +179,8 @@ fn catch_up_costs_only_the_missing_part_of_a_large_log() {
         }));
     });
     cluster.run_for(10_000);
-    let sum_sent_bytes = |cluster: &Cluster| -> usize {
-        cluster.nodes.iter().map(|node| node.sent_bytes).sum()
-    };
+    let sum_sent_bytes =
+        |cluster: &Cluster| -> usize { cluster.nodes.iter().map(|node| node.sent_bytes).sum() };
 
     cluster.propose(0..4, 0, INPUT);
     cluster.run_for(1000);
@@ -188,13 +190,24 @@ fn catch_up_costs_only_the_missing_part_of_a_large_log() {
     cluster.reset_counters();
     cluster.start_parties([0]);
     assert_eq!(cluster.wait_until(Registers::is_synced), SYNC_MS);
-    assert!(sum_sent_bytes(&cluster) < 4000, "{}", sum_sent_bytes(&cluster));
+    assert!(
+        sum_sent_bytes(&cluster) < 4000,
+        "{}",
+        sum_sent_bytes(&cluster)
+    );
 
     cluster.reset_counters();
     cluster.wipe_parties([0]);
     cluster.start_parties([0]);
     cluster.wait_until(Registers::is_synced);
-    assert_eq!(cluster.get_registers(0).iter_decisions(b"").count(), 100_002);
+    assert_eq!(
+        cluster.get_registers(0).iter_decisions(b"").count(),
+        100_002
+    );
     let log_bytes = 100_000 * 14;
-    assert!(sum_sent_bytes(&cluster) < 2 * log_bytes, "{}", sum_sent_bytes(&cluster));
+    assert!(
+        sum_sent_bytes(&cluster) < 2 * log_bytes,
+        "{}",
+        sum_sent_bytes(&cluster)
+    );
 }

@@ -37,7 +37,10 @@ fn deletion_at_one_party_leaves_only_a_tombstone_everywhere() {
     cluster.call_parties(0..4, |registers| {
         assert!(!registers.is_pending(&make_key(1)));
         assert_eq!(registers.iter_group(b"job").count(), 0);
-        assert_eq!(registers.propose(make_key(0), INPUT), Err(ProposeError::Deleted));
+        assert_eq!(
+            registers.propose(make_key(0), INPUT),
+            Err(ProposeError::Deleted)
+        );
     });
 }
 
@@ -57,7 +60,11 @@ fn stale_and_wiped_parties_cannot_decide_a_deleted_register_again() {
     cluster.run_for(10_000);
     cluster.heal_links();
     cluster.wait_until(|registers| is_job_deleted(registers) && registers.is_synced());
-    assert!(cluster.iter_running().all(|registers| registers.open_registers.is_empty()));
+    assert!(
+        cluster
+            .iter_running()
+            .all(|registers| registers.open_registers.is_empty())
+    );
 }
 
 #[test]
@@ -65,7 +72,11 @@ fn groups_that_share_a_prefix_are_independent() {
     let mut cluster = Cluster::start(3, 1);
     let longer_key = RegisterKey::new(b"job2", 0);
     cluster.call_parties([0], |registers| {
-        for key in [make_key(0), longer_key.clone(), RegisterKey::new(b"keys", 0)] {
+        for key in [
+            make_key(0),
+            longer_key.clone(),
+            RegisterKey::new(b"keys", 0),
+        ] {
             registers.propose(key, INPUT).unwrap();
         }
     });

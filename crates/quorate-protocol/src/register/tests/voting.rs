@@ -175,7 +175,10 @@ fn proposals_beyond_the_limits_are_refused() {
             registers.propose(make_key(index), INPUT).unwrap();
         }
         let result = registers.propose(make_key(u32::MAX), INPUT);
-        assert_eq!(result, Err(ProposeError::TooManyUndecided(MAX_UNDECIDED_COUNT)));
+        assert_eq!(
+            result,
+            Err(ProposeError::TooManyUndecided(MAX_UNDECIDED_COUNT))
+        );
         assert_eq!(registers.propose(make_key(0), INPUT), Ok(()));
     });
 }
