@@ -62,6 +62,10 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn run_processes(options: &Options) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        options.megabytes * 1_000_000 <= options.parties.saturating_sub(1) * quorate_transport::MAX_MESSAGE_BYTES,
+        "--megabytes would overflow the send queues"
+    );
     let directory = tempfile::tempdir()?;
     let mut arguments: Vec<String> = std::env::args().skip(1).collect();
     if options.bandwidth_mbit.is_some() {
@@ -181,7 +185,7 @@ impl Probe {
         let mut remaining_count = message_count * self.peers.len();
         let mut delays_ms = [Vec::new(), Vec::new()];
         let mut ticks = tokio::time::interval(PROBE_INTERVAL);
-        while remaining_count > 0 || delays_ms[1].len() < 20 {
+        while remaining_count > 0 || delays_ms.iter().any(Vec::is_empty) {
             let event = tokio::select! {
                 event = self.events.recv() => event,
                 _ = ticks.tick() => {
