@@ -1,5 +1,7 @@
 //! Exact decimal amounts, as integers in hundredths.
 
+use std::borrow::Cow;
+
 /// The absolute value of a net amount is below this: 10^13 units.
 pub const AMOUNT_LIMIT_HUNDREDTHS: i64 = 1_000_000_000_000_000;
 
@@ -11,9 +13,7 @@ const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AmountError {
     /// The text is not a number.
-    #[error(
-        "is malformed: expected a decimal such as -1234.56, with no currency, unit or exponent"
-    )]
+    #[error("is malformed: expected a decimal such as -1234.56, with no currency or unit")]
     Malformed,
     /// The amount is not a whole number of hundredths.
     #[error("has more than 2 decimal places")]
@@ -24,6 +24,11 @@ pub enum AmountError {
          write it with exactly 2 decimal places"
     )]
     Ambiguous,
+    /// The text is like `1.23457E+11`, which is how a spreadsheet exports a rounded display.
+    #[error(
+        "may be rounded: its exponent form omits the hundredths; export it with 2 decimal places"
+    )]
+    RoundedExponent,
     /// The text contradicts another amount of the same file.
     #[error("is ambiguous: line {other_line} uses the other decimal mark")]
     MixedDecimalMarks {
@@ -74,7 +79,8 @@ pub fn format_amount(hundredths: i128) -> String {
 /// Parses an amount of a file into hundredths.
 pub(crate) fn scan_amount(text: &str) -> Result<(i64, MarkEvidence), AmountError> {
     let (sign, magnitude) = split_sign(text.trim());
-    let (integer, fraction, evidence) = split_fraction(magnitude.trim());
+    let magnitude = expand_exponent(magnitude.trim())?;
+    let (integer, fraction, evidence) = split_fraction(&magnitude);
     let is_integer_valid = is_digits(integer) || is_grouped(integer);
     if !is_integer_valid || !is_digits(fraction) || integer.len() + fraction.len() == 0 {
         return Err(AmountError::Malformed);
@@ -101,6 +107,27 @@ fn split_sign(text: &str) -> (i64, &str) {
         Some(magnitude) => (-1, magnitude),
         None => (1, text.strip_prefix('+').unwrap_or(text)),
     }
+}
+
+/// Rewrites `1.23456E+03` as `1234.56`, if the mantissa has every digit down to the hundredths.
+fn expand_exponent(text: &str) -> Result<Cow<'_, str>, AmountError> {
+    let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else {
+        return Ok(Cow::Borrowed(text));
+    };
+    let exponent: i8 = exponent.parse().map_err(|_| AmountError::Malformed)?;
+    let (integer, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
+    let digits = [integer, fraction].concat();
+    if digits.is_empty() || !is_digits(&digits) {
+        return Err(AmountError::Malformed);
+    }
+    let decimal_count = (fraction.len().checked_add_signed(-isize::from(exponent)))
+        .filter(|&count| count >= 2)
+        .ok_or(AmountError::RoundedExponent)?;
+    let mark = if mantissa.contains(',') { ',' } else { '.' };
+    // The leading zero keeps the mark from being read as a thousands separator.
+    let mut expanded = "0".repeat(decimal_count.saturating_sub(digits.len()) + 1) + &digits;
+    expanded.insert(expanded.len() - decimal_count, mark);
+    Ok(Cow::Owned(expanded))
 }
 
 /// Splits at the last point or comma, unless that is a thousands separator.
@@ -168,6 +195,9 @@ mod tests {
             ("12,34,567.00", 123_456_700),
             ("(1,234.56)", -123_456),
             ("12.50-", -1250),
+            ("-1.23456E+03", -123_456),
+            ("2,50e-1", 25),
+            ("5E-2", 5),
             ("\u{2212}3", -300),
             ("-9999999999999.99", 1 - AMOUNT_LIMIT_HUNDREDTHS),
         ] {
@@ -184,8 +214,8 @@ mod tests {
             ".",
             "abc",
             "NaN",
-            "1e5",
-            "1.23E+11",
+            "e5",
+            "5 EUR",
             "$5",
             "5%",
             "--5",
@@ -199,6 +229,8 @@ mod tests {
         ];
         for (texts, expected) in [
             (&malformed[..], AmountError::Malformed),
+            (&["1e5", "1.23457E+11"], AmountError::RoundedExponent),
+            (&["1.234e0", "1e-100"], AmountError::TooManyDecimals),
             (&["1,234", "1.234", "-12.500"], AmountError::Ambiguous),
             (
                 &["0.125", "1234.567", "1.2345", "1,234.567"],

@@ -57,6 +57,9 @@ pub enum FileErrorKind {
     /// A row has more cells than the header.
     #[error("the row has more cells than the header; quote each value that contains the separator")]
     SurplusCells,
+    /// A line below the header, such as a footer, is not a row of the table.
+    #[error("the line does not contain the header's separator {0:?}")]
+    MissingSeparator(char),
     /// A quoted cell runs into the following lines.
     #[error("a quoted cell has no matching closing quote")]
     UnclosedQuote,

@@ -1,9 +1,10 @@
 //! A bank's exposures, netted per counterparty.
 
-use std::collections::HashMap;
 use std::fmt;
 use std::path::Path;
 
+use foldhash::HashSet;
+use indexmap::IndexMap;
 use zeroize::Zeroizing;
 
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalMark, MarkEvidence, scan_amount};
@@ -25,12 +26,14 @@ struct NetExposure {
     hundredths: Zeroizing<i128>,
 }
 
+/// By normalized ID, in order of first appearance.
+type NetExposures = IndexMap<Box<str>, NetExposure, foldhash::fast::RandomState>;
+
 /// Valid exposures whose IDs have not yet been compared with a counterparty list.
 pub struct Exposures {
     file_name: String,
     row_count: usize,
-    /// By normalized ID.
-    net_exposures: HashMap<Box<str>, NetExposure>,
+    net_exposures: NetExposures,
 }
 
 impl fmt::Debug for Exposures {
@@ -102,12 +105,12 @@ impl Exposures {
         });
         let amounts = amounts.collect();
         if known_count < self.net_exposures.len() {
-            let known_ids: std::collections::HashSet<_> = ids.collect();
-            let unknown = self
+            let known_ids: HashSet<_> = ids.collect();
+            if let Some((id, net)) = self
                 .net_exposures
                 .iter()
-                .filter(|(id, _)| !known_ids.contains(&***id));
-            if let Some((id, net)) = unknown.min_by_key(|(_, net)| net.first_line) {
+                .find(|(id, _)| !known_ids.contains(&***id))
+            {
                 let kind = FileErrorKind::UnknownId(net.get_spelling(id));
                 return Err(kind
                     .attach_line(net.first_line)
@@ -127,7 +130,7 @@ impl NetExposure {
 #[derive(Default)]
 struct ExposuresBuilder {
     row_count: usize,
-    net_exposures: HashMap<Box<str>, NetExposure>,
+    net_exposures: NetExposures,
     /// The decimal mark of the file, and the first line that proves it.
     proven_mark: Option<(DecimalMark, usize)>,
     /// For each decimal mark, the line and the text of the first amount that requires it.

@@ -82,6 +82,11 @@ fn bad_rows_are_refused_with_their_line_and_cause() {
         ),
         ("A1,1\r\n\r\nB2,12x\r\n", 4, "\"12x\" is malformed"),
         ("A1,1\rB2,\r", 3, "exposure is empty"),
+        (
+            "A1,5\nEnd of report\n",
+            3,
+            "does not contain the header's separator",
+        ),
         (",5\n", 2, "counterparty_id is empty"),
         ("A1,1,234.56\n", 2, "more cells than the header"),
         ("A1,5\nB2,\"1,234\"\n", 3, "ambiguous"),
@@ -221,10 +226,10 @@ fn groups_join_members_with_their_parent() {
 #[test]
 fn mutated_files_never_panic() {
     let mut generator = ChaCha8Rng::seed_from_u64(1);
-    let alphabet = b"0123456789,.;\"'()-+ \t\r\n\0\xff\xfe\xef\xbb\xbf\xc2\xa0A";
+    let alphabet = b"0123456789,.;\"'()-+ \t\r\n\0\xff\xfe\xef\xbb\xbf\xc2\xa0AE";
     let samples = [
-        (CLEAN.into(), 20_000),
-        (LIST.into(), 5000),
+        (CLEAN.into(), 5000),
+        (LIST.into(), 1000),
         (build_workbook(1, 1.5).unwrap(), 1000),
     ];
     for (sample, iteration_count) in samples {

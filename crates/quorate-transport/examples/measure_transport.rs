@@ -63,7 +63,8 @@ fn main() -> anyhow::Result<()> {
 
 fn run_processes(options: &Options) -> anyhow::Result<()> {
     anyhow::ensure!(
-        options.megabytes * 1_000_000 <= options.parties.saturating_sub(1) * quorate_transport::MAX_MESSAGE_BYTES,
+        options.megabytes * 1_000_000
+            <= options.parties.saturating_sub(1) * quorate_transport::MAX_MESSAGE_BYTES,
         "--megabytes would overflow the send queues"
     );
     let directory = tempfile::tempdir()?;

@@ -29,7 +29,9 @@ const REPLACED_LINGER: Duration = Duration::from_secs(1);
 /// Frames in a batch cannot be overtaken or cancelled, so a batch is sized to take this long.
 const BATCH_DURATION: Duration = Duration::from_millis(20);
 const MIN_BATCH_BYTES: usize = 4 << 10;
-const MAX_BATCH_BYTES: usize = 64 << 10;
+
+/// With its TLS overhead, the largest batch fits one 64 KiB segment of the kernel's TCP offload.
+const MAX_BATCH_BYTES: usize = 65_000;
 
 #[derive(Default)]
 struct Liveness {

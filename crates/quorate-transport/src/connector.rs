@@ -107,10 +107,10 @@ impl Connector {
                 network.delay_dial(member).await;
             }
             let socket = TcpStream::connect(&self.party_addresses[party.to_index()]).await?;
-            configure_socket(&socket)?;
+            socket.set_nodelay(true)?;
             let socket: Box<dyn Socket> = match &self.network {
                 Some(network) => Box::new(network.wrap_dialed_socket(socket, member).await?),
-                None => Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, socket)),
+                None => wrap_real_socket(socket)?,
             };
             let config = self
                 .identity
@@ -132,10 +132,10 @@ impl Connector {
         socket: TcpStream,
     ) -> Result<(Stream, MemberId, ConnectionKind), ConnectionError> {
         let handshake = async {
-            configure_socket(&socket)?;
+            socket.set_nodelay(true)?;
             let socket: Box<dyn Socket> = match &self.network {
                 Some(network) => Box::new(network.wrap_accepted_socket(socket).await?),
-                None => Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, socket)),
+                None => wrap_real_socket(socket)?,
             };
             Ok(TlsAcceptor::from(self.server_config.clone())
                 .accept(socket)
@@ -158,11 +158,14 @@ impl Connector {
     }
 }
 
-fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+fn wrap_real_socket(socket: TcpStream) -> io::Result<Box<dyn Socket>> {
     // Unsent data in the kernel can no longer be cancelled or overtaken.
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket).set_tcp_notsent_lowat(32 << 10)?;
-    socket.set_nodelay(true)
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(32 << 10)?;
+    Ok(Box::new(BufReader::with_capacity(
+        READ_BUFFER_BYTES,
+        socket,
+    )))
 }
 
 /// Exponential backoff between dials.

@@ -75,7 +75,7 @@ fn read_records<const N: usize>(
         let source = text
             .get(lines.offset..parser.position().byte() as usize)
             .unwrap_or_default();
-        if record.iter().any(|cell| has_unclosed_quote(cell, source)) {
+        if source.contains('"') && record.iter().any(|cell| has_unclosed_quote(cell, source)) {
             return Err(FileErrorKind::UnclosedQuote.attach_line(line));
         }
         let cells: Vec<_> = record.iter().map(Cell::from_text).collect();
@@ -84,6 +84,9 @@ fn read_records<const N: usize>(
         }
         if let Some(header) = &reader.header {
             let (first_line, first_count) = *first_cell_count.get_or_insert((line, cells.len()));
+            if cells.len() == 1 && header.named_count > 1 {
+                return Err(FileErrorKind::MissingSeparator(separator.into()).attach_line(line));
+            }
             if count_used_cells(&cells) > header.named_count {
                 return Err(FileErrorKind::SurplusCells.attach_line(line));
             }

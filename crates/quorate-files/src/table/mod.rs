@@ -134,10 +134,9 @@ impl<const N: usize> TableReader<'_, N> {
             .indices
             .map(|index| get_cell(index).unwrap_or_default());
         // Invalid bytes in the other columns are harmless.
-        if let Some(index) = selected
-            .iter()
-            .position(|cell| cell.text.contains(char::REPLACEMENT_CHARACTER))
-        {
+        if let Some(index) = selected.iter().position(|cell| {
+            !cell.text.is_ascii() && cell.text.contains(char::REPLACEMENT_CHARACTER)
+        }) {
             return Err(FileErrorKind::InvalidEncoding(self.columns[index].name).attach_line(line));
         }
         (self.visit_row)(line, selected).map_err(|kind| kind.attach_line(line))?;
