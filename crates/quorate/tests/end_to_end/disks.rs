@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use quorate::cluster::{LinkChange, LinkSelection};
 
 use crate::command::wait_until;
-use crate::harness::{RISK_DESK, TestCluster, to_party};
+use crate::harness::{RISK_DESK, TestCluster, to_parties, to_party};
 
 /// Returns the files below `directory`, skipping those that a running party renames meanwhile.
 fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
@@ -46,48 +46,52 @@ fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
     });
 }
 
-/// Slows all links between parties except those of `fast_banks`. A quorum then advances the job
-/// slowly, while those banks recover quickly.
-fn slow_links_except(cluster: &TestCluster, fast_banks: &[usize]) {
-    for bank in 1..=11 {
-        for peer in 1..bank {
-            let is_fast = fast_banks.contains(&bank) || fast_banks.contains(&peer);
+#[test]
+fn every_party_in_turn_loses_its_disk_during_one_job() {
+    let cluster = TestCluster::start("--latency-ms 1");
+    let job = cluster.create_generated_job("report", 10_000, "");
+    job.submit_inputs(1..=10);
+    let change_party_links = |change| {
+        for (bank, peer) in (1..=11).flat_map(|bank| (1..bank).map(move |peer| (bank, peer))) {
             let selection = LinkSelection {
                 member: to_party(bank).into(),
                 peer: Some(to_party(peer).into()),
                 is_one_way: false,
             };
-            let change = if is_fast {
-                LinkChange::Heal
-            } else {
-                LinkChange::LatencyMs(1000.0)
-            };
             cluster.change_links(selection, change).unwrap();
         }
-    }
-}
-
-#[test]
-fn every_party_in_turn_loses_its_disk_during_one_job() {
-    let cluster = TestCluster::start("--latency-ms 1");
-    let job = cluster.create_generated_job("report", 2000, "");
-    job.submit_inputs(1..=10);
-    slow_links_except(&cluster, &[1, 2, 3]);
-    job.submit_inputs([11]);
-    let mut layer = 0;
-    for banks in [&[1, 2, 3][..], &[4, 5, 6], &[7, 8, 9], &[10, 11]] {
-        slow_links_except(&cluster, banks);
-        layer = job.wait_for_layer(layer + 2)["layer"].as_u64().unwrap();
-        for &bank in banks {
+    };
+    change_party_links(LinkChange::LatencyMs(500.0));
+    job.submit_inputs([11]).wait_for_layer(1);
+    for (wiped_banks, intact_banks) in [
+        (&[1, 2, 3][..], [4, 5, 6, 7, 8, 9]),
+        (&[4, 5, 6], [1, 2, 3, 7, 8, 9]),
+        (&[7, 8, 9], [1, 2, 3, 4, 5, 6]),
+        (&[10, 11], [4, 5, 6, 7, 8, 9]),
+    ] {
+        // Six intact parties are below quorum, so the job advances only through a wiped party.
+        cluster.kill_banks((1..=11).filter(|bank| !intact_banks.contains(bank)));
+        for &bank in wiped_banks {
             cluster.wipe_party(to_party(bank)).unwrap();
         }
-        cluster.start_banks(banks.iter().copied());
-        let source_bank = if banks.contains(&11) { 1 } else { 11 };
-        for &bank in banks {
-            wait_until_repaired(&cluster, bank, source_bank);
-        }
+        cluster.start_parties(to_parties(intact_banks)).unwrap();
+        let layer = job.get_status()["layer"].as_u64().unwrap();
+        cluster.start_banks(wiped_banks.iter().copied());
+        wiped_banks
+            .iter()
+            .for_each(|&bank| cluster.wait_until_recovered(bank));
+        job.wait_for_layer(layer + 1);
+
+        // The job pauses until the inputs are repaired, because only t disks may be lost at a time.
+        cluster.kill_banks(intact_banks[..3].iter().copied());
+        change_party_links(LinkChange::Heal);
+        wiped_banks
+            .iter()
+            .for_each(|&bank| wait_until_repaired(&cluster, bank, intact_banks[5]));
+        change_party_links(LinkChange::LatencyMs(500.0));
     }
-    slow_links_except(&cluster, &Vec::from_iter(1..=11));
+    change_party_links(LinkChange::Heal);
+    cluster.run("cluster up cluster").expect_success();
     job.verify_complete_result();
     assert!(job.get_status()["handoff_count"].as_u64() > Some(0));
 }

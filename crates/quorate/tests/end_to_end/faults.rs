@@ -161,9 +161,10 @@ fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
             .expect_success();
     }
     job.verify_complete_result();
-    cluster
-        .run_as("bank-01", "job status report --timeout 2s")
-        .expect_error(3, "");
+    let isolated_status = cluster
+        .run_as("bank-01", "job status report --json")
+        .parse_json();
+    assert_eq!(isolated_status["state"], "paused");
 
     for bank in 1..=4 {
         cluster
