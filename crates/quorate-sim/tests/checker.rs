@@ -1,0 +1,184 @@
+//! The checkers on histories that are written by hand.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_sim::checker::{Oracle, Property, check_history};
+use quorate_sim::history::{
+    Event, EventKind, FaultKind, History, InputSeed, Submission, SubmitOutcome,
+};
+
+const JOB: &str = "job";
+
+/// The output is the sum of the seeds.
+struct SumOracle;
+
+impl Oracle for SumOracle {
+    fn compute_output(&self, _: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
+        Digest([inputs.values().map(|input| input.0 as u8).sum(); 32])
+    }
+}
+
+/// Checks a job of four banks, each with input 1, that is due at second 1 and normally takes 2 s.
+fn check_events(events: impl IntoIterator<Item = (u64, EventKind)>) -> Vec<Property> {
+    let creation = EventKind::JobCreated {
+        job: JOB.into(),
+        deadline: Duration::from_secs(600),
+        no_fault_time: Some(Duration::from_secs(2)),
+    };
+    let submissions = (0..4).flat_map(|bank| build_submission(1, bank, 1, SubmitOutcome::Saved));
+    let mut events: Vec<_> = ([(0, creation), (1000, EventKind::RunEnded)]
+        .into_iter()
+        .chain(submissions)
+        .chain(events))
+    .map(|(seconds, kind)| Event {
+        time: Duration::from_secs(seconds),
+        kind,
+    })
+    .collect();
+    events.sort_by_key(|event| event.time);
+    let parameters = SharingParameters::new(4, 1).expect("the parameters are allowed");
+    let history = History {
+        parameters,
+        recovery_time: Duration::from_secs(5),
+        events,
+    };
+    check_history(&history, &SumOracle)
+        .iter()
+        .map(|violation| violation.property)
+        .collect()
+}
+
+fn build_submission(
+    seconds: u64,
+    bank: u8,
+    input: u64,
+    outcome: SubmitOutcome,
+) -> [(u64, EventKind); 2] {
+    let submission = Submission {
+        id: input << 8 | u64::from(bank),
+        job: JOB.into(),
+        bank: PartyId(bank),
+        input: InputSeed(input),
+        is_replacement: input > 1,
+    };
+    [
+        (seconds, EventKind::SubmitStarted(submission.clone())),
+        (seconds, EventKind::SubmitEnded(submission, outcome)),
+    ]
+}
+
+fn build_result(seconds: u64, bank_count: usize, sum: u8) -> (u64, EventKind) {
+    let included_banks = PartySet::with_all(bank_count).iter().collect();
+    (
+        seconds,
+        EventKind::ResultReceived {
+            job: JOB.into(),
+            is_recipient: true,
+            included_banks,
+            output: Digest([sum; 32]),
+        },
+    )
+}
+
+fn build_outage(party_count: usize, end_seconds: u64) -> [(u64, EventKind); 2] {
+    let parties = PartySet::with_all(party_count).iter().collect();
+    [
+        (
+            2,
+            EventKind::FaultStarted {
+                id: 0,
+                kind: FaultKind::Kill,
+                parties,
+            },
+        ),
+        (end_seconds, EventKind::FaultEnded { id: 0 }),
+    ]
+}
+
+#[test]
+fn only_the_sum_of_all_saved_inputs_is_accepted() {
+    assert_eq!(check_events([build_result(3, 4, 4)]), []);
+    assert_eq!(
+        check_events([build_result(3, 4, 5)]),
+        [Property::CorrectOutput]
+    );
+    assert_eq!(
+        check_events([build_result(3, 3, 3)]),
+        [Property::DurableInput]
+    );
+}
+
+#[test]
+fn the_outcome_of_a_replacement_determines_the_admissible_results() {
+    use SubmitOutcome::{Refused, Saved, Unknown};
+    for (outcome, expected_sums) in [(Saved, vec![5]), (Refused, vec![4]), (Unknown, vec![4, 5])] {
+        let is_accepted = |&sum: &u8| {
+            check_events(
+                build_submission(2, 0, 2, outcome)
+                    .into_iter()
+                    .chain([build_result(3, 4, sum)]),
+            )
+            .is_empty()
+        };
+        assert_eq!(
+            (3..7).filter(is_accepted).collect::<Vec<_>>(),
+            expected_sums
+        );
+    }
+}
+
+#[test]
+fn the_time_limit_depends_on_whether_a_quorum_remained() {
+    let check_outage = |party_count, result_seconds| {
+        check_events(
+            build_outage(party_count, 100)
+                .into_iter()
+                .chain([build_result(result_seconds, 4, 4)]),
+        )
+    };
+    assert_eq!(check_outage(1, 7), []);
+    assert_eq!(check_outage(1, 8), [Property::Timeliness]);
+    assert_eq!(check_outage(2, 136), []);
+    assert_eq!(check_outage(2, 137), [Property::Resumption]);
+    assert_eq!(check_events(build_outage(2, 100)), [Property::Resumption]);
+}
+
+#[test]
+fn a_job_must_not_fall_behind_its_committed_layer() {
+    let build_status = |seconds, layer| {
+        let requested_at = Duration::from_secs(seconds);
+        (
+            seconds,
+            EventKind::StatusReceived {
+                job: JOB.into(),
+                requested_at,
+                layer,
+                committed_layer: layer,
+            },
+        )
+    };
+    let events = [
+        build_status(2, 8),
+        build_status(3, 7),
+        build_result(4, 4, 4),
+    ];
+    assert_eq!(check_events(events), [Property::Resumption]);
+}
+
+#[test]
+fn a_failure_with_enough_inputs_and_a_leak_are_reported() {
+    let failure = EventKind::JobFailed {
+        job: JOB.into(),
+        reason: "test".into(),
+    };
+    let leak = EventKind::CleartextFound {
+        location: "party.log".into(),
+    };
+    assert_eq!(
+        check_events([(2, failure), (3, leak)]),
+        [Property::DurableInput, Property::Privacy]
+    );
+}
