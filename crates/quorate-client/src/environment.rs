@@ -12,6 +12,9 @@ pub trait Environment: Send + Sync {
     /// Returns a channel with a request ID that no other channel of this environment has had.
     fn open_channel(&self) -> Self::Channel;
 
+    /// Returns the parties that have a connection. Requests to the others may be relayed.
+    fn get_connected_parties(&self) -> PartySet;
+
     /// Returns the current time.
     fn get_time(&self) -> Timestamp;
 

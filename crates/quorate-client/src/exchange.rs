@@ -10,6 +10,7 @@ use quorate_protocol::time::Timestamp;
 use crate::client::Client;
 use crate::environment::{Channel, ChannelEvent, Environment};
 use crate::error::ClientError;
+use crate::relay::Relay;
 
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// An unanswered request is repeated after this time plus [`estimate_transfer_time`], because an
@@ -28,6 +29,7 @@ pub(crate) struct Exchange<'a, E: Environment> {
     answered_parties: PartySet,
     refusals: BTreeMap<PartyId, Refusal>,
     unreachable_parties: PartySet,
+    relay: Relay,
 }
 
 impl<'a, E: Environment> Exchange<'a, E> {
@@ -48,6 +50,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             answered_parties: PartySet::default(),
             refusals: BTreeMap::new(),
             unreachable_parties: PartySet::default(),
+            relay: Relay::new(client.environment.get_time()),
         }
     }
 
@@ -98,14 +101,21 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 .resend_times
                 .values()
                 .copied()
-                .fold(time, Timestamp::min);
+                .fold(time.min(self.relay.next_attempt_at), Timestamp::min);
             match self.channel.receive_event(wake_at).await {
                 Some(event) => {
-                    if let Some(answer) = self.handle_event(event)? {
+                    if let Some(event) = self.relay.unwrap_event(event)
+                        && let Some(answer) = self.handle_event(event)?
+                    {
                         return Ok(Some(answer));
                     }
                 }
                 None if wake_at == time => return Ok(None),
+                None if wake_at == self.relay.next_attempt_at => {
+                    let parties = self.resend_times.keys().copied().collect();
+                    self.relay
+                        .relay_request(self.client, &mut self.channel, parties, &self.body);
+                }
                 None => {
                     let overdue = self
                         .resend_times

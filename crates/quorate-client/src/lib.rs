@@ -14,6 +14,7 @@ mod job;
 mod network;
 mod policy;
 mod reconstruction;
+mod relay;
 mod report;
 mod result;
 mod status;

@@ -93,10 +93,17 @@ pub struct NetworkEnvironment {
 #[derive(Default)]
 struct ChannelTable {
     next_id: AtomicU64,
+    connected_parties: Mutex<PartySet>,
     senders: Mutex<HashMap<u64, UnboundedSender<ChannelEvent>>>,
 }
 
 impl ChannelTable {
+    fn lock_connected_parties(&self) -> MutexGuard<'_, PartySet> {
+        self.connected_parties
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn lock_senders(&self) -> MutexGuard<'_, HashMap<u64, UnboundedSender<ChannelEvent>>> {
         self.senders.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -118,12 +125,16 @@ async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<
     while let Some(event) = events.recv().await {
         match event {
             ClientEvent::Connected(party) => {
+                channels.lock_connected_parties().insert(party);
                 channels.deliver_event(None, ChannelEvent::Connected(party))
             }
             ClientEvent::Refused { party, reason } => {
                 channels.deliver_event(None, ChannelEvent::Refused(party, reason))
             }
-            ClientEvent::Disconnected(_) => {}
+            ClientEvent::Disconnected(party) => {
+                let mut parties = channels.lock_connected_parties();
+                *parties = parties.without(party);
+            }
             ClientEvent::Response { party, frame } => {
                 match postcard::from_bytes(&frame.into_bytes()) {
                     Ok(Response { id, body }) => {
@@ -148,6 +159,10 @@ impl Environment for NetworkEnvironment {
             environment: self.clone(),
             events,
         }
+    }
+
+    fn get_connected_parties(&self) -> PartySet {
+        *self.channels.lock_connected_parties()
     }
 
     fn get_time(&self) -> Timestamp {

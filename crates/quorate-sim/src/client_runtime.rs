@@ -41,6 +41,7 @@ struct State {
     id_count: u64,
     commands: VecDeque<Command>,
     inboxes: BTreeMap<(ClientId, u64), Inbox>,
+    connections: BTreeSet<(ClientId, PartyId)>,
     tasks: BTreeMap<u64, BoxedTask>,
     ready_tasks: BTreeSet<u64>,
     events: Vec<Event>,
@@ -69,6 +70,7 @@ impl ClientRuntime {
             id_count: 0,
             commands: VecDeque::new(),
             inboxes: BTreeMap::new(),
+            connections: BTreeSet::new(),
             tasks: BTreeMap::new(),
             ready_tasks: BTreeSet::new(),
             events: Vec::new(),
@@ -143,8 +145,14 @@ impl ClientRuntime {
 
     pub fn deliver_signal(&self, client: ClientId, party: PartyId, signal: Signal) {
         let (request_ids, event) = match signal {
-            Signal::Connected => (0..=u64::MAX, ChannelEvent::Connected(party)),
-            Signal::Disconnected => return,
+            Signal::Connected => {
+                self.lock_state().connections.insert((client, party));
+                (0..=u64::MAX, ChannelEvent::Connected(party))
+            }
+            Signal::Disconnected => {
+                self.lock_state().connections.remove(&(client, party));
+                return;
+            }
             Signal::Frame(frame) => {
                 let Response { id, body } =
                     postcard::from_bytes(&frame).expect("a party sent the frame");
@@ -227,6 +235,16 @@ impl Environment for SimulatedEnvironment {
             runtime: self.runtime.clone(),
             key,
         }
+    }
+
+    fn get_connected_parties(&self) -> PartySet {
+        let keys = (self.client, PartyId(0))..=(self.client, PartyId(u8::MAX));
+        let state = self.runtime.lock_state();
+        state
+            .connections
+            .range(keys)
+            .map(|&(_, party)| party)
+            .collect()
     }
 
     fn get_time(&self) -> Timestamp {

@@ -182,3 +182,26 @@ async fn one_party_with_a_short_retention_deletes_nothing() {
     cluster.stop_parties([1]);
     assert_eq!(cluster.wait_for_total(&job).await, 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_reach_one_party_of_a_quorum_work_through_it() {
+    let cluster = Cluster::start().await;
+    cluster.stop_parties([3]);
+    for node in &mut cluster.lock_world().nodes[..2] {
+        node.ignores_clients = true;
+    }
+    let mut parameters = build_parameters("daily");
+    parameters.deadline = Duration::from_secs(27);
+    let job = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&job, 0..3, 2).await;
+    assert_eq!(
+        get_refusal(cluster.submit_input(&job, 0, 3).await),
+        Refusal::AlreadySubmitted(job.get_id())
+    );
+    assert_eq!(cluster.wait_for_total(&job).await, 6);
+    let delay = cluster.lock_world().now - job.instance.get_deadline();
+    assert!(
+        delay < Duration::from_secs(1),
+        "the result needed a resend: {delay:?}"
+    );
+}

@@ -200,6 +200,15 @@ impl Environment for TestEnvironment {
         }
     }
 
+    fn get_connected_parties(&self) -> PartySet {
+        let world = self.world.lock().unwrap();
+        let connected = world
+            .nodes
+            .iter()
+            .filter(|node| node.party.is_some() && !node.ignores_clients);
+        connected.map(|node| node.config.party).collect()
+    }
+
     fn get_time(&self) -> Timestamp {
         self.world.lock().unwrap().now
     }

@@ -3,6 +3,7 @@
 //! All durable state is in write-once registers and content blobs. Everything else is derived
 //! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
+mod events;
 mod execution;
 mod job;
 mod job_id;
@@ -14,6 +15,7 @@ mod pending;
 mod plan;
 mod proposals;
 mod refusal;
+mod relay;
 mod release;
 mod request;
 mod retention;
@@ -40,9 +42,11 @@ use self::execution::InputLoads;
 use self::job::Job;
 pub use self::job_id::{JobId, JobIdError};
 use self::keys::KeyEpochs;
-use self::pending::{PendingRequests, Requester};
+use self::pending::{Origin, PendingRequests, Requester};
 pub use self::plan::{BundleId, Closing, InputRecord, JobFailure, Participation, Plan};
 pub use self::refusal::Refusal;
+use self::relay::RelayedOrigins;
+pub use self::relay::{RelayMessage, RelayedRequest};
 pub use self::request::{
     JobState, JobView, PartyStatus, Request, RequestBody, Response, ResponseBody, ResultShare,
     SlotStatus,
@@ -64,7 +68,7 @@ use crate::engine::{Engine, EngineEvent};
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId};
 use crate::key_setup;
-use crate::register::{self, RegisterEvent, Registers};
+use crate::register::{self, Registers};
 use crate::roster::Roster;
 use crate::storage::{StoredState, WriteError, WriteId};
 
@@ -77,6 +81,8 @@ pub enum Message {
     KeySetup(key_setup::Message),
     /// The register groups whose retention has ended by the sender's clock and settings.
     Expired(BTreeSet<Vec<u8>>),
+    /// A client's request or its response.
+    Relay(RelayMessage),
 }
 
 /// The settings of a directory. All parties of a cluster should use the same ones.
@@ -121,6 +127,7 @@ pub struct Directory {
     program_loads: BTreeMap<Digest, Vec<JobId>>,
     input_loads: InputLoads,
     requests: PendingRequests,
+    relayed_origins: RelayedOrigins,
     uploads: Uploads,
     retention: Retention,
 }
@@ -153,6 +160,7 @@ impl Directory {
             program_loads: BTreeMap::new(),
             input_loads: InputLoads::new(),
             requests: PendingRequests::default(),
+            relayed_origins: RelayedOrigins::new(),
             uploads: Uploads::default(),
             retention: Retention::new(stored),
             config,
@@ -183,6 +191,7 @@ impl Directory {
         match message {
             Message::Content(message) => self.content.handle_message(context, peer, message),
             Message::KeySetup(message) => self.keys.handle_message(peer, message),
+            Message::Relay(message) => self.handle_relay_message(context, peer, message),
             Message::Expired(groups) => {
                 self.retention
                     .record_announcement(context.now, peer, groups)
@@ -212,7 +221,10 @@ impl Directory {
         request: Request,
     ) {
         let requester = Requester {
-            client,
+            origin: Origin {
+                client,
+                relay: None,
+            },
             request_id: request.id,
         };
         self.accept_request(context, engine, requester, request.body);
@@ -221,7 +233,10 @@ impl Directory {
 
     /// Drops the unanswered requests of `client`. Its uploads and proposals continue.
     pub fn handle_client_closed(&mut self, _: &mut Context, _: &mut Engine, client: ClientId) {
-        self.requests.remove_client(client);
+        self.requests.remove_origin(Origin {
+            client,
+            relay: None,
+        });
     }
 
     /// Handles deadlines, retries, key rotation and retention.
@@ -233,6 +248,7 @@ impl Directory {
                 .handle_tick(context, self.config.key_rotation_period);
         }
         self.detect_deadlines(context.now);
+        self.expire_relayed_origins(context.now);
         self.apply_retention(context, engine);
         self.process_events(context, engine);
     }
@@ -292,6 +308,10 @@ impl Directory {
             Computed::Input(plan, input, Err(error)) => {
                 tracing::error!(%plan, ?input, %error, "an input part does not open");
             }
+            Computed::RelayedRequest(requester, body) => {
+                self.renew_relayed_origin(context.now, requester.origin);
+                self.accept_request(context, engine, requester, body);
+            }
             Computed::Response(requester, body) => requester.send_response(context, body),
         }
         self.process_events(context, engine);
@@ -320,74 +340,5 @@ impl Directory {
             EngineEvent::Ended { plan } => self.end_job(context, engine, plan),
         }
         self.process_events(context, engine);
-    }
-
-    /// Passes events between the components until none is left.
-    fn process_events(&mut self, context: &mut Context, engine: &mut Engine) {
-        loop {
-            self.keys.flush_outputs(context, &mut self.registers);
-            if let Some(event) = self.content.poll_event() {
-                self.handle_content_event(context, event);
-            } else if let Some(event) = self.registers.poll_event(context) {
-                self.handle_register_event(context, engine, event);
-            } else if self.changed_jobs.is_empty() {
-                return;
-            } else {
-                for id in std::mem::take(&mut self.changed_jobs) {
-                    self.advance_job(context, engine, &id);
-                    self.serve_job_requests(context, engine, &id);
-                }
-            }
-        }
-    }
-
-    fn handle_content_event(&mut self, context: &mut Context, event: content::Event) {
-        match event {
-            content::Event::Loaded(digest, data) => {
-                self.decode_programs(context, digest, &data);
-                self.open_inputs(context, digest, &data);
-                self.send_content(context, digest, &data);
-            }
-            content::Event::Stored(digest, result) => {
-                self.uploads.handle_stored(context, digest, &result);
-            }
-        }
-    }
-
-    fn handle_register_event(
-        &mut self,
-        context: &mut Context,
-        engine: &mut Engine,
-        event: RegisterEvent,
-    ) {
-        match event {
-            RegisterEvent::Synced => self.mark_all_changed(),
-            RegisterEvent::Probable { key, value } => {
-                self.record_value(context, &key, &value, false)
-            }
-            RegisterEvent::Decided { key, value } => {
-                if self.keys.handle_decision(context.now, &key, &value) {
-                    self.mark_all_changed();
-                }
-                self.record_value(context, &key, &value, true);
-            }
-            RegisterEvent::Deleted { group, .. } => {
-                self.keys.handle_deletion(&group);
-                if let Some(id) = JobId::from_group(&group) {
-                    self.remove_job(context, engine, id);
-                }
-            }
-        }
-    }
-
-    fn mark_all_changed(&mut self) {
-        let unended = self.jobs.iter().filter(|(_, job)| job.ended_at.is_none());
-        self.changed_jobs.extend(unended.map(|(id, _)| id.clone()));
-        self.changed_jobs
-            .extend(self.requests.iter_job_names().cloned());
-    }
-
-    fn has_quorum(&self, context: &Context) -> bool {
-        context.responsive_peers.len() >= 2 * self.roster.get_parameters().threshold
     }
 }

@@ -4,23 +4,35 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::job_id::JobId;
 use super::limits::MAX_PENDING_REQUEST_COUNT;
+use super::relay::return_response;
 use super::request::{RequestBody, Response, ResponseBody};
 use crate::action::Action;
 use crate::context::Context;
-use crate::ids::ClientId;
+use crate::ids::{ClientId, PartyId};
+
+/// The client that sent a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Origin {
+    pub(super) client: ClientId,
+    /// The party that holds the connection, if it is not this one, and the request's nonce.
+    pub(super) relay: Option<(PartyId, u64)>,
+}
 
 /// Where a response goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Requester {
-    pub(super) client: ClientId,
+    pub(super) origin: Origin,
     pub(super) request_id: u64,
 }
 
 impl Requester {
     pub(super) fn send_response(self, context: &mut Context, body: ResponseBody) {
+        if let Some(relay) = self.origin.relay {
+            return return_response(context, self, relay, &body);
+        }
         let id = self.request_id;
         context.outbox.push_action(Action::Respond {
-            client: self.client,
+            client: self.origin.client,
             response: Response { id, body },
         });
     }
@@ -37,25 +49,25 @@ pub(super) struct PendingRequest {
 
 #[derive(Default)]
 pub(super) struct PendingRequests {
-    by_client: BTreeMap<ClientId, BTreeMap<u64, PendingRequest>>,
+    by_origin: BTreeMap<Origin, BTreeMap<u64, PendingRequest>>,
     /// Keyed by the ID without its occurrence, since an occurrence depends on its predecessors.
     by_job_name: BTreeMap<JobId, BTreeSet<Requester>>,
 }
 
 impl PendingRequests {
-    pub(super) fn has_capacity(&self, client: ClientId) -> bool {
-        self.by_client.get(&client).map_or(0, BTreeMap::len) < MAX_PENDING_REQUEST_COUNT
+    pub(super) fn has_capacity(&self, origin: Origin) -> bool {
+        self.by_origin.get(&origin).map_or(0, BTreeMap::len) < MAX_PENDING_REQUEST_COUNT
     }
 
     pub(super) fn insert_request(&mut self, requester: Requester, request: PendingRequest) {
         let name = request.job.with_occurrence(None);
         self.by_job_name.entry(name).or_default().insert(requester);
-        let requests = self.by_client.entry(requester.client).or_default();
+        let requests = self.by_origin.entry(requester.origin).or_default();
         requests.insert(requester.request_id, request);
     }
 
     pub(super) fn remove_request(&mut self, requester: Requester) -> Option<PendingRequest> {
-        let requests = self.by_client.get_mut(&requester.client)?;
+        let requests = self.by_origin.get_mut(&requester.origin)?;
         let request = requests.remove(&requester.request_id)?;
         let name = request.job.with_occurrence(None);
         let requesters = self.by_job_name.get_mut(&name)?;
@@ -66,16 +78,16 @@ impl PendingRequests {
         Some(request)
     }
 
-    pub(super) fn remove_client(&mut self, client: ClientId) {
-        let requests = self.by_client.get(&client).into_iter().flatten();
+    pub(super) fn remove_origin(&mut self, origin: Origin) {
+        let requests = self.by_origin.get(&origin).into_iter().flatten();
         for request_id in requests.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.remove_request(Requester { client, request_id });
+            self.remove_request(Requester { origin, request_id });
         }
-        self.by_client.remove(&client);
+        self.by_origin.remove(&origin);
     }
 
     pub(super) fn get_request(&mut self, requester: Requester) -> Option<&mut PendingRequest> {
-        (self.by_client.get_mut(&requester.client)?).get_mut(&requester.request_id)
+        (self.by_origin.get_mut(&requester.origin)?).get_mut(&requester.request_id)
     }
 
     /// Returns the requesters of the job and of the other occurrences of its series.
@@ -85,9 +97,9 @@ impl PendingRequests {
     }
 
     pub(super) fn iter_requests(&self) -> impl Iterator<Item = (Requester, &PendingRequest)> {
-        self.by_client.iter().flat_map(|(&client, requests)| {
+        self.by_origin.iter().flat_map(|(&origin, requests)| {
             (requests.iter())
-                .map(move |(&request_id, request)| (Requester { client, request_id }, request))
+                .map(move |(&request_id, request)| (Requester { origin, request_id }, request))
         })
     }
 

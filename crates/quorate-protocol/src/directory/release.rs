@@ -83,7 +83,7 @@ impl Directory {
         let sealing_context =
             ResultShare::compute_sealing_context(plan, attempt, view, context.party);
         for requester in self.requests.find_requesters(id) {
-            let member = requester.client.member;
+            let member = requester.origin.client.member;
             let (Some(request), Some(recipient)) = (
                 self.requests.get_request(requester),
                 self.roster.get_member(member),

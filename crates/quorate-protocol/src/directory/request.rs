@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::job_id::JobId;
 use super::plan::{InputRecord, JobFailure, Participation, Plan};
 use super::refusal::Refusal;
+use super::relay::RelayedRequest;
 use super::specification::Definition;
 use super::statement::Signatures;
 use crate::identity::Signature;
@@ -86,12 +87,17 @@ pub enum RequestBody {
     ListJobs,
     /// Answered with `PartyStatus`, also below quorum.
     GetPartyStatus,
+    /// Passes a request on to parties that the client cannot reach. Answered with `Relayed`.
+    Relay(PartySet, Box<Signed<RelayedRequest>>),
 }
 
 impl RequestBody {
-    /// Returns whether the request carries blobs.
+    /// Returns whether the request may carry blobs.
     pub fn is_upload(&self) -> bool {
-        matches!(self, Self::StoreContent(_) | Self::StoreBundle { .. })
+        matches!(
+            self,
+            Self::StoreContent(_) | Self::StoreBundle { .. } | Self::Relay(..)
+        )
     }
 
     /// Returns the total size of the blobs that the request carries.
@@ -137,6 +143,15 @@ pub enum ResponseBody {
     Jobs(Vec<JobView>),
     /// The party's view of the cluster.
     PartyStatus(PartyStatus),
+    /// Another party's answer to a relayed request.
+    Relayed {
+        /// The party that answered.
+        party: PartyId,
+        /// [`RelayedRequest::nonce`].
+        nonce: u64,
+        /// The postcard encoding of its `ResponseBody`.
+        body: Bytes,
+    },
 }
 
 /// The decided revisions of a slot.

@@ -10,6 +10,7 @@ use super::job_id::{JobId, JobRegister};
 use super::pending::{PendingRequest, Requester};
 use super::plan::Closing;
 use super::refusal::Refusal;
+use super::relay::forward_request;
 use super::request::{RequestBody, ResponseBody};
 use super::specification::JobInstance;
 use super::task::CLIENT_PRIORITY;
@@ -32,9 +33,15 @@ impl Directory {
         requester: Requester,
         body: RequestBody,
     ) {
-        self.requests.remove_request(requester);
+        // A relayed copy shares its ID with the request that this party itself has to answer.
+        if !matches!(body, RequestBody::Relay(..)) {
+            self.requests.remove_request(requester);
+        }
         let job = match &body {
             RequestBody::Withdraw => return,
+            RequestBody::Relay(targets, request) => {
+                return forward_request(context, requester, *targets, request.clone());
+            }
             RequestBody::StoreContent(_) | RequestBody::StoreBundle { .. } => {
                 let outcome = self.verify_upload(context, requester, body);
                 send_outcome(context, requester, outcome);
@@ -46,7 +53,7 @@ impl Directory {
             RequestBody::GetPartyStatus => {
                 return requester.send_response(context, self.get_party_status(context));
             }
-            _ if !self.requests.has_capacity(requester.client) => {
+            _ if !self.requests.has_capacity(requester.origin) => {
                 return requester.send_response(context, ResponseBody::Busy);
             }
             RequestBody::CreateJob(definition) => definition.value.specification.id.clone(),
@@ -162,7 +169,7 @@ impl Directory {
         requester: Requester,
         mut request: PendingRequest,
     ) {
-        let member = requester.client.member;
+        let member = requester.origin.client.member;
         let PendingRequest {
             job: id,
             body,

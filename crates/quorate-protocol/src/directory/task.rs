@@ -5,7 +5,7 @@ use quorate_circuit::stage::InputId;
 
 use super::job_id::JobId;
 use super::pending::Requester;
-use super::request::ResponseBody;
+use super::request::{RequestBody, ResponseBody};
 use super::specification::SpecificationError;
 use super::upload::VerifiedUpload;
 use crate::bundle::BundleError;
@@ -26,6 +26,7 @@ pub(super) enum Computed {
     Program(JobId, Result<Program, SpecificationError>),
     Input(Digest, InputId, Result<InputShares, BundleError>),
     Response(Requester, ResponseBody),
+    RelayedRequest(Requester, RequestBody),
 }
 
 impl From<content::TaskOutput> for TaskOutput {

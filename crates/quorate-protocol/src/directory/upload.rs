@@ -129,7 +129,11 @@ impl Directory {
         requester: Requester,
         blobs: Vec<Bytes>,
     ) -> Outcome {
-        if self.roster.get_party(requester.client.member).is_some() {
+        if self
+            .roster
+            .get_party(requester.origin.client.member)
+            .is_some()
+        {
             return Err(Refusal::BankAsCreator);
         }
         check_size(&blobs, 2, MAX_PROGRAM_BYTES + MAX_COUNTERPARTY_LIST_BYTES)?;
@@ -148,7 +152,7 @@ impl Directory {
         header: Bytes,
         parts: Vec<Bytes>,
     ) -> Outcome {
-        let bank = self.get_bank(requester.client.member)?;
+        let bank = self.get_bank(requester.origin.client.member)?;
         let blobs: Vec<Bytes> = std::iter::once(header).chain(parts).collect();
         check_size(&blobs, 1 + MAX_BUNDLE_PART_COUNT, MAX_BUNDLE_BYTES)?;
         let is_known = self.find_opened_job(context.now, id)?.is_some();

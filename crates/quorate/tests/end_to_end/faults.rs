@@ -135,7 +135,6 @@ fn a_quorum_with_a_cut_and_a_one_way_link_makes_progress() {
 }
 
 #[test]
-#[ignore = "a client must reach 2t+1 parties directly; its requests are not forwarded"]
 fn banks_behind_a_cut_link_inside_the_quorum_can_submit() {
     let cluster = TestCluster::start("--latency-ms 5-20");
     cut_links_inside_the_only_quorum(&cluster);

@@ -1,0 +1,169 @@
+//! Serves a client that cannot reach this party, through a party that it can reach.
+//!
+//! The client signs a relayed request, so the relay cannot act as another member. Every request is
+//! idempotent, so a replay changes nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Directory;
+use super::limits::MAX_PENDING_REQUEST_COUNT;
+use super::pending::{Origin, Requester};
+use super::request::{RequestBody, ResponseBody};
+use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
+use crate::action::{Delivery, TrafficClass};
+use crate::context::Context;
+use crate::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
+use crate::signed::{Signable, Signed};
+use crate::time::Timestamp;
+use crate::{directory, message};
+
+/// A relayed request has no connection that could close, so it is dropped unless it is repeated.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+
+/// When each origin with a relay expires.
+pub(super) type RelayedOrigins = BTreeMap<Origin, Timestamp>;
+
+/// A request that a party passes on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayedRequest {
+    /// Chosen at random, and returned with each response.
+    pub nonce: u64,
+    /// The postcard encoding of the [`RequestBody`].
+    pub body: Bytes,
+}
+
+impl Signable for RelayedRequest {
+    const CONTEXT: &'static str = "quorate v1 relayed request";
+}
+
+/// A message between the relay and the party that serves the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayMessage {
+    /// The client's connection to the relay.
+    connection: u64,
+    request_id: u64,
+    payload: Payload,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Payload {
+    Request(Box<Signed<RelayedRequest>>),
+    Response {
+        member: MemberId,
+        nonce: u64,
+        body: Bytes,
+    },
+}
+
+pub(super) fn forward_request(
+    context: &mut Context,
+    requester: Requester,
+    targets: PartySet,
+    request: Box<Signed<RelayedRequest>>,
+) {
+    if requester.origin.relay.is_none() && request.signer == requester.origin.client.member {
+        send_payload(
+            context,
+            targets & context.responsive_peers,
+            requester,
+            Payload::Request(request),
+        );
+    }
+}
+
+pub(super) fn return_response(
+    context: &mut Context,
+    requester: Requester,
+    (relay, nonce): (PartyId, u64),
+    body: &ResponseBody,
+) {
+    let payload = Payload::Response {
+        member: requester.origin.client.member,
+        nonce,
+        body: encode_value(body).into(),
+    };
+    send_payload(context, PartySet::from_iter([relay]), requester, payload);
+}
+
+fn send_payload(
+    context: &mut Context,
+    receivers: PartySet,
+    requester: Requester,
+    payload: Payload,
+) {
+    let message = directory::Message::Relay(RelayMessage {
+        connection: requester.origin.client.connection,
+        request_id: requester.request_id,
+        payload,
+    });
+    let delivery = Delivery::Bulk {
+        class: TrafficClass::CatchUp,
+        priority: CLIENT_PRIORITY,
+        tag: None,
+    };
+    context
+        .outbox
+        .send_message(receivers, message::Message::Directory(message), delivery);
+}
+
+impl Directory {
+    pub(super) fn handle_relay_message(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        message: RelayMessage,
+    ) {
+        let RelayMessage {
+            connection,
+            request_id,
+            payload,
+        } = message;
+        let build_requester = |member, relay| Requester {
+            origin: Origin {
+                client: ClientId { member, connection },
+                relay,
+            },
+            request_id,
+        };
+        match payload {
+            Payload::Response {
+                member,
+                nonce,
+                body,
+            } => {
+                let body = ResponseBody::Relayed {
+                    party: peer,
+                    nonce,
+                    body,
+                };
+                build_requester(member, None).send_response(context, body);
+            }
+            Payload::Request(_) if self.relayed_origins.len() >= MAX_PENDING_REQUEST_COUNT => {}
+            Payload::Request(request) => {
+                let requester = build_requester(request.signer, Some((peer, request.value.nonce)));
+                let roster = self.roster.clone();
+                spawn_task(context, CLIENT_PRIORITY, move || {
+                    let verified = request.verify(&roster).ok();
+                    let body = verified.and_then(|request| {
+                        postcard::from_bytes::<RequestBody>(&request.body).ok()
+                    });
+                    Computed::RelayedRequest(requester, body.unwrap_or(RequestBody::Withdraw))
+                });
+            }
+        }
+    }
+
+    pub(super) fn renew_relayed_origin(&mut self, now: Timestamp, origin: Origin) {
+        self.relayed_origins.insert(origin, now + REQUEST_LIFETIME);
+    }
+
+    pub(super) fn expire_relayed_origins(&mut self, now: Timestamp) {
+        for (origin, _) in self.relayed_origins.extract_if(.., |_, time| *time <= now) {
+            self.requests.remove_origin(origin);
+        }
+    }
+}
