@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::action::{Action, Outbox};
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet, encode_value};
+use crate::register::message::Body;
 use crate::register::{Message, RegisterEvent, RegisterKey, Registers};
 use crate::storage::{DiskCondition, RecordKey, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
@@ -38,6 +39,8 @@ pub struct Node {
     pub sent_bytes: usize,
     /// The receivers that no message of this party reaches.
     pub cut_links: PartySet,
+    /// The receivers that the votes of this party reach only through a sync.
+    pub vote_cut_links: PartySet,
     outbox: Outbox,
 }
 
@@ -149,6 +152,14 @@ impl Cluster {
 
     pub fn heal_links(&mut self) {
         self.partition([]);
+    }
+
+    /// Drops all broadcast votes, except those for `receivers`.
+    pub fn restrict_votes(&mut self, receivers: PartySet) {
+        let others = PartySet::with_all(self.nodes.len()) - receivers;
+        for node in &mut self.nodes {
+            node.vote_cut_links = others;
+        }
     }
 
     pub fn propose(&mut self, parties: impl IntoIterator<Item = usize>, index: u32, value: Bytes) {
@@ -289,6 +300,10 @@ impl Cluster {
                 self.max_message_bytes = self.max_message_bytes.max(encoding.len());
                 node.sent_message_count += receivers.len();
                 node.sent_bytes += receivers.len() * encoding.len();
+                let receivers = match *message.body {
+                    Body::Votes { .. } => receivers - node.vote_cut_links,
+                    _ => receivers,
+                };
                 for receiver in (receivers - node.cut_links).iter() {
                     self.send_message(party, receiver.to_index(), &encoding);
                 }

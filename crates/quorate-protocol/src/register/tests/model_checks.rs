@@ -132,7 +132,9 @@ fn model_detects_a_default_from_one_clock() {
 fn classic_ballots_are_safe_with_faults() {
     assert_safe(build_three_party_model(2, &[]));
     assert_safe(build_three_party_model(1, &[Fault::Wipe]));
-    assert_safe(build_three_party_model(1, &[Fault::Restart]));
+    let mut three_values = build_three_party_model(1, &[Fault::Restart]);
+    three_values.proposals[2] = make_proposal(ABSENT);
+    assert_safe(three_values);
     assert_safe(build_deadline_model(2, 1, &[Fault::Wipe]));
     assert_safe(build_four_party_model(1, &[]));
 }

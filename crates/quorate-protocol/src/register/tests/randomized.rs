@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rand::Rng;
 
 use super::cluster::{ABSENT, Cluster};
-use crate::ids::PartyId;
+use crate::ids::{PartyId, PartySet};
 use crate::register::{RegisterKey, Registers};
 use crate::storage::{DiskCondition, StoredState};
 
@@ -117,6 +117,7 @@ impl Run {
                 registers.delete_group(group.into(), ABSENT).unwrap();
             }),
             41 if party == peer => self.cluster.start_parties(0..party_count),
+            42..48 => self.cluster.restrict_votes(PartySet::with_all(party)),
             _ => self.propose_value(party, step),
         }
         let pause_ms = self.cluster.rng.random_range(0..200);
@@ -125,6 +126,8 @@ impl Run {
 
     fn repair_cluster(&mut self) {
         self.cluster.heal_links();
+        self.cluster
+            .restrict_votes(PartySet::with_all(self.cluster.nodes.len()));
         for party in 0..self.cluster.nodes.len() {
             self.cluster.nodes[party].is_disk_full = false;
             if self.cluster.nodes[party].registers.is_none() {

@@ -1,7 +1,9 @@
 //! Restarts with intact, lost and restored disks.
 
 use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, make_key};
+use crate::ids::{PartyId, PartySet};
 use crate::register::log::{Entry, Subject};
+use crate::register::vote::EndorsementState;
 use crate::register::{RECORD_PREFIX, RegisterKey, Registers};
 use crate::storage::DiskCondition;
 
@@ -75,6 +77,62 @@ fn decision_survives_the_loss_of_every_disk_in_turn() {
 }
 
 #[test]
+fn acceptances_survive_lost_disks_while_the_only_learner_is_down() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.partition(0..3);
+    cluster.propose(0..3, 0, INPUT);
+    cluster.run_for(HOP_MS);
+    cluster.restrict_votes(PartySet::with_all(1));
+    cluster.run_for(2 * HOP_MS);
+    assert_eq!(cluster.decisions[&make_key(0)], INPUT);
+    cluster.crash_parties([0]);
+    cluster.heal_links();
+    for party in [1, 2] {
+        cluster.wipe_parties([party]);
+        cluster.start_parties([party]);
+        cluster.wait_until(Registers::is_synced);
+    }
+    cluster.propose(1..4, 0, OTHER_INPUT);
+    cluster.restrict_votes(PartySet::with_all(4));
+    assert!(cluster.wait_for_decision(0) > 0);
+}
+
+#[test]
+fn recovered_party_abstains_if_its_sources_endorsed_different_values() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.crash_parties([3]);
+    cluster.restrict_votes(PartySet::default());
+    cluster.propose([1], 0, INPUT);
+    cluster.propose([2], 0, OTHER_INPUT);
+    cluster.wipe_parties([0]);
+    cluster.start_parties([0]);
+    cluster.wait_until(Registers::is_synced);
+    let vote = &cluster.get_registers(0).open_registers[&make_key(0)]
+        .instance
+        .vote;
+    assert_eq!(vote.get_endorsement().unwrap().1, EndorsementState::Void);
+    cluster.restrict_votes(PartySet::with_all(4));
+    cluster.wait_for_decision(0);
+}
+
+#[test]
+fn sync_answer_of_a_forgotten_incarnation_stops_counting() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.partition([0, 1]);
+    cluster.start_parties([0]);
+    cluster.run_for(1000);
+    cluster.partition([0]);
+    cluster.wipe_parties([1]);
+    cluster.start_parties([1]);
+    cluster.run_for(1000);
+    cluster.partition([0, 2]);
+    cluster.run_for(10_000);
+    assert!(!cluster.get_registers(0).is_synced());
+    cluster.heal_links();
+    cluster.wait_until(Registers::is_synced);
+}
+
+#[test]
 fn disk_stays_damaged_until_the_recovered_state_is_durable() {
     let mut cluster = Cluster::start(4, 1);
     cluster.wipe_parties([0]);
@@ -119,7 +177,7 @@ fn vote_of_a_forgotten_incarnation_stops_counting() {
     cluster.wipe_parties([0]);
     // Party 1 hears of the new incarnation only through the other parties.
     cluster.heal_links();
-    cluster.nodes[0].cut_links.insert(crate::ids::PartyId(1));
+    cluster.nodes[0].cut_links.insert(PartyId(1));
     cluster.start_parties([0]);
     cluster.wait_until(Registers::is_synced);
     cluster.pass_deadline([2], 0);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, make_key};
 use crate::register::message::PAGE_BYTES;
+use crate::register::vote::{Ballot, Choice, Vote};
 use crate::register::{
     MAX_GROUP_BYTES, MAX_UNDECIDED_COUNT, MAX_VALUE_BYTES, ProposeError, RegisterEvent, RegisterKey,
 };
@@ -48,6 +49,22 @@ fn split_endorsements_fall_back_to_one_classic_round() {
     cluster.propose(0..5, 0, INPUT);
     cluster.propose(5..11, 0, OTHER_INPUT);
     assert_eq!(cluster.wait_for_decision(0) / HOP_MS, 5);
+}
+
+#[test]
+fn value_adopted_after_a_higher_promise_is_no_acceptance() {
+    let promised = Ballot { round: 1, owner: 1 };
+    let mut vote = Vote {
+        promised,
+        choice: Choice::Empty,
+    };
+    let choice = Choice::Accepted(Ballot::default(), INPUT);
+    vote.adopt_ballots(&Vote {
+        promised: Ballot::default(),
+        choice,
+    });
+    assert_eq!(vote.get_value(), Some(&INPUT));
+    assert_eq!(vote.get_acceptance(), None);
 }
 
 #[test]
