@@ -31,9 +31,9 @@ pub struct Options {
     /// Stages of each shuffle network: 1, 3, 5 or 7 [default: by cost]
     #[arg(long, value_name = "N")]
     pub shuffle_stages: Option<u8>,
-    /// Sets an integer in the [engine] table of every party.toml
-    #[arg(long, value_name = "KEY=VALUE")]
-    pub engine: Vec<String>,
+    /// Sets a key of every party.toml, such as engine.memory_budget_bytes=300000000
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub settings: Vec<String>,
     /// Copies the parties' logs to this directory after each round
     #[arg(long, value_name = "DIR")]
     pub log_directory: Option<PathBuf>,

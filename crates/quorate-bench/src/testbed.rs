@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use quorate::cluster::{ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
 use quorate_client::NetworkClient;
-use quorate_protocol::engine::EngineConfig;
+use quorate_node::NodeConfig;
 use tokio::task::block_in_place;
 
 use crate::options::Options;
@@ -39,7 +39,7 @@ impl Testbed {
         for party in cluster.get_parties().iter() {
             let mut outcome = Ok(());
             cluster.change_party_config(party, |config| {
-                outcome = apply_settings(&mut config.engine, &options.engine)
+                outcome = apply_settings(config, &options.settings)
             })?;
             outcome?;
         }
@@ -89,16 +89,17 @@ pub fn find_party_executable() -> anyhow::Result<PathBuf> {
     Ok(path)
 }
 
-fn apply_settings(config: &mut EngineConfig, settings: &[String]) -> anyhow::Result<()> {
+fn apply_settings(config: &mut NodeConfig, settings: &[String]) -> anyhow::Result<()> {
     let mut table = serde_json::to_value(&*config)?;
     for setting in settings {
         let (key, value) = setting
             .split_once('=')
-            .with_context(|| format!("--engine {setting}: expected KEY=VALUE"))?;
-        table[key] = value
-            .parse()
-            .with_context(|| format!("--engine {setting}"))?;
+            .with_context(|| format!("--set {setting}: expected KEY=VALUE"))?;
+        let entry = key
+            .split('.')
+            .fold(&mut table, |table, name| &mut table[name]);
+        *entry = value.parse().with_context(|| format!("--set {setting}"))?;
     }
-    *config = serde_json::from_value(table).context("--engine")?;
+    *config = serde_json::from_value(table).context("--set")?;
     Ok(())
 }
