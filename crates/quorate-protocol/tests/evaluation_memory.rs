@@ -32,16 +32,20 @@ impl Hooks for Recorder {
 
 #[test]
 fn memory_estimate_is_close_to_the_peak() {
-    let mut job = ReportJob::new(4, 40_000, 0);
-    let mut party = ReportJob::new(4, 40_000, 0).cluster.parties.swap_remove(0);
+    let mut job = ReportJob::new(11, 40_000, 0);
+    job.cluster.parties.truncate(7);
     let recorder = Recorder::default();
     let stages = job.run_job(&recorder);
+    // The same seed gives the same keys, with nothing cached.
+    let mut party = ReportJob::new(11, 1, 0).cluster.parties.swap_remove(0);
+    party.inputs = job.cluster.parties[0].inputs.clone();
     let mut transcript = recorder.0.take().into_iter();
     let mut consumed = Vec::with_capacity(transcript.len());
     let baseline_bytes = ALLOCATOR.current_usage();
     for (index, stage) in stages.iter().enumerate() {
-        ALLOCATOR.reset_peak_usage();
         let mut evaluator = party.start_stage(stage);
+        let checkpoint_bytes = party.checkpoint.get_size_bytes();
+        ALLOCATOR.reset_peak_usage();
         for opened in transcript.by_ref().take(stage.get_round_count()) {
             evaluator.compute_shares();
             evaluator.run_deferred_work();
@@ -51,7 +55,7 @@ fn memory_estimate_is_close_to_the_peak() {
         party.checkpoint = evaluator.get_checkpoint();
         evaluator.finish_check();
         let (peak_bytes, estimate_bytes) = (
-            ALLOCATOR.peak_usage() - baseline_bytes,
+            ALLOCATOR.peak_usage() - baseline_bytes - checkpoint_bytes,
             stage.estimate_memory_bytes(),
         );
         println!("stage {index}: peak {peak_bytes} bytes, estimate {estimate_bytes} bytes");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::machine::{Machine, StageError, evaluate_view};
-use quorate_circuit::stage::{InputId, Release, Stage};
+use quorate_circuit::stage::{InputId, Operation, Release, Stage};
 
 use super::backend::{CheckpointShares, StageBackend};
 use super::check::{CheckAccumulator, CheckShare};
@@ -46,7 +46,10 @@ impl StageEvaluator {
         if checkpoint.revealed.len() >= Label::MAX_STAGE_COUNT {
             return Err(EvaluationError::TooManyStages);
         }
-        let labels = checkpoint.variables.values().map(|variable| variable.label);
+        let labels = stage.nodes.iter().filter_map(|node| match node.operation {
+            Operation::Variable(id) => Some(checkpoint.variables.get(&id)?.label),
+            _ => None,
+        });
         randomness.mask_cache.retain_labels(&labels.collect());
         let seed = randomness.get_check_seed(checkpoint.revealed.len() as u32);
         let backend = StageBackend {

@@ -17,7 +17,7 @@ pub(super) struct MaskKey {
     pub size_bytes: usize,
 }
 
-/// Holds at most the masks of the checkpoints before and after the latest stage.
+/// Holds at most the masks of the variables that the latest stage reads or outputs.
 #[derive(Default)]
 pub(super) struct MaskCache(Mutex<BTreeMap<MaskKey, Buffer>>);
 

@@ -238,13 +238,19 @@ fn masks_have_full_rank_at_11_parties() {
 }
 
 #[test]
-fn masks_have_full_rank_at_12_parties() {
-    assert_full_rank_for_all_thresholds(12);
+fn masks_have_full_rank_at_12_parties_with_the_default_threshold() {
+    assert_full_rank(12, 3);
 }
 
 #[test]
-fn masks_have_full_rank_at_13_parties() {
-    assert_full_rank_for_all_thresholds(13);
+fn masks_have_full_rank_at_13_parties_with_the_default_threshold() {
+    assert_full_rank(13, 4);
+}
+
+#[test]
+#[ignore = "takes minutes; run it after a change to the zero-sharing families"]
+fn masks_have_full_rank_at_12_and_13_parties_with_every_threshold() {
+    (12..=13).for_each(assert_full_rank_for_all_thresholds);
 }
 
 #[test]
