@@ -50,6 +50,9 @@ struct Options {
 }
 
 fn main() -> anyhow::Result<()> {
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .init();
     let options = Options::parse();
     let Some(party) = options.party else {
         return run_processes(&options);

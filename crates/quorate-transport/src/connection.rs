@@ -24,7 +24,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(800);
 const MAX_SILENT_TICKS: u32 = 5;
 
 /// A replaced connection stays open this long, so that the remote end switches before it closes.
-const REPLACED_LINGER: Duration = Duration::from_secs(1);
+const REPLACED_LINGER: Duration = Duration::from_secs(3);
 
 /// Frames in a batch cannot be overtaken or cancelled, so a batch is sized to take this long.
 const BATCH_DURATION: Duration = Duration::from_millis(20);

@@ -39,7 +39,7 @@ async fn simultaneous_dials_lose_no_message() {
         party.send_message(peer.0, "first", build_bulk_delivery(0));
     }
     // The redundant connections close in this time.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
     for (party, peer) in parties.iter().zip([1, 0]) {
         party.send_message(peer, "second", build_bulk_delivery(0));
     }
