@@ -47,6 +47,12 @@ caught none of them, not even a sync that ignores the sources' votes: broadcasts
 recovered party's state before it matters. Scenario tests caught two. Four more were written, with a
 network that can drop votes selectively, and now each planted defect fails a test.
 
+It also missed a real hang, because all its parties proposed the same default. The whole-system
+simulator found it: during a key rotation, parties close a job with different key epochs. Defaults were
+counted per value, and a party restricted to another default never showed that its clock had passed,
+so no ballot had a value. Defaults now count together, and such a party abstains visibly. With
+different defaults, the randomized test fails on the old rules at its first seed.
+
 ## Catching up in one round trip
 
 A party must learn all decisions that it missed before it votes, because its peers have deleted their

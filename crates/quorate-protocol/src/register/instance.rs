@@ -79,7 +79,7 @@ impl Instance {
             return false;
         }
         let values = iter_endorsements(self.durable_votes.values())
-            .filter(|(_, state)| *state != EndorsementState::Void)
+            .filter(|(_, state)| !state.is_abstaining())
             .map(|(proposal, _)| &proposal.value);
         let leading_count = find_most_frequent(values).map_or(0, |(_, count)| count);
         let votes = self.durable_votes.iter();
@@ -89,16 +89,21 @@ impl Instance {
     }
 
     fn endorse_candidate(&mut self, quorums: &Quorums) {
-        let reserved_value = match self.vote.get_endorsement() {
-            None => None,
-            Some((proposal, EndorsementState::Reserved)) => Some(&proposal.value),
-            Some(_) => return,
-        };
-        if let Some(candidate) = self.find_candidate(quorums).or(self.proposal.as_ref())
-            && reserved_value.is_none_or(|value| *value == candidate.value)
-        {
-            self.vote.choice = Choice::Endorsed(candidate.clone(), EndorsementState::Cast);
+        let recovered = self.vote.get_endorsement();
+        if recovered.is_some_and(|(_, state)| state.is_supporting()) {
+            return;
         }
+        let Some(candidate) = self.find_candidate(quorums).or(self.proposal.as_ref()) else {
+            return;
+        };
+        let is_permitted = recovered.is_none_or(|(proposal, state)| {
+            !state.is_abstaining() && proposal.value == candidate.value
+        });
+        let state = match is_permitted {
+            true => EndorsementState::Cast,
+            false => EndorsementState::Void,
+        };
+        self.vote.choice = Choice::Endorsed(candidate.clone(), state);
     }
 
     fn accept_endorsed_value(&mut self, quorums: &Quorums) {
@@ -133,7 +138,8 @@ impl Instance {
         }
     }
 
-    /// Returns the most frequent ordinary proposal, or else a default that t+1 parties endorsed.
+    /// Returns the most frequent ordinary proposal, or else the most frequent default once t+1
+    /// parties support any defaults.
     fn find_candidate(&self, quorums: &Quorums) -> Option<&Proposal> {
         let ordinary = iter_endorsements(self.durable_votes.values().chain([&self.vote]))
             .map(|(proposal, _)| proposal)
@@ -143,16 +149,16 @@ impl Instance {
             return Some(proposal);
         }
         let defaults = iter_endorsements(self.durable_votes.values())
-            .filter(|(_, state)| *state != EndorsementState::Reserved)
+            .filter(|(_, state)| state.is_supporting())
             .map(|(proposal, _)| proposal);
-        let (proposal, count) = find_most_frequent(defaults)?;
-        (count >= quorums.default_count).then_some(proposal)
+        let (proposal, _) = find_most_frequent(defaults.clone())?;
+        (defaults.count() >= quorums.default_count).then_some(proposal)
     }
 }
 
 fn iter_endorsements<'a>(
-    votes: impl Iterator<Item = &'a Vote>,
-) -> impl Iterator<Item = (&'a Proposal, EndorsementState)> {
+    votes: impl Iterator<Item = &'a Vote> + Clone,
+) -> impl Iterator<Item = (&'a Proposal, EndorsementState)> + Clone {
     votes.filter_map(Vote::get_endorsement)
 }
 

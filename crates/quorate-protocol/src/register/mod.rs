@@ -130,8 +130,9 @@ impl Registers {
         self.add_proposal(key, Proposal { value, is_default })
     }
 
-    /// Proposes `value` because this party's clock has passed a deadline. It is decided only after
-    /// t+1 parties have made this call, and a contested ballot prefers any other proposal.
+    /// Proposes `value` because this party's clock has passed a deadline. A default is decided only
+    /// after t+1 parties have made this call, with any values, and a contested ballot prefers an
+    /// ordinary proposal.
     pub fn propose_default(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
         let is_default = true;
         self.add_proposal(key, Proposal { value, is_default })

@@ -21,7 +21,7 @@ pub(super) struct Proposal {
     pub is_default: bool,
 }
 
-/// An incarnation moves through these states in order.
+/// Whether an endorsement counts. An incarnation only moves to later states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum EndorsementState {
     /// An earlier incarnation may have endorsed the value, so no other one may be endorsed.
@@ -29,7 +29,21 @@ pub(super) enum EndorsementState {
     /// The endorsement counts.
     Cast,
     /// An earlier incarnation may have endorsed any of several values, so none may be endorsed.
+    Ambiguous,
+    /// The party supports the value for classic ballots, but may not endorse it for ballot 0.
     Void,
+}
+
+impl EndorsementState {
+    /// Returns whether the party supports the value, and has not just copied it in a sync.
+    pub fn is_supporting(self) -> bool {
+        matches!(self, Self::Cast | Self::Void)
+    }
+
+    /// Returns whether the party abstains from ballot 0.
+    pub fn is_abstaining(self) -> bool {
+        matches!(self, Self::Ambiguous | Self::Void)
+    }
 }
 
 /// The value that an acceptor supports.
@@ -112,8 +126,11 @@ impl Vote {
             self.choice = Choice::Endorsed(proposal.clone(), EndorsementState::Reserved);
         }
         if let Choice::Endorsed(own, state) = &mut self.choice {
-            if own.value != proposal.value || source_state == EndorsementState::Void {
-                *state = EndorsementState::Void;
+            if own.value != proposal.value || source_state.is_abstaining() {
+                *state = match state.is_supporting() {
+                    true => EndorsementState::Void,
+                    false => EndorsementState::Ambiguous,
+                };
             }
             if own.is_default && !proposal.is_default {
                 *own = proposal.clone();

@@ -12,7 +12,7 @@ use crate::register::quorums::Quorums;
 use crate::register::vote::Proposal;
 
 fn make_proposal(value: Bytes) -> Option<Proposal> {
-    let is_default = value == ABSENT;
+    let is_default = value.starts_with(&ABSENT);
     Some(Proposal { value, is_default })
 }
 
@@ -88,6 +88,22 @@ fn deadline_path_is_safe() {
 }
 
 #[test]
+fn different_defaults_are_safe() {
+    for deadline_count in [2, 3] {
+        let mut model = build_three_party_model(usize::from(deadline_count == 3), &[Fault::Wipe]);
+        model.proposals = vec![
+            make_proposal(ABSENT),
+            make_proposal("absent too".into()),
+            None,
+        ];
+        (model.quorums.default_count, model.min_deadline_count) = (deadline_count, deadline_count);
+        let checker = model.checker().spawn_dfs().join();
+        checker.assert_no_discovery(AGREEMENT);
+        checker.assert_no_discovery(DEADLINE);
+    }
+}
+
+#[test]
 fn model_detects_a_quorum_of_2t() {
     let mut model = build_four_party_model(0, &[]);
     model.quorums.vote_count -= 1;
@@ -128,13 +144,33 @@ fn model_detects_a_default_from_one_clock() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn classic_ballots_are_safe_with_faults() {
+#[ignore = "takes up to minutes"]
+fn two_classic_ballots_are_safe() {
     assert_safe(build_three_party_model(2, &[]));
+}
+
+#[test]
+#[ignore = "takes up to minutes"]
+fn classic_ballot_is_safe_with_a_lost_disk() {
     assert_safe(build_three_party_model(1, &[Fault::Wipe]));
-    let mut three_values = build_three_party_model(1, &[Fault::Restart]);
-    three_values.proposals[2] = make_proposal(ABSENT);
-    assert_safe(three_values);
+}
+
+#[test]
+#[ignore = "takes up to minutes"]
+fn classic_ballot_is_safe_with_a_restart() {
+    let mut model = build_three_party_model(1, &[Fault::Restart]);
+    model.proposals[2] = make_proposal(ABSENT);
+    assert_safe(model);
+}
+
+#[test]
+#[ignore = "takes up to minutes"]
+fn classic_ballot_is_safe_with_deadlines_and_a_lost_disk() {
     assert_safe(build_deadline_model(2, 1, &[Fault::Wipe]));
+}
+
+#[test]
+#[ignore = "takes up to minutes"]
+fn classic_ballot_is_safe_with_four_parties() {
     assert_safe(build_four_party_model(1, &[]));
 }

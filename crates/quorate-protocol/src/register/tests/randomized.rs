@@ -85,7 +85,9 @@ impl Run {
         self.cluster.call_parties([party], |registers| {
             if registers.get_tombstone(&key.group).is_none() {
                 match is_default {
-                    true => registers.propose_default(key.clone(), ABSENT).unwrap(),
+                    true => registers
+                        .propose_default(key.clone(), value.clone())
+                        .unwrap(),
                     false => registers.propose(key.clone(), value.clone()).unwrap(),
                 }
             }
@@ -149,7 +151,8 @@ impl Run {
         };
         cluster.call_parties(0..cluster.nodes.len(), |registers| {
             for key in &keys {
-                let result = registers.propose_default(key.clone(), ABSENT);
+                let value = vec![key.index as u8, registers.rng.random_range(0..3)];
+                let result = registers.propose_default(key.clone(), value.into());
                 assert_eq!(result.is_err(), is_deleted(registers, key));
             }
         });
@@ -164,7 +167,7 @@ impl Run {
                 .all(|registers| registers.log.get_digest() == digest)
         );
         for (key, value) in &cluster.decisions {
-            assert!(*value == ABSENT || u32::from(value[0]) == key.index);
+            assert_eq!(u32::from(value[0]), key.index);
         }
     }
 }

@@ -133,6 +133,20 @@ fn sync_answer_of_a_forgotten_incarnation_stops_counting() {
 }
 
 #[test]
+fn deadline_closes_a_slot_that_is_reserved_for_another_default() {
+    let mut cluster = Cluster::start(11, 3);
+    cluster.pass_deadline(0..3, 0);
+    cluster.run_for(1000);
+    cluster.start_parties(0..11);
+    cluster.run_for(10_000);
+    assert!(cluster.decisions.is_empty());
+    cluster.call_parties(0..11, |registers| {
+        registers.propose_default(make_key(0), OTHER_INPUT).unwrap();
+    });
+    assert_eq!(cluster.wait_for_decision(0) / HOP_MS, 5);
+}
+
+#[test]
 fn disk_stays_damaged_until_the_recovered_state_is_durable() {
     let mut cluster = Cluster::start(4, 1);
     cluster.wipe_parties([0]);

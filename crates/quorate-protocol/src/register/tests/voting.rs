@@ -87,6 +87,19 @@ fn deadline_at_t_plus_one_parties_closes_the_slot() {
 }
 
 #[test]
+fn different_defaults_close_the_slot() {
+    let mut cluster = Cluster::start(11, 3);
+    for party in 0..11 {
+        cluster.call_parties([party], |registers| {
+            registers
+                .propose_default(make_key(0), vec![party as u8].into())
+                .unwrap();
+        });
+    }
+    assert_eq!(cluster.wait_for_decision(0) / HOP_MS, 5);
+}
+
+#[test]
 fn input_wins_a_slot_that_is_contested_at_the_deadline() {
     let mut cluster = Cluster::start(11, 3);
     cluster.crash_parties(7..11);
