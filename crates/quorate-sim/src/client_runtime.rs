@@ -99,8 +99,8 @@ impl ClientRuntime {
         self.lock_state().events.push(Event { time, kind });
     }
 
-    pub fn copy_events(&self) -> Vec<Event> {
-        self.lock_state().events.clone()
+    pub fn read_events<T>(&self, read: impl FnOnce(&[Event]) -> T) -> T {
+        read(&self.lock_state().events)
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

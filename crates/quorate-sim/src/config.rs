@@ -24,8 +24,8 @@ pub struct ClusterConfig {
     pub duplicate_probability: f64,
     /// Each party's clock is behind by up to this much.
     pub max_clock_skew: Duration,
-    /// Each compute task takes a random time up to this.
-    pub max_task_time: Duration,
+    /// Each compute task of the engine takes a random time up to this.
+    pub max_evaluation_time: Duration,
     /// A defect that the checkers are expected to report.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -41,7 +41,7 @@ impl ClusterConfig {
             link_bandwidth_mbit: 100,
             duplicate_probability: 0.0,
             max_clock_skew: Duration::from_millis(10),
-            max_task_time: Duration::from_millis(4),
+            max_evaluation_time: Duration::from_millis(4),
             planted_bug: None,
         }
     }

@@ -8,7 +8,7 @@ use quorate_protocol::ids::{ClientId, Digest, PartyId};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
 
-use crate::history::EventKind;
+use crate::history::{Event, EventKind};
 use crate::simulation::Simulation;
 
 #[derive(Default)]
@@ -18,13 +18,29 @@ pub struct Observer {
     masked_values: BTreeSet<(String, [u8; 16])>,
     /// The job of each uploaded header, until a party reports the input as saved.
     unsaved_headers: BTreeMap<Digest, String>,
-    /// The inputs and results of the plans that were released.
-    released_blobs: BTreeSet<BlobName>,
+    /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
+    required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
+    ended_jobs: BTreeSet<String>,
 }
 
 impl Simulation {
-    /// Returns whether every party is ready, and holds the inputs and the result of every released job.
+    /// Returns whether every party is ready, and holds every saved input and released result.
     pub fn is_repaired(&self) -> bool {
+        let failed_jobs = self.clients.read_events(|events| {
+            let find_failure = |event: &Event| match &event.kind {
+                EventKind::JobFailed { job, .. } => Some(job.clone()),
+                _ => None,
+            };
+            events
+                .iter()
+                .filter_map(find_failure)
+                .collect::<BTreeSet<_>>()
+        });
+        let jobs = self.observer.required_blobs.iter();
+        let required_blobs: Vec<_> = jobs
+            .filter(|(job, _)| !failed_jobs.contains(*job))
+            .flat_map(|(_, blobs)| blobs)
+            .collect();
         self.machines.iter().all(|machine| {
             let image = &machine.disk.image;
             machine
@@ -32,9 +48,7 @@ impl Simulation {
                 .as_ref()
                 .is_some_and(|party| party.get_statistics().is_ready)
                 && image.condition == DiskCondition::Intact
-                && self
-                    .observer
-                    .released_blobs
+                && required_blobs
                     .iter()
                     .all(|name| image.blobs.contains_key(name))
         })
@@ -94,6 +108,13 @@ impl Simulation {
                     names().all(|name| machine.disk.written_blobs.contains(&name))
                 });
                 let durable_count = holders.count();
+                if !self.observer.ended_jobs.contains(&job) {
+                    self.observer
+                        .required_blobs
+                        .entry(job.clone())
+                        .or_default()
+                        .extend(names());
+                }
                 self.clients.record_event(EventKind::InputInspected {
                     job,
                     bank,
@@ -115,9 +136,12 @@ impl Simulation {
                     .iter()
                     .flatten()
                     .flat_map(|record| record.bundle.iter_content());
-                let blobs = &mut self.observer.released_blobs;
-                blobs.extend(inputs.map(|blob| BlobName::Content(blob.digest)));
+                let mut blobs: BTreeSet<_> =
+                    inputs.map(|blob| BlobName::Content(blob.digest)).collect();
                 blobs.insert(BlobName::Checkpoint(share.plan.compute_digest()));
+                let job = share.plan.job.get_id().to_string();
+                self.observer.ended_jobs.insert(job.clone());
+                self.observer.required_blobs.insert(job, blobs);
             }
             _ => {}
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::{Action, Delivery, Task};
+use quorate_protocol::action::{Action, Delivery, TaskOutput};
 use quorate_protocol::directory::Request;
 use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::Message;
@@ -19,14 +19,15 @@ use crate::event::{Event, START_TIMESTAMP};
 use crate::network::{Endpoint, Signal};
 use crate::simulation::Simulation;
 
+const MAX_TASK_TIME: Duration = Duration::from_millis(4);
+
 /// An input of the state machine.
 pub enum ProcessEvent {
     Tick,
     Network(Endpoint, Signal),
     Written(WriteId, Result<(), WriteError>),
     Read(BlobName, Option<Bytes>),
-    /// The task runs when this event is handled.
-    Computed(Task),
+    Computed(TaskOutput),
 }
 
 /// The machine of one party. The counts are those of active faults.
@@ -123,7 +124,7 @@ impl Simulation {
                 }
                 party.handle_read(now, name, data);
             }
-            ProcessEvent::Computed(task) => party.handle_computed(now, (task.run)()),
+            ProcessEvent::Computed(output) => party.handle_computed(now, output),
         }
         while let Some(action) = self.machines[id.to_index()]
             .party
@@ -201,7 +202,9 @@ impl Simulation {
             Action::ReadBlob(name) => self.access_disk(party, DiskOperation::ReadBlob(name)),
             Action::DeleteBlob(name) => self.access_disk(party, DiskOperation::DeleteBlob(name)),
             Action::MarkDiskIntact => self.access_disk(party, DiskOperation::MarkIntact),
-            Action::Compute(task) => self.schedule_completion(party, ProcessEvent::Computed(task)),
+            Action::Compute(task) => {
+                self.schedule_completion(party, ProcessEvent::Computed((task.run)()))
+            }
         }
     }
 
@@ -213,9 +216,11 @@ impl Simulation {
     }
 
     fn schedule_completion(&mut self, party: PartyId, event: ProcessEvent) {
-        let delay = self
-            .random
-            .random_range(Duration::ZERO..self.config.max_task_time);
+        let max_delay = match event {
+            ProcessEvent::Computed(TaskOutput::Engine(_)) => self.config.max_evaluation_time,
+            _ => MAX_TASK_TIME,
+        };
+        let delay = self.random.random_range(Duration::ZERO..max_delay);
         let incarnation = self.machines[party.to_index()].incarnation;
         self.queue
             .schedule_after(delay, Event::Process(party, incarnation, event));

@@ -176,6 +176,7 @@ fn generate_config(
     let (min_ms, max_ms) = choose_item(random, &[(1, 30), (20, 150), (20, 150), (60, 120)]);
     config.latency = Duration::from_millis(min_ms)..=Duration::from_millis(max_ms);
     config.link_bandwidth_mbit = choose_item(random, &[5, 100]);
+    config.max_evaluation_time = Duration::from_millis(choose_item(random, &[4, 4, 100]));
     config.duplicate_probability = choose_item(random, &[0.0, 0.0, 0.02]);
     config.max_clock_skew = Duration::from_millis(choose_item(random, &[10, 10, 300, 3000]));
     config.directory.key_rotation_period =
@@ -206,7 +207,7 @@ fn generate_job(
         return job;
     }
     job.delay = draw_duration(random, 2000);
-    job.deadline = Duration::from_secs(choose_item(random, &[3, 5, 12]));
+    job.deadline = Duration::from_secs(choose_item(random, &[3, 3, 5, 12]));
     job.creator_lifetime = random.random_bool(0.2).then(|| draw_duration(random, 1500));
     let mut submissions = Vec::new();
     for submission in job.submissions {

@@ -59,8 +59,9 @@ impl ScheduleBuilder<'_> {
         } = self.parameters;
         let kinds: Vec<_> = OUTAGES.into_iter().chain(OTHER_FAULTS).collect();
         let mut faults = Vec::new();
-        for _ in 0..self.random.random_range(0..8) {
-            let count = match self.random.random_range(0..6) {
+        let max_fault_count = if self.random.random_bool(0.5) { 8 } else { 40 };
+        for _ in 0..self.random.random_range(0..max_fault_count) {
+            let count = match self.random.random_range(0..max_fault_count / 2 + 2) {
                 0 => party_count,
                 1 | 2 => self.random.random_range(1..party_count),
                 _ => 1,
@@ -78,7 +79,7 @@ impl ScheduleBuilder<'_> {
             let is_rollback_safe = party_count + index <= 4 * threshold;
             let mut kinds = FaultKind::DAMAGING.to_vec();
             kinds.retain(|&kind| is_rollback_safe || kind != RestoredMachine);
-            for _ in 0..self.random.random_range(1..=2) {
+            for _ in 0..self.random.random_range(1..=max_fault_count / 4) {
                 faults.push(self.draw_fault(&kinds, PartySet::from_iter([party])));
             }
         }
@@ -105,11 +106,7 @@ impl ScheduleBuilder<'_> {
 
     fn draw_fault(&mut self, kinds: &[FaultKind], parties: PartySet) -> ScheduledFault {
         let start = self.random.random_range(self.period.clone());
-        let max_duration_ms = if self.random.random_bool(0.5) {
-            500
-        } else {
-            6000
-        };
+        let max_duration_ms = [50, 500, 500, 6000][self.random.random_range(0..4)];
         let duration = Duration::from_millis(self.random.random_range(1..max_duration_ms));
         let kind = kinds[self.random.random_range(0..kinds.len())];
         ScheduledFault {

@@ -106,13 +106,10 @@ impl Simulation {
         )
     }
 
-    /// Returns the history so far.
-    pub fn get_history(&self) -> History {
-        History {
-            parameters: self.config.parameters,
-            recovery_time: RECOVERY_TIME,
-            events: self.clients.copy_events(),
-        }
+    /// Returns the number of events so far for which `is_match` holds.
+    pub fn count_events(&self, is_match: impl Fn(&EventKind) -> bool) -> usize {
+        self.clients
+            .read_events(|events| events.iter().filter(|event| is_match(&event.kind)).count())
     }
 
     /// Starts the clients of a job.
@@ -165,7 +162,11 @@ impl Simulation {
                 self.run_until("the results are fetched again", RESUME_TIMEOUT, is_idle)
             });
         self.clients.record_event(EventKind::RunEnded);
-        let history = self.get_history();
+        let history = History {
+            parameters: self.config.parameters,
+            recovery_time: RECOVERY_TIME,
+            events: self.clients.read_events(<[_]>::to_vec),
+        };
         match check_history(&history, &self.oracle) {
             violations if violations.is_empty() => completion.map(|()| history),
             violations => Err(RunError::Violations(violations)),

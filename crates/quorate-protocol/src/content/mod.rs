@@ -23,13 +23,15 @@ use crate::action::{self, Action};
 use crate::context::Context;
 use crate::directory;
 use crate::ids::{Digest, PartyId};
-use crate::storage::{BlobName, StoredState, WriteError, WriteId};
+use crate::storage::{BlobName, DiskCondition, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
 
 /// One stored blob is read per interval, so that corruption is found before the blob is needed.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 /// The delay before a blob whose write failed is fetched again.
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// For this long after a start with a damaged disk, missing blobs were lost and are not in flight.
+const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 
 /// The name and size of a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +89,8 @@ pub struct Content {
     fetcher: Fetcher,
     scrub_position: Digest,
     next_scrub_at: Timestamp,
+    /// Repairs that are due before this time start at once.
+    recovery_ends_at: Timestamp,
     events: VecDeque<Event>,
 }
 
@@ -110,6 +114,10 @@ impl Content {
             fetcher: Fetcher::default(),
             scrub_position: Digest::default(),
             next_scrub_at: now + SCRUB_INTERVAL,
+            recovery_ends_at: match stored.condition {
+                DiskCondition::Intact => now,
+                DiskCondition::Damaged => now + RECOVERY_DURATION,
+            },
             events: VecDeque::new(),
         }
     }
@@ -164,7 +172,13 @@ impl Content {
         entry.size_bytes = id.size_bytes;
         entry.reference_count += 1;
         if !entry.is_durable && entry.unwritten_data.is_none() {
-            self.fetcher.add_blob(id, Urgency::Repair, repair_at);
+            let is_lost = repair_at < self.recovery_ends_at;
+            let not_before = if is_lost {
+                Timestamp::default()
+            } else {
+                repair_at
+            };
+            self.fetcher.add_blob(id, Urgency::Repair, not_before);
         }
     }
 
