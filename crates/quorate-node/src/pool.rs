@@ -1,6 +1,6 @@
 //! A thread pool that runs the task with the lowest priority value first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -10,20 +10,24 @@ type Task = Box<dyn FnOnce() + Send>;
 
 /// Runs tasks in order of priority, and in order of submission within one priority.
 ///
+/// A task wakes the idle thread with the lowest index. A light load therefore stays on a few
+/// threads, whose caches and allocator heaps are warm (`journal/cpu.md`).
+///
 /// Dropping the pool discards the queued tasks and does not wait for the running ones.
 pub(crate) struct PriorityPool {
     shared: Arc<Shared>,
 }
 
-#[derive(Default)]
 struct Shared {
     queue: Mutex<Queue>,
-    queue_changed: Condvar,
+    /// One for each thread.
+    wakers: Vec<Condvar>,
 }
 
 #[derive(Default)]
 struct Queue {
     tasks: BTreeMap<(u64, u64), Task>,
+    idle_threads: BTreeSet<usize>,
     submitted_count: u64,
     is_closed: bool,
 }
@@ -31,15 +35,19 @@ struct Queue {
 impl PriorityPool {
     /// Starts `thread_count` threads called `name`.
     pub(crate) fn new(name: &str, thread_count: usize) -> io::Result<Self> {
+        let wakers = (0..thread_count).map(|_| Condvar::new()).collect();
         let pool = Self {
-            shared: Arc::default(),
+            shared: Arc::new(Shared {
+                queue: Mutex::default(),
+                wakers,
+            }),
         };
-        for _ in 0..thread_count {
+        for thread_index in 0..thread_count {
             let shared = Arc::clone(&pool.shared);
             std::thread::Builder::new()
                 .name(name.to_owned())
                 .spawn(move || {
-                    while let Some(task) = shared.take_task() {
+                    while let Some(task) = shared.take_task(thread_index) {
                         task();
                     }
                 })?;
@@ -53,19 +61,23 @@ impl PriorityPool {
         queue.submitted_count += 1;
         let key = (priority, queue.submitted_count);
         queue.tasks.insert(key, Box::new(task));
+        let idle_thread = queue.idle_threads.pop_first();
         drop(queue);
-        self.shared.queue_changed.notify_one();
+        if let Some(thread_index) = idle_thread {
+            self.shared.wakers[thread_index].notify_one();
+        }
     }
 }
 
 impl Shared {
-    fn take_task(&self) -> Option<Task> {
+    fn take_task(&self, thread_index: usize) -> Option<Task> {
         let mut queue = self.queue.lock();
         while !queue.is_closed {
             if let Some((_, task)) = queue.tasks.pop_first() {
                 return Some(task);
             }
-            self.queue_changed.wait(&mut queue);
+            queue.idle_threads.insert(thread_index);
+            self.wakers[thread_index].wait(&mut queue);
         }
         None
     }
@@ -74,7 +86,9 @@ impl Shared {
 impl Drop for PriorityPool {
     fn drop(&mut self) {
         self.shared.queue.lock().is_closed = true;
-        self.shared.queue_changed.notify_all();
+        for waker in &self.shared.wakers {
+            waker.notify_one();
+        }
     }
 }
 

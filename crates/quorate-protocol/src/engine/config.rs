@@ -1,4 +1,4 @@
-//! Settings of the engine. Parties may use different values; none affects safety.
+//! Settings of the engine. None affects safety.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,10 @@ pub struct EngineConfig {
     /// A layer takes the two-hop coded form if that saves more than this many sent bytes,
     /// counted once for each running job.
     pub coding_threshold_bytes: usize,
+    /// How much later each layer ranks than the one before it. With zero, jobs run strictly in the
+    /// order in which they became due, which lowers the median job time of a burst and raises its
+    /// p99 (`journal/scheduling.md`). All parties should use the same value.
+    pub layer_rank_ms: u16,
 }
 
 impl Default for EngineConfig {
@@ -29,6 +33,7 @@ impl Default for EngineConfig {
             buffer_budget_bytes: 1024 * MIB,
             catch_up_window_bytes: 16 * MIB,
             coding_threshold_bytes: 2 * MIB,
+            layer_rank_ms: 200,
         }
     }
 }

@@ -49,8 +49,8 @@ use crate::time::Timestamp;
 pub struct Engine {
     shared: Shared,
     jobs: BTreeMap<Digest, Job>,
-    /// The jobs that are not idle, by rank.
-    active_jobs: BTreeSet<(u64, Digest)>,
+    /// The jobs that are not idle.
+    active_jobs: BTreeSet<Digest>,
     /// The snapshots found at start whose jobs have not been assigned yet.
     stored_jobs: BTreeMap<Digest, Option<Summary>>,
     early_messages: EarlyMessages,
@@ -132,7 +132,7 @@ impl Engine {
     pub fn remove_job(&mut self, context: &mut Context, plan: Digest) {
         if let Some(mut job) = self.jobs.remove(&plan) {
             job.stop_run(context, &mut self.shared);
-            self.active_jobs.remove(&(job.get_rank(), plan));
+            self.active_jobs.remove(&plan);
         }
         self.stored_jobs.remove(&plan);
         context
@@ -175,7 +175,7 @@ impl Engine {
         let running_jobs = self
             .active_jobs
             .iter()
-            .filter(|(_, plan)| self.jobs[plan].is_running());
+            .filter(|plan| self.jobs[plan].is_running());
         EngineStatistics {
             running_job_count: running_jobs.count(),
             ..self.shared.statistics.clone()
@@ -216,7 +216,7 @@ impl Engine {
         id: WriteId,
         outcome: &Result<(), WriteError>,
     ) -> bool {
-        let mut plans = self.active_jobs.iter().map(|&(_, plan)| plan);
+        let mut plans = self.active_jobs.iter().copied();
         let Some(plan) = plans.find(|plan| self.jobs[plan].is_writing(id)) else {
             return false;
         };
@@ -314,14 +314,17 @@ impl Engine {
         change(job, context, &mut self.shared);
         job.advance(context, &mut self.shared);
         if !job.is_idle(context) {
-            self.active_jobs.insert((job.get_rank(), plan));
+            self.active_jobs.insert(plan);
         }
         if job.get_memory_demand_bytes(context) != memory_demand_bytes {
             self.update_admission(context);
         }
     }
 
+    /// Returns the jobs that are not idle, by rank.
     fn get_active_plans(&self) -> Vec<Digest> {
-        self.active_jobs.iter().map(|&(_, plan)| plan).collect()
+        let mut plans: Vec<_> = self.active_jobs.iter().copied().collect();
+        plans.sort_by_cached_key(|plan| self.jobs[plan].get_rank());
+        plans
     }
 }

@@ -24,7 +24,7 @@ impl Engine {
         let healthy_parties = self.shared.health.get_healthy_parties(context);
         let mut is_first = true;
         self.shared.statistics.buffered_bytes = 0;
-        for (_, plan) in &self.active_jobs {
+        for plan in &self.get_active_plans() {
             let Some(job) = self.jobs.get_mut(plan) else {
                 continue;
             };
@@ -35,7 +35,7 @@ impl Engine {
         self.update_admission(context);
         self.announce_progress(context);
         self.active_jobs
-            .retain(|(_, plan)| !self.jobs[plan].is_idle(context));
+            .retain(|plan| !self.jobs[plan].is_idle(context));
     }
 
     /// Admits jobs in rank order while they fit the memory budget. The first job is admitted at
@@ -45,7 +45,7 @@ impl Engine {
         let budget_bytes = self.shared.config.memory_budget_bytes;
         let mut total_bytes = 0;
         let mut running_count = 0;
-        for (_, plan) in &self.active_jobs {
+        for plan in &self.get_active_plans() {
             let Some(job) = self.jobs.get_mut(plan) else {
                 continue;
             };

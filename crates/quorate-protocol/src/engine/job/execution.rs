@@ -24,6 +24,7 @@ pub struct Execution {
     base: Arc<Snapshot>,
     stage: Option<Arc<Stage>>,
     memory_bytes: usize,
+    stage_size_bytes: usize,
     phase: Phase,
 }
 
@@ -51,12 +52,18 @@ impl Execution {
             base,
             stage: None,
             memory_bytes: 0,
+            stage_size_bytes: 0,
             phase: Phase::Idle,
         }
     }
 
     pub fn get_base_layer(&self) -> u32 {
         self.base.mark.layer
+    }
+
+    /// Returns the size of all values of the stage, or zero until the stage is built.
+    pub fn get_stage_size_bytes(&self) -> usize {
+        self.stage_size_bytes
     }
 
     /// Returns whether the evaluator of the stage exists or is being created.
@@ -73,6 +80,9 @@ impl Execution {
 
     fn set_stage(&mut self, stage: Arc<Stage>) {
         self.memory_bytes = stage.estimate_memory_bytes();
+        self.stage_size_bytes = (0..stage.get_round_count())
+            .map(|round| stage.get_round_size_bytes(round))
+            .sum();
         self.stage = Some(stage);
         self.phase = Phase::Idle;
     }

@@ -341,7 +341,7 @@ impl Job {
         };
         let delivery = Delivery::Bulk {
             class: TrafficClass::Live,
-            priority: self.get_rank(),
+            priority: self.get_layer_rank(header.layer),
             tag: Some(tag),
         };
         self.send_body(

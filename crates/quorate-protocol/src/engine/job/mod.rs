@@ -33,6 +33,9 @@ use crate::ids::{PartyId, PartySet};
 /// A job fails after this many attempts have found corrupted data.
 pub const MAX_ATTEMPT_COUNT: u32 = 8;
 
+/// In the job order, a stage of this size counts as much as one layer.
+const RANK_BYTES_PER_LAYER: u64 = 1 << 20;
+
 /// The state of one job.
 pub struct Job {
     pub assignment: Assignment,
@@ -40,6 +43,7 @@ pub struct Job {
     pub is_admitted: bool,
     /// The progress that the peers were last told.
     pub announced: Option<Progress>,
+    layer_rank_us: u64,
     attempt: u32,
     /// The volatile state of `attempt`, until the job has a result or has failed.
     run: Option<Box<Run>>,
@@ -64,6 +68,7 @@ impl Job {
         let mut job = Self {
             is_admitted: false,
             announced: None,
+            layer_rank_us: u64::from(shared.config.layer_rank_ms) * 1000,
             attempt: 0,
             run: None,
             failure: None,
@@ -76,9 +81,26 @@ impl Job {
         job
     }
 
-    /// Returns the position of the job in the order that all parties share.
+    /// Returns the position of the job's current stage in the order that all parties share.
     pub fn get_rank(&self) -> u64 {
-        self.assignment.due_at.0
+        self.get_layer_rank(
+            self.run
+                .as_ref()
+                .map_or(0, |run| run.execution.get_base_layer()),
+        )
+    }
+
+    /// Returns the virtual deadline of `layer`, in microseconds. Jobs that are due together advance
+    /// together, which keeps the links busy until the last of them ends. A large stage yields to
+    /// smaller ones, but only to those that are due a bounded time after it.
+    fn get_layer_rank(&self, layer: u32) -> u64 {
+        let stage_bytes = self
+            .run
+            .as_ref()
+            .map_or(0, |run| run.execution.get_stage_size_bytes());
+        let offset_us = u64::from(layer) * self.layer_rank_us
+            + (stage_bytes as u64 * self.layer_rank_us / RANK_BYTES_PER_LAYER);
+        self.assignment.due_at.0.saturating_add(offset_us)
     }
 
     /// Returns what the peers are told about this job.
