@@ -23,7 +23,7 @@ pub struct Client<E> {
 }
 
 impl<E: Environment> Client<E> {
-    /// Creates the client of the member that `identity` belongs to. Only banks use `policy`.
+    /// Creates the client of the member that `identity` belongs to.
     pub fn new(
         environment: E,
         roster: Arc<Roster>,

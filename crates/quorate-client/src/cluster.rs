@@ -1,5 +1,6 @@
 //! The health of the cluster as one client sees it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_protocol::directory::{PartyStatus, RequestBody, ResponseBody};
@@ -37,12 +38,17 @@ pub struct PartyHealth {
     pub is_responsive: bool,
     /// Whether it has recovered its state and keys, and is in contact with a quorum.
     pub is_ready: bool,
-    /// Whether 2t+1 other parties are ready and hold every input.
+    /// Whether 2t+1 other parties are ready, hold every input and reach each other without it.
     pub is_safe_to_stop: bool,
+    /// The number of such other parties minus 2t+1.
+    pub slack_after_stop: isize,
     /// The time from the request to its answer, including any connection set-up.
     pub response_time_milliseconds: Option<u64>,
     /// The banks whose parties it hears from.
     pub responsive_peers: Vec<String>,
+    /// The round-trip time of its direct link to each party, in roster order. It is `None` for the
+    /// party itself, and for a link that is down or not yet measured.
+    pub round_trip_times_microseconds: Vec<Option<u64>>,
     /// Its latest key epoch.
     pub key_epoch: Option<u64>,
     /// The number of jobs that are collecting inputs or running.
@@ -79,11 +85,20 @@ impl<E: Environment> Client<E> {
             .filter(|(_, (status, _))| self.is_party_ready(status));
         let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
         let complete = ready.filter(|(_, (status, _))| status.missing_blob_count == 0);
-        let complete_parties: PartySet = complete.map(|(party, _)| *party).collect();
+        let complete_links: BTreeMap<PartyId, PartySet> = complete
+            .map(|(party, (status, _))| (*party, status.links.direct_peers))
+            .collect();
         let quorum_size = self.get_quorum_size();
         let build_health = |party: PartyId| {
             let answer = answers.iter().find(|(other, _)| *other == party);
-            let (status, response_time) = answer.map(|(_, answer)| *answer).unzip();
+            let (status, response_time) = answer.map(|(_, (status, time))| (status, *time)).unzip();
+            let slack_after_stop =
+                count_connected_parties(&complete_links, party) as isize - quorum_size as isize;
+            let get_round_trip_time = |peer: PartyId| {
+                let links = &status?.links;
+                let time = (*links.round_trip_times.get(peer.to_index())?)?;
+                (links.direct_peers.contains(peer)).then_some(time.as_micros() as u64)
+            };
             let peers = status
                 .map(|status| status.responsive_peers)
                 .unwrap_or_default();
@@ -91,9 +106,11 @@ impl<E: Environment> Client<E> {
                 name: get_member_name(&self.roster, party.into()),
                 is_responsive: status.is_some(),
                 is_ready: ready_parties.contains(party),
-                is_safe_to_stop: complete_parties.without(party).len() >= quorum_size,
+                is_safe_to_stop: slack_after_stop >= 0,
+                slack_after_stop,
                 response_time_milliseconds: response_time.map(|time| time.as_millis() as u64),
                 responsive_peers: get_bank_names(&self.roster, peers.iter().map(PartyId::to_index)),
+                round_trip_times_microseconds: parties.iter().map(get_round_trip_time).collect(),
                 key_epoch: status.and_then(|status| status.key_epoch),
                 active_job_count: status.map(|status| status.active_job_count),
                 missing_blob_count: status.map(|status| status.missing_blob_count),
@@ -139,5 +156,47 @@ impl<E: Environment> Client<E> {
 
     fn is_party_ready(&self, status: &PartyStatus) -> bool {
         status.is_ready && status.responsive_peers.len() + 1 >= self.get_quorum_size()
+    }
+}
+
+/// Returns the size of the largest set of parties in `links`, apart from `excluded`, that two-way
+/// links connect. `links` holds the peers that each party hears directly.
+fn count_connected_parties(links: &BTreeMap<PartyId, PartySet>, excluded: PartyId) -> usize {
+    let mut unvisited = links
+        .keys()
+        .copied()
+        .collect::<PartySet>()
+        .without(excluded);
+    let mut largest_count = 0;
+    while let Some(first) = unvisited.iter().next() {
+        let previous_count = unvisited.len();
+        unvisited = unvisited.without(first);
+        let mut stack = vec![first];
+        while let Some(party) = stack.pop() {
+            let heard_peers = (links[&party] & unvisited).iter();
+            for peer in heard_peers.filter(|peer| links[peer].contains(party)) {
+                unvisited = unvisited.without(peer);
+                stack.push(peer);
+            }
+        }
+        largest_count = largest_count.max(previous_count - unvisited.len());
+    }
+    largest_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stopping_a_relay_splits_a_chain_of_links() {
+        let parties = PartySet::with_all(5);
+        let find_neighbors = |party: PartyId| {
+            let neighbors = parties.iter().filter(|peer| peer.0.abs_diff(party.0) == 1);
+            (party, neighbors.collect())
+        };
+        let links = parties.iter().map(find_neighbors).collect();
+        let counts = (parties.iter()).map(|party| count_connected_parties(&links, party));
+        assert_eq!(counts.collect::<Vec<_>>(), [4, 3, 2, 3, 4]);
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quorate_circuit::Program;
 use quorate_files::CounterpartyList;
 use quorate_protocol::content::ContentId;
+use quorate_protocol::directory::limits::MAX_DURATION;
 use quorate_protocol::directory::{
     Definition, JobId, JobInstance, Recipient, Refusal, RequestBody, ResponseBody, Series,
     Specification,
@@ -21,9 +22,12 @@ use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
 use crate::job::Job;
+use crate::policy::Policy;
 use crate::report;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
+const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
+const DEFAULT_INPUT_AGE_PERIOD_COUNT: u32 = 3;
 
 /// The parameters of a new job.
 #[derive(Clone, Debug)]
@@ -38,8 +42,9 @@ pub struct JobParameters {
     pub recipients: Vec<String>,
     /// The time from the opening of the job to its deadline.
     pub deadline: Duration,
-    /// The job fails with fewer inputs. Any value up to t+2 means t+2.
-    pub min_bank_count: usize,
+    /// The job fails with fewer inputs. Any value up to t+2 means t+2. The default is all banks for
+    /// a series, and the creator's [`crate::Policy::min_bank_count`] for a single job.
+    pub min_bank_count: Option<usize>,
     /// The ISO 4217 code of all amounts.
     pub currency: Option<String>,
     /// The time that the amounts refer to.
@@ -57,11 +62,23 @@ impl JobParameters {
             counterparties: None,
             recipients: Vec::new(),
             deadline: DEFAULT_DEADLINE,
-            min_bank_count: 0,
+            min_bank_count: None,
             currency: None,
             as_of: None,
             series: None,
         }
+    }
+
+    /// Makes the job recur, and shortens its deadline to `period` if it is longer. The default
+    /// `max_input_age` is a day or three periods, whichever is longer.
+    pub fn set_period(&mut self, period: Duration, max_input_age: Option<Duration>) {
+        let default_age = (period.saturating_mul(DEFAULT_INPUT_AGE_PERIOD_COUNT))
+            .clamp(DEFAULT_INPUT_AGE, MAX_DURATION);
+        self.deadline = self.deadline.min(period);
+        self.series = Some(Series {
+            period,
+            max_input_age: max_input_age.unwrap_or(default_age),
+        });
     }
 
     /// Returns the validated specification, its program, and the blobs that it names.
@@ -69,6 +86,7 @@ impl JobParameters {
         mut self,
         roster: &Roster,
         creator: MemberId,
+        policy: &Policy,
     ) -> Result<(Specification, Program, Vec<Bytes>), ClientError> {
         let find_member = |name: &String| {
             (roster.find_by_name(name)).ok_or_else(|| ClientError::UnknownRecipient(name.clone()))
@@ -91,6 +109,11 @@ impl JobParameters {
         let list = self
             .counterparties
             .map(|list| Bytes::from(encode_value(&list)));
+        // Consecutive reports over different sets of banks differ by the amounts of those banks.
+        let default_bank_count = match self.series {
+            Some(_) => roster.get_parties().len(),
+            None => policy.get_min_bank_count(roster),
+        };
         let specification = Specification {
             id: self.id,
             program: ContentId::from_bytes(&program),
@@ -99,6 +122,7 @@ impl JobParameters {
             deadline: self.deadline,
             min_bank_count: self
                 .min_bank_count
+                .unwrap_or(default_bank_count)
                 .max(roster.get_parameters().threshold + 2),
             currency: self.currency,
             as_of: self.as_of,
@@ -125,7 +149,8 @@ impl<E: Environment> Client<E> {
             return Err(Refusal::BankAsCreator.into());
         }
         let (owned, roster, creator) = (parameters.clone(), self.roster.clone(), self.member);
-        let build = move || owned.build_specification(&roster, creator);
+        let policy = self.policy.clone();
+        let build = move || owned.build_specification(&roster, creator, &policy);
         let (specification, program, blobs) = self.environment.run_blocking(build).await?;
         self.await_completion(
             "storing the job's content",

@@ -27,7 +27,7 @@ pub use environment::{Channel, ChannelEvent, Environment};
 pub use error::ClientError;
 pub use job::Job;
 pub use network::{ClientConfig, NetworkChannel, NetworkClient, NetworkEnvironment};
-pub use policy::{Policy, PolicyViolation};
+pub use policy::{FloorRule, Policy, PolicyViolation};
 pub use quorate_protocol::directory::{InputReceipt, JobId, JobState, ResultCertificate, Series};
 pub use report::ReportOptions;
 pub use result::JobResult;

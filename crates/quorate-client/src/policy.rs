@@ -10,6 +10,9 @@ use crate::job::Job;
 const RISK_DESK_NAME: &str = "risk-desk";
 
 /// The `[policy]` table of a bank's `client.toml`. It is checked before any input leaves the bank.
+///
+/// The defaults accept no two reports whose difference isolates one bank's amounts
+/// (`journal/disclosure-defaults.md`).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
@@ -21,8 +24,14 @@ pub struct Policy {
     pub max_top_count: usize,
     /// Whether a report may release the totals of all counterparties, beyond `max_top_count`.
     pub allow_all_totals: bool,
-    /// A job must fail with fewer banks than this. Every job fails with fewer than t+2.
-    pub min_bank_count: usize,
+    /// Whether a counterparty list may have groups. Its author can use them to choose the
+    /// counterparties that reach the top.
+    pub allow_groups: bool,
+    /// Whether a report floors each bank's net amounts at zero.
+    pub floor: FloorRule,
+    /// A job must fail with fewer banks than this; `None` means all banks. For a creator, it is
+    /// the default of its single jobs. Every job fails with fewer than t+2.
+    pub min_bank_count: Option<usize>,
     /// The longest time for which a series may carry the bank's input forward.
     pub max_input_age_seconds: Option<u64>,
     /// The currencies that a job may name. If empty, any currency and none are accepted.
@@ -36,11 +45,25 @@ impl Default for Policy {
             recipients: vec![RISK_DESK_NAME.to_owned()],
             max_top_count: 1000,
             allow_all_totals: false,
-            min_bank_count: 0,
+            allow_groups: false,
+            floor: FloorRule::Never,
+            min_bank_count: None,
             max_input_age_seconds: None,
             currencies: Vec::new(),
         }
     }
+}
+
+/// The values of [`Policy::floor`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FloorRule {
+    /// Reports add up signed amounts.
+    Never,
+    /// Reports floor the amounts.
+    Always,
+    /// Both kinds are accepted. Their difference is the sum of the negative amounts.
+    Any,
 }
 
 /// The rule of a [`Policy`] that a job breaks.
@@ -60,6 +83,15 @@ pub enum PolicyViolation {
         "it asks for more rows than `max_top_count` and so for all totals, and `allow_all_totals` is false"
     )]
     AllTotals,
+    /// See [`Policy::allow_groups`].
+    #[error("its counterparty list has a group_id column, and `allow_groups` is false")]
+    Groups,
+    /// See [`Policy::floor`].
+    #[error("it floors net amounts at zero, and `floor` is \"never\"")]
+    Floored,
+    /// See [`Policy::floor`].
+    #[error("it does not floor net amounts at zero, and `floor` is \"always\"")]
+    NotFloored,
     /// See [`Policy::min_bank_count`].
     #[error("it runs with {0} banks, and `min_bank_count` is {1}")]
     BankCount(usize, usize),
@@ -72,6 +104,21 @@ pub enum PolicyViolation {
 }
 
 impl Policy {
+    /// Returns the policy of a local test cluster, which also accepts absent banks, groups and
+    /// floored amounts.
+    pub fn new_for_local_cluster() -> Self {
+        Self {
+            allow_groups: true,
+            floor: FloorRule::Any,
+            min_bank_count: Some(0),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn get_min_bank_count(&self, roster: &Roster) -> usize {
+        self.min_bank_count.unwrap_or(roster.get_parties().len())
+    }
+
     /// Returns the first rule that `job` breaks.
     pub fn check_job(&self, roster: &Roster, job: &Job) -> Result<(), PolicyViolation> {
         let specification = job.instance.get_specification();
@@ -87,8 +134,9 @@ impl Policy {
         let bank_count = specification
             .min_bank_count
             .max(roster.get_parameters().threshold + 2);
-        if bank_count < self.min_bank_count {
-            return Err(PolicyViolation::BankCount(bank_count, self.min_bank_count));
+        let min_bank_count = self.get_min_bank_count(roster);
+        if bank_count < min_bank_count {
+            return Err(PolicyViolation::BankCount(bank_count, min_bank_count));
         }
         if let (Some(series), Some(limit)) = (specification.series, self.max_input_age_seconds)
             && series.max_input_age.as_secs() > limit
@@ -102,11 +150,25 @@ impl Policy {
         if !self.currencies.is_empty() && !specification.currency.as_ref().is_some_and(is_listed) {
             return Err(PolicyViolation::Currency);
         }
+        if !self.allow_groups
+            && job
+                .counterparties
+                .as_ref()
+                .is_some_and(|list| list.has_groups())
+        {
+            return Err(PolicyViolation::Groups);
+        }
         self.check_program(&job.program)
     }
 
     fn check_program(&self, program: &Program) -> Result<(), PolicyViolation> {
         match program {
+            Program::Report(report) if report.is_floored && self.floor == FloorRule::Never => {
+                Err(PolicyViolation::Floored)
+            }
+            Program::Report(report) if !report.is_floored && self.floor == FloorRule::Always => {
+                Err(PolicyViolation::NotFloored)
+            }
             Program::Report(report) if report.top_count <= self.max_top_count => Ok(()),
             Program::Report(report) if report.has_all_rows() => self
                 .allow_all_totals

@@ -161,8 +161,7 @@ pub(crate) fn assign_view(parameters: &mut ReportParameters, is_bank: bool) -> u
 }
 
 fn find_groups(list: &CounterpartyList) -> Option<Groups> {
-    let mut counterparties = list.get_counterparties().iter();
-    (counterparties.any(|counterparty| counterparty.group_id.is_some())).then(|| list.get_groups())
+    list.has_groups().then(|| list.get_groups())
 }
 
 /// Returns the ID of each group, with the name of its first counterparty.

@@ -97,6 +97,11 @@ impl CounterpartyList {
         &self.0
     }
 
+    /// Returns whether any counterparty has a `group_id`.
+    pub fn has_groups(&self) -> bool {
+        (self.0.iter()).any(|counterparty| counterparty.group_id.is_some())
+    }
+
     /// Assigns each counterparty to the group of its `group_id`, or of its own ID if it has none.
     pub fn get_groups(&self) -> Groups {
         let mut ids = Vec::new();
@@ -116,11 +121,7 @@ impl CounterpartyList {
 
     /// Writes the list as CSV, with text that a spreadsheet would evaluate escaped.
     pub fn to_csv(&self) -> String {
-        let has_groups = self
-            .0
-            .iter()
-            .any(|counterparty| counterparty.group_id.is_some());
-        let column_count = if has_groups { 3 } else { 2 };
+        let column_count = if self.has_groups() { 3 } else { 2 };
         let rows = self.0.iter().map(|Counterparty { id, name, group_id }| {
             let cells = [id, name, group_id.as_deref().unwrap_or_default()];
             cells.into_iter().take(column_count).map(escape_formula)

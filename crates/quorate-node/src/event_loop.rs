@@ -23,6 +23,7 @@ const FREEZE_THRESHOLD: Duration = Duration::from_millis(250);
 /// After a freeze, the I/O threads get this long to deliver what waits in the sockets, so that the
 /// next tick does not take the peers for silent.
 const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);
+const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The party and everything that performs its actions.
 pub(crate) struct EventLoop {
@@ -41,8 +42,14 @@ impl EventLoop {
     /// Runs until [`Event::Shutdown`].
     pub(crate) fn run_until_shutdown(&mut self) -> ControlFlow<()> {
         self.perform_actions();
+        let mut next_measurement_at = Instant::now();
         loop {
             let tick_at = Instant::now() + TICK_INTERVAL;
+            if tick_at >= next_measurement_at {
+                next_measurement_at = tick_at + LINK_MEASUREMENT_INTERVAL;
+                self.party
+                    .set_round_trip_times(self.endpoint.get_round_trip_times());
+            }
             self.handle_events_until(tick_at)?;
             if tick_at.elapsed() > FREEZE_THRESHOLD {
                 tracing::info!(

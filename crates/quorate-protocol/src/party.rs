@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -133,6 +134,7 @@ impl Party {
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.router.advance_time(now);
         let changes = self.router.update_routes(now);
+        self.directory.links.direct_peers = self.router.get_heard_parties(now);
         for peer in self.router.poll_heartbeat_receivers(now).iter() {
             self.send_heartbeat(now, peer);
         }
@@ -146,6 +148,11 @@ impl Party {
             directory.handle_tick(context, engine);
             engine.handle_tick(context);
         });
+    }
+
+    /// Sets the round-trip time to each party, which the party reports to clients.
+    pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
+        self.directory.links.round_trip_times = round_trip_times;
     }
 
     /// Applies the outcome of a write.

@@ -198,7 +198,8 @@ impl Router {
         changes
     }
 
-    fn get_heard_parties(&self, now: Timestamp) -> PartySet {
+    /// Returns the peers whose messages arrive without a relay.
+    pub fn get_heard_parties(&self, now: Timestamp) -> PartySet {
         let is_heard = |party: &PartyId| {
             self.peers[party.to_index()]
                 .last_message_at

@@ -263,7 +263,7 @@ impl Workload {
             environment,
             Arc::clone(&self.roster),
             identity,
-            Policy::default(),
+            Policy::new_for_local_cluster(),
         )
         .expect("the identity is in the roster")
     }

@@ -67,7 +67,7 @@ impl Cluster {
                 driven_world.lock().unwrap().advance_time();
             }
         });
-        let mut policy = Policy::default();
+        let mut policy = Policy::new_for_local_cluster();
         policy.recipients.push("bank-01".to_owned());
         let build_client = |index: usize| {
             let environment = TestEnvironment {

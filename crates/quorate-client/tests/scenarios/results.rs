@@ -58,7 +58,7 @@ async fn an_absent_bank_and_its_party_do_not_block_the_job() {
 async fn a_job_with_too_few_inputs_fails() {
     let cluster = Cluster::start().await;
     let mut needs_all = build_parameters("needs-all");
-    needs_all.min_bank_count = 4;
+    needs_all.min_bank_count = Some(4);
     for (parameters, count, expected) in [
         (
             build_parameters("daily"),

@@ -12,6 +12,7 @@ const PERIOD: Duration = Duration::from_secs(10);
 async fn create_series(cluster: &Cluster, max_input_age: Duration) -> Job {
     let mut parameters = build_parameters("hourly");
     parameters.deadline = PERIOD / 2;
+    parameters.min_bank_count = Some(3);
     parameters.series = Some(Series {
         period: PERIOD,
         max_input_age,
@@ -60,6 +61,30 @@ async fn a_late_banks_input_is_carried_forward_until_its_maximum_age() {
             ),
             (expected_total, stale_count, absent_count)
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn by_default_no_report_of_a_series_omits_a_bank() {
+    let cluster = Cluster::start().await;
+    let mut parameters = build_parameters("hourly");
+    parameters.set_period(PERIOD, Some(PERIOD));
+    let series = cluster.create_job(&parameters).await.unwrap();
+    // The last bank has not joined, is fresh, is stale, has expired, and is fresh again.
+    for (occurrence, fresh_count, expected_total) in [
+        (1, 3, None),
+        (2, 4, Some(4)),
+        (3, 3, Some(4)),
+        (4, 3, None),
+        (5, 4, Some(4)),
+    ] {
+        let job = wait_for_occurrence(&cluster, &series, occurrence).await;
+        cluster.submit_inputs(&job, 0..fresh_count, 1).await;
+        let total = match cluster.wait_for_result(&job).await {
+            Err(ClientError::JobFailed(_, JobFailure::TooFewBanks { count: 3, .. })) => None,
+            outcome => Some(get_total(&outcome.unwrap())),
+        };
+        assert_eq!(total, expected_total, "occurrence {occurrence}");
     }
 }
 

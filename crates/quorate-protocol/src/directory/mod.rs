@@ -48,8 +48,8 @@ pub use self::refusal::Refusal;
 use self::relay::RelayedOrigins;
 pub use self::relay::{RelayMessage, RelayedRequest};
 pub use self::request::{
-    JobState, JobView, PartyStatus, Request, RequestBody, Response, ResponseBody, ResultShare,
-    SlotStatus,
+    JobState, JobView, LinkStatus, PartyStatus, Request, RequestBody, Response, ResponseBody,
+    ResultShare, SlotStatus,
 };
 use self::retention::Retention;
 pub use self::specification::{
@@ -130,6 +130,8 @@ pub struct Directory {
     relayed_origins: RelayedOrigins,
     uploads: Uploads,
     retention: Retention,
+    /// Only reported to clients.
+    pub(crate) links: LinkStatus,
 }
 
 impl Directory {
@@ -163,6 +165,7 @@ impl Directory {
             relayed_origins: RelayedOrigins::new(),
             uploads: Uploads::default(),
             retention: Retention::new(stored),
+            links: LinkStatus::default(),
             config,
             roster,
             identity,

@@ -3,6 +3,8 @@
 //! Every request is idempotent, so a client repeats it after a reconnect. A party holds a request
 //! until it can answer it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use quorate_math::Field;
 use serde::{Deserialize, Serialize};
@@ -252,7 +254,7 @@ pub struct JobView {
 }
 
 /// What one party knows about itself and its peers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartyStatus {
     /// Whether it has synchronized its registers and holds PRSS keys.
     pub is_ready: bool,
@@ -264,4 +266,15 @@ pub struct PartyStatus {
     pub active_job_count: usize,
     /// The number of blobs that it still has to fetch.
     pub missing_blob_count: usize,
+    /// Its direct links.
+    pub links: LinkStatus,
+}
+
+/// The direct links of one party.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// The peers that it hears without a relay.
+    pub direct_peers: PartySet,
+    /// Per party, the recent round-trip time, if it has been measured.
+    pub round_trip_times: Vec<Option<Duration>>,
 }

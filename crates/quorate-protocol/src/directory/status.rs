@@ -55,6 +55,7 @@ impl Directory {
             key_epoch: self.keys.get_latest_epoch(),
             active_job_count: self.count_active_jobs(),
             missing_blob_count: self.content.get_missing_count(),
+            links: self.links.clone(),
         })
     }
 

@@ -169,6 +169,15 @@ impl PartyEndpoint {
             .unwrap_or_default()
     }
 
+    /// Returns the recent round-trip time to each party that has a connection.
+    pub fn get_round_trip_times(&self) -> Vec<Option<Duration>> {
+        let parties = PartySet::with_all(self.shared.peers.len()).iter();
+        let statuses = parties.map(|party| self.get_peer_status(party));
+        statuses
+            .map(|status| status.round_trip_time.filter(|_| status.is_connected))
+            .collect()
+    }
+
     /// Returns the traffic with all peers and clients.
     pub fn get_traffic(&self) -> Traffic {
         let peer_traffic = self.shared.peers.iter().map(Peer::get_traffic);

@@ -77,7 +77,7 @@ impl LocalCluster {
             create_identity_file(&member_directory.join(IDENTITY_FILE_NAME), identity)?;
             let client_config = ClientConfig {
                 membership: membership.clone(),
-                policy: Policy::default(),
+                policy: Policy::new_for_local_cluster(),
             };
             create_toml_file(
                 &member_directory.join(CLIENT_CONFIG_FILE_NAME),
