@@ -29,15 +29,14 @@ expose a missing sync. Most checks therefore use three parties with a quorum of 
 | parties, quorum | proposals | classic ballots | faults | states | result |
 | --- | --- | --- | --- | --- | --- |
 | 3, 2 | two inputs | 2 | none | 2,087,624 | safe |
-| 3, 2 | two inputs | 1 | lost disk | 822,874 | safe |
-| 3, 2 | two inputs | 0 | two lost disks | 80,678 | safe |
-| 3, 2 | one input, two deadlines | 1 | lost disk | 638,053 | safe |
-| 3, 2 | two inputs, one deadline | 1 | restart | 692,121 | safe |
+| 3, 2 | two inputs | 1 | lost disk | 831,826 | safe |
+| 3, 2 | two inputs | 0 | two lost disks | 83,084 | safe |
+| 3, 2 | one input, two deadlines | 1 | lost disk | 659,843 | safe |
+| 3, 2 | two inputs, one deadline | 1 | restart | 692,535 | safe |
 | 4, 3 | two inputs | 1 | none | 202,174 | safe |
-| 4, 3 | two inputs | 0 | rollback | 35,992 | safe |
-| 4, 3 | two inputs | 0 | two rollbacks | 7,591,838 | two decisions in 18 steps, as the limit 4t+1-n = 1 predicts |
+| 4, 3 | two inputs | 0 | rollback | 37,672 | safe |
 
-The model also finds two decisions with no sync, one source too few, a quorum of 2t, or old votes
+The model finds two decisions with one rollback more than 4t+1-n, no sync, one source too few, a quorum of 2t, or old votes
 counted, and an early *absent* when one clock suffices.
 
 ## The randomized test is weak on rare interleavings
@@ -52,6 +51,21 @@ simulator found it: during a key rotation, parties close a job with different ke
 counted per value, and a party restricted to another default never showed that its clock had passed,
 so no ballot had a value. Defaults now count together, and such a party abstains visibly. With
 different defaults, the randomized test fails on the old rules at its first seed.
+
+## The rollback limit applies to a whole sync
+
+The sketch allows 4t+1-n undetected rollbacks "at a time", and the randomized test first read that as
+"at any instant". Seed 7201 of 10,000 then decided a register twice, at n=3 with a limit of 2:
+
+1. Party 0 is rolled back, and party 2 loses its disk. Party 0 answers party 2's sync.
+2. Party 0 recovers from party 1, which is then rolled back and answers party 2 as well.
+3. Party 2 completes its sync from two answers that lack the decision, and later spreads the gap.
+
+No instant had more than two faulty parties, but one sync saw three. Party 2 cannot tell this from a
+restart of all parties in which only its own disk was lost, where it must recover. More rounds only
+move the problem, since the two sources can be rolled back in turn for each answer. So the guarantee
+counts every party that is rolled back or damaged in the course of one sync. The protocol is unchanged;
+the test now injects faults up to that limit. Detected damage alone has no such limit.
 
 ## Catching up in one round trip
 

@@ -1,5 +1,7 @@
 //! Random proposals and faults against the production code. A seed replays its run.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use rand::Rng;
 
@@ -16,8 +18,9 @@ struct Run {
     cluster: Cluster,
     threshold: usize,
     backups: Vec<StoredState>,
-    /// The parties that were rolled back undetectably, and have not completed a sync since.
-    rolled_back: Vec<usize>,
+    /// The parties that were damaged or rolled back. Once one has recovered, it still counts until
+    /// the listed parties have finished the syncs that may hold its earlier answer.
+    forgetful_parties: BTreeMap<usize, Option<Vec<usize>>>,
     /// Detected damage is mixed with rollbacks only within the limit for rollbacks.
     has_rollbacks: bool,
 }
@@ -33,30 +36,41 @@ impl Run {
         Self {
             has_rollbacks: cluster.rng.random(),
             backups: vec![StoredState::default(); party_count],
-            rolled_back: Vec::new(),
+            forgetful_parties: BTreeMap::new(),
             cluster,
             threshold,
         }
     }
 
-    /// Returns whether one more party may forget its votes.
-    fn can_forget(&mut self) -> bool {
+    fn update_forgetful_parties(&mut self) {
         let nodes = &self.cluster.nodes;
-        self.rolled_back.retain(|&party| {
-            let registers = nodes[party].registers.as_ref();
-            !registers.is_some_and(|registers| registers.is_synced() && registers.writer.is_idle())
+        let get_registers = |party: usize| nodes[party].registers.as_ref();
+        self.forgetful_parties.retain(|&party, syncing_parties| {
+            if get_registers(party).is_some_and(|own| own.is_synced() && own.writer.is_idle()) {
+                syncing_parties.get_or_insert_with(|| (0..nodes.len()).collect());
+            }
+            syncing_parties.as_mut().is_none_or(|parties| {
+                parties.retain(|&peer| get_registers(peer).is_some_and(|peer| !peer.is_synced()));
+                !parties.is_empty()
+            })
         });
-        let damaged = nodes
-            .iter()
-            .filter(|node| node.disk.condition == DiskCondition::Damaged);
-        let limit = match self.has_rollbacks {
-            true => 4 * self.threshold + 1 - nodes.len(),
-            false => 2 * self.threshold,
-        };
-        damaged.count() + self.rolled_back.len() < limit
+    }
+
+    /// Returns whether one more party may forget its votes.
+    fn can_forget(&self) -> bool {
+        let nodes = &self.cluster.nodes;
+        if self.has_rollbacks {
+            return self.forgetful_parties.len() < 4 * self.threshold + 1 - nodes.len();
+        }
+        let conditions = nodes.iter().map(|node| node.disk.condition);
+        conditions
+            .filter(|condition| *condition == DiskCondition::Damaged)
+            .count()
+            < 2 * self.threshold
     }
 
     fn damage_disk(&mut self, party: usize) {
+        self.forgetful_parties.insert(party, None);
         let cluster = &mut self.cluster;
         cluster.crash_parties([party]);
         let disk = &mut cluster.nodes[party].disk;
@@ -69,7 +83,7 @@ impl Run {
             2 => disk.records = self.backups[party].records.clone(),
             _ => {
                 *disk = self.backups[party].clone();
-                return self.rolled_back.push(party);
+                return;
             }
         }
         disk.condition = DiskCondition::Damaged;
@@ -124,6 +138,7 @@ impl Run {
         }
         let pause_ms = self.cluster.rng.random_range(0..200);
         self.cluster.run_for(pause_ms);
+        self.update_forgetful_parties();
     }
 
     fn repair_cluster(&mut self) {
