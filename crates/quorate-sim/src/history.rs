@@ -80,6 +80,25 @@ pub enum EventKind {
         /// The digest of the output, computed like that of the oracle.
         output: Digest,
     },
+    /// A result says that it uses the input that a bank submitted to an earlier occurrence.
+    InputCarried {
+        /// The occurrence that has the result.
+        job: String,
+        /// The stale bank.
+        bank: PartyId,
+        /// The occurrence that the input was submitted to.
+        source_job: String,
+    },
+    /// A client began to cancel a job.
+    CancelStarted {
+        /// The job ID.
+        job: String,
+    },
+    /// A cancellation succeeded.
+    JobCancelled {
+        /// The job ID.
+        job: String,
+    },
     /// A client was told that the job failed.
     JobFailed {
         /// The job ID.

@@ -1,12 +1,20 @@
 //! Runs a range of simulator seeds, or replays one with a trace.
 
+use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
 use quorate_sim::Scenario;
+use quorate_sim::checker::measure_job_times;
+use quorate_sim::history::{EventKind, History, SubmitOutcome};
 use rayon::prelude::*;
+
+const FAILED_SEEDS: &str = "FAILED seeds";
+
+/// What the seeds have exercised, by name.
+type Totals = BTreeMap<&'static str, usize>;
 
 /// Runs Quorate's parties and clients under simulated faults, and checks the promises.
 #[derive(Parser)]
@@ -37,19 +45,16 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let failure_count = match Arguments::parse().command {
+    let totals = match Arguments::parse().command {
         Command::Run {
             first_seed,
             seed_count,
         } => {
             let started_at = Instant::now();
             let seeds = (first_seed..first_seed.saturating_add(seed_count)).par_bridge();
-            let failure_count = seeds.filter(|&seed| !run_seed(seed)).count();
-            println!(
-                "{failure_count} of {seed_count} seeds failed in {:.1?}",
-                started_at.elapsed()
-            );
-            failure_count
+            let totals = seeds.map(run_seed).reduce(Totals::new, add_totals);
+            println!("{seed_count} seeds in {:.1?}", started_at.elapsed());
+            totals
         }
         Command::Replay { seed, level } => {
             tracing_subscriber::fmt()
@@ -67,18 +72,54 @@ fn main() -> ExitCode {
             println!("{config:?}");
             jobs.iter().for_each(|job| println!("{job:?}"));
             faults.iter().for_each(|fault| println!("{fault:?}"));
-            usize::from(!run_seed(seed))
+            run_seed(seed)
         }
     };
-    ExitCode::from(u8::from(failure_count > 0))
+    totals
+        .iter()
+        .for_each(|(name, count)| println!("{count:>9} {name}"));
+    ExitCode::from(u8::from(totals.contains_key(FAILED_SEEDS)))
 }
 
-/// Returns whether `seed` passes, and prints the cause if it does not.
-fn run_seed(seed: u64) -> bool {
+/// Runs `seed`, and prints the cause if it fails.
+fn run_seed(seed: u64) -> Totals {
     match catch_unwind(|| Scenario::generate(seed).run()) {
-        Ok(Ok(_)) => return true,
+        Ok(Ok(history)) => return count_events(&history),
         Ok(Err(error)) => println!("seed {seed}: {error}"),
         Err(_) => println!("seed {seed}: panic"),
     }
-    false
+    Totals::from([(FAILED_SEEDS, 1)])
+}
+
+fn count_events(history: &History) -> Totals {
+    let mut totals = Totals::from([
+        ("passed seeds", 1),
+        ("jobs with a result", measure_job_times(history).len()),
+    ]);
+    for event in &history.events {
+        let name = match event.kind {
+            EventKind::JobCreated {
+                no_fault_time: None,
+                ..
+            } => "jobs without a time limit",
+            EventKind::JobCreated { .. } => "jobs with a time limit",
+            EventKind::JobCancelled { .. } => "jobs cancelled",
+            EventKind::SubmitEnded(_, SubmitOutcome::Saved) => "submissions saved",
+            EventKind::SubmitEnded(_, SubmitOutcome::Refused) => "submissions refused",
+            EventKind::SubmitEnded(_, SubmitOutcome::Unknown) => {
+                "submissions with an unknown outcome"
+            }
+            EventKind::FaultStarted { .. } => "faults",
+            _ => continue,
+        };
+        *totals.entry(name).or_default() += 1;
+    }
+    totals
+}
+
+fn add_totals(mut totals: Totals, other: Totals) -> Totals {
+    for (name, count) in other {
+        *totals.entry(name).or_default() += count;
+    }
+    totals
 }

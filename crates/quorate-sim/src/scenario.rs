@@ -70,9 +70,18 @@ impl Scenario {
         let is_timed = party_count > parameters.get_quorum_size() && random.random_bool(0.15);
         let config = generate_config(parameters, is_timed, random);
         let job_count = choose_item(random, &[1, 1, 2, 3]);
-        let jobs = (0..job_count)
+        let mut jobs: Vec<_> = (0..job_count)
             .map(|index| generate_job(index, party_count, is_timed, random))
             .collect();
+        if !is_timed && job_count > 1 && random.random_bool(0.3) {
+            let JobScript {
+                shape, deadline, ..
+            } = jobs[0];
+            for (job, occurrence) in jobs.iter_mut().zip(1..) {
+                (job.id, job.shape, job.deadline) =
+                    (format!("series@{occurrence}"), shape, deadline);
+            }
+        }
         let period = Duration::from_secs(if is_timed { 3 } else { 0 })..Duration::from_secs(9);
         let backup_time = random.random_range(Duration::ZERO..Duration::from_secs(6));
         let mut builder = ScheduleBuilder {
@@ -209,6 +218,7 @@ fn generate_job(
     job.delay = draw_duration(random, 2000);
     job.deadline = Duration::from_secs(choose_item(random, &[3, 3, 5, 12]));
     job.creator_lifetime = random.random_bool(0.2).then(|| draw_duration(random, 1500));
+    job.cancel_delay = random.random_bool(0.1).then(|| draw_duration(random, 4000));
     let mut submissions = Vec::new();
     for submission in job.submissions {
         // Few distinct inputs, so that a reused mask gives equal masked values.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, ReportView};
 use quorate_client::{
-    Channel, Client, ClientError, Environment, JobId, JobParameters, JobState, Policy,
+    Channel, Client, ClientError, Environment, JobId, JobParameters, JobState, Policy, Series,
 };
 use quorate_files::{Counterparty, CounterpartyList};
-use quorate_protocol::directory::RequestBody;
+use quorate_protocol::directory::{Refusal, RequestBody};
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{MemberId, PartyId};
 use quorate_protocol::roster::Roster;
@@ -30,7 +30,8 @@ const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
 /// The client commands of one job.
 #[derive(Clone, Debug)]
 pub struct JobScript {
-    /// The job ID.
+    /// The job ID. With `name@N`, the script is about occurrence N of a series whose period is
+    /// `deadline`; the scripts of one series must have equal shapes and deadlines.
     pub id: String,
     /// The size of the report.
     pub shape: ReportShape,
@@ -40,6 +41,8 @@ pub struct JobScript {
     pub deadline: Duration,
     /// If set, the first `job create` dies after this time, and another follows.
     pub creator_lifetime: Option<Duration>,
+    /// If set, the risk desk tries to cancel the job this long after it has opened.
+    pub cancel_delay: Option<Duration>,
     /// The job time without faults, if P3 is to be checked.
     pub no_fault_time: Option<Duration>,
     /// The submissions, which may overlap.
@@ -80,6 +83,7 @@ impl JobScript {
             delay: Duration::ZERO,
             deadline: Duration::from_secs(60),
             creator_lifetime: None,
+            cancel_delay: None,
             no_fault_time: None,
             submissions: banks.map(build_submission).collect(),
         }
@@ -115,6 +119,14 @@ impl Workload {
                 Err(error) => self.wait_for_retry(&error).await,
             }
         };
+        let occurrence = parse_id(&script.id).get_occurrence();
+        let job = occurrence
+            .and_then(|number| job.with_occurrence(number))
+            .unwrap_or(job);
+        let opening_time = job.instance.get_opening_time() - START_TIMESTAMP;
+        self.runtime
+            .sleep_for(opening_time.saturating_sub(self.runtime.get_time()))
+            .await;
         self.runtime.record_event(EventKind::JobCreated {
             job: script.id.clone(),
             deadline: job.instance.get_deadline() - START_TIMESTAMP,
@@ -126,22 +138,44 @@ impl Workload {
         }
         self.runtime
             .spawn_task(self.clone().poll_status(job.get_id()));
+        if let Some(delay) = script.cancel_delay {
+            self.runtime
+                .spawn_task(self.clone().cancel_job(job.get_id(), delay));
+        }
         self.fetch_result(script.id).await;
     }
 
     /// Waits for the result as the risk desk, while a bank, which is no recipient, asks for it too.
     pub async fn fetch_result(self, name: String) {
-        let id: JobId = name.parse().expect("the job ID is valid");
+        let id = parse_id(&name);
         let bank = self.runtime.connect_client(MemberId(0));
         let client = self.start_risk_desk();
         let job = client
             .get_job(&id, NO_DEADLINE)
             .await
             .expect("the job exists");
-        bank.open_channel()
-            .send_request(self.roster.get_parties(), &RequestBody::GetResult(id));
+        bank.open_channel().send_request(
+            self.roster.get_parties(),
+            &RequestBody::GetResult(id.clone()),
+        );
         let event = match client.get_result(&job, true, NO_DEADLINE).await {
             Ok(result) => {
+                let inputs = self
+                    .roster
+                    .get_parties()
+                    .iter()
+                    .zip(&result.certificate.plan.inputs);
+                for (bank, input) in inputs {
+                    let occurrence = input.as_ref().and_then(|input| input.occurrence);
+                    if occurrence.is_some() && occurrence != id.get_occurrence() {
+                        let source_job = id.with_occurrence(occurrence).to_string();
+                        self.runtime.record_event(EventKind::InputCarried {
+                            job: name.clone(),
+                            bank,
+                            source_job,
+                        });
+                    }
+                }
                 let Program::Report(parameters) = &*job.program;
                 let rows = parameters.decode_output(ReportView::Totals, &result.output);
                 let rows: Vec<_> = (rows.unwrap_or_default().iter())
@@ -218,6 +252,23 @@ impl Workload {
         }
     }
 
+    async fn cancel_job(self, id: JobId, delay: Duration) {
+        self.runtime.sleep_for(delay).await;
+        self.runtime.record_event(EventKind::CancelStarted {
+            job: id.to_string(),
+        });
+        let client = self.start_risk_desk();
+        if client
+            .cancel_job(&id, client.compute_deadline(COMMAND_TIMEOUT))
+            .await
+            .is_ok()
+        {
+            self.runtime.record_event(EventKind::JobCancelled {
+                job: id.to_string(),
+            });
+        }
+    }
+
     async fn poll_status(self, id: JobId) {
         let client = self.start_risk_desk();
         loop {
@@ -243,10 +294,9 @@ impl Workload {
     }
 
     async fn wait_for_retry(&self, error: &ClientError) {
-        use quorate_protocol::directory::Refusal::Storage;
         let is_explained = matches!(
             error,
-            ClientError::Timeout { .. } | ClientError::Refused(Storage(_))
+            ClientError::Timeout { .. } | ClientError::Refused(Refusal::Storage(_))
         );
         assert!(is_explained, "a client got an unexpected error: {error}");
         self.runtime.sleep_for(RETRY_DELAY).await;
@@ -281,9 +331,18 @@ fn build_parameters(script: &JobScript) -> JobParameters {
     };
     let list = CounterpartyList::new((0..counterparty_count).map(build_counterparty).collect());
     let program = Program::Report(ReportParameters::new(counterparty_count, top_count));
+    let id = parse_id(&script.id);
     JobParameters {
+        series: id.get_occurrence().map(|_| Series {
+            period: script.deadline,
+            max_input_age: 2 * script.deadline,
+        }),
         counterparties: Some(Arc::new(list.expect("the counterparty IDs are distinct"))),
         deadline: script.deadline,
-        ..JobParameters::new(script.id.parse().expect("the job ID is valid"), program)
+        ..JobParameters::new(id.with_occurrence(None), program)
     }
+}
+
+fn parse_id(id: &str) -> JobId {
+    id.parse().expect("the job ID is valid")
 }

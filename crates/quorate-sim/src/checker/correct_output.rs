@@ -13,7 +13,9 @@ pub(super) fn check_jobs(jobs: &Jobs, oracle: &impl Oracle) -> Vec<String> {
     for (id, job) in jobs {
         for &(banks, output) in &job.results {
             let is_correct = |inputs: &_| oracle.compute_output(id, inputs) == output;
-            if !has_matching_inputs(job, banks, &mut BTreeMap::new(), &is_correct) {
+            if job.is_cancelled {
+                violations.push(format!("job {id} was cancelled, and has a result"));
+            } else if !has_matching_inputs(jobs, job, banks, &mut BTreeMap::new(), &is_correct) {
                 violations.push(format!(
                     "job {id}: output {output:?} is not the result of any admissible inputs of {banks:?}"
                 ));
@@ -25,6 +27,7 @@ pub(super) fn check_jobs(jobs: &Jobs, oracle: &impl Oracle) -> Vec<String> {
 
 /// Tries every way to extend `chosen` with one admissible input for each of `banks`.
 fn has_matching_inputs(
+    jobs: &Jobs,
     job: &JobRecord,
     banks: &[PartyId],
     chosen: &mut BTreeMap<PartyId, InputSeed>,
@@ -33,9 +36,14 @@ fn has_matching_inputs(
     let Some((&bank, remaining)) = banks.split_first() else {
         return is_correct(chosen);
     };
-    list_admissible_inputs(job, bank).into_iter().any(|input| {
+    let source = job
+        .input_sources
+        .get(&bank)
+        .map_or(Some(job), |source| jobs.get(source));
+    let inputs = source.map(|source| list_admissible_inputs(source, bank));
+    inputs.unwrap_or_default().into_iter().any(|input| {
         chosen.insert(bank, input);
-        has_matching_inputs(job, remaining, chosen, is_correct)
+        has_matching_inputs(jobs, job, remaining, chosen, is_correct)
     })
 }
 

@@ -25,7 +25,9 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     for (id, job) in jobs {
         let saved_times = job.get_saved_times();
         for (banks, _) in &job.results {
-            let missing = saved_times.keys().filter(|bank| !banks.contains(bank));
+            let missing = saved_times
+                .keys()
+                .filter(|bank| !banks.contains(bank) || job.input_sources.contains_key(bank));
             violations.extend(
                 missing.map(|bank| format!("job {id}: the result omits the saved input of {bank}")),
             );
@@ -33,6 +35,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
         if let Some(reason) = job.failure
             && saved_times.len() >= history.parameters.threshold + 2
             && !may_exhaust_attempts
+            && !job.may_be_cancelled
         {
             violations.push(format!(
                 "job {id} failed with {} saved inputs: {reason}",

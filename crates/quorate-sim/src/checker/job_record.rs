@@ -18,6 +18,10 @@ pub(super) struct JobRecord<'a> {
     pub submissions: BTreeMap<u64, SubmissionRecord<'a>>,
     /// The distinct pairs of included banks and output.
     pub results: BTreeSet<(&'a [PartyId], Digest)>,
+    /// The job that each stale bank's input was submitted to.
+    pub input_sources: BTreeMap<PartyId, &'a str>,
+    pub may_be_cancelled: bool,
+    pub is_cancelled: bool,
     pub failure: Option<&'a str>,
     /// When the first result or failure reached a client.
     pub ended_at: Option<Duration>,
@@ -97,6 +101,20 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
                 record.results.insert((included_banks, *output));
                 record.ended_at.get_or_insert(event.time);
             }
+            EventKind::InputCarried {
+                job,
+                bank,
+                source_job,
+            } => {
+                jobs.entry(job)
+                    .or_default()
+                    .input_sources
+                    .insert(*bank, source_job);
+            }
+            EventKind::CancelStarted { job } => {
+                jobs.entry(job).or_default().may_be_cancelled = true
+            }
+            EventKind::JobCancelled { job } => jobs.entry(job).or_default().is_cancelled = true,
             EventKind::JobFailed { job, reason } => {
                 let record = jobs.entry(job).or_default();
                 record.failure = Some(reason);
