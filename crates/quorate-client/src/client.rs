@@ -10,6 +10,7 @@ use quorate_protocol::time::Timestamp;
 
 use crate::environment::{Channel, Environment};
 use crate::error::ClientError;
+use crate::job::Job;
 use crate::policy::Policy;
 
 /// Acts for one organization. It serves any number of concurrent operations.
@@ -30,7 +31,7 @@ impl<E: Environment> Client<E> {
         identity: Arc<Identity>,
         policy: Policy,
     ) -> Result<Self, ClientError> {
-        let member = roster.find_by_signing_key(&identity.get_public_keys().signing_key);
+        let member = roster.find_by_keys(&identity.get_public_keys());
         Ok(Self {
             member: member.ok_or(ClientError::NotMember)?,
             environment,
@@ -53,6 +54,12 @@ impl<E: Environment> Client<E> {
     /// Returns the organization that the client acts for.
     pub fn get_member(&self) -> MemberId {
         self.member
+    }
+
+    /// Checks `job` against this bank's policy, as every submission does.
+    pub fn check_policy(&self, job: &Job) -> Result<(), ClientError> {
+        (self.policy.check_job(&self.roster, job))
+            .map_err(|violation| ClientError::Policy(job.get_id(), violation))
     }
 
     pub(crate) fn get_quorum_size(&self) -> usize {

@@ -4,6 +4,7 @@
 //! completes on the first sufficient answers, and ends at a deadline. The operations are generic
 //! over an [`Environment`]; [`NetworkClient`] runs them over TLS connections.
 
+mod audit;
 mod client;
 mod cluster;
 mod creation;
@@ -19,7 +20,11 @@ mod report;
 mod result;
 mod status;
 mod submission;
+mod summary;
 
+pub use audit::{
+    AuditDocument, AuditError, AuditFormat, InputSummary, MAX_AUDIT_DOCUMENT_BYTES, PlanSummary,
+};
 pub use client::Client;
 pub use cluster::{ClusterStatus, PartyHealth};
 pub use creation::JobParameters;
@@ -31,5 +36,6 @@ pub use policy::{FloorRule, Policy, PolicyViolation};
 pub use quorate_protocol::directory::{InputReceipt, JobId, JobState, ResultCertificate, Series};
 pub use report::ReportOptions;
 pub use result::JobResult;
-pub use status::JobStatus;
+pub use status::{JobStatus, format_time};
 pub use submission::StoredInput;
+pub use summary::{JobSummary, ReportSummary};

@@ -11,6 +11,7 @@ use crate::creation::JobParameters;
 use crate::error::ClientError;
 use crate::job::Job;
 use crate::result::JobResult;
+use crate::status::format_time;
 
 const DEFAULT_TOP_COUNT: usize = 200;
 
@@ -141,6 +142,9 @@ impl JobResult {
                 }
             });
         Ok(Report {
+            job_id: self.job.get_id().to_string(),
+            currency: self.job.instance.get_specification().currency.clone(),
+            as_of: self.job.instance.get_as_of_time().map(format_time),
             rows: rows.collect(),
             included_banks: self.included_banks.clone(),
             absent_banks: self.absent_banks.clone(),

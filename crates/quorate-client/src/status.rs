@@ -20,6 +20,8 @@ use crate::exchange::Exchange;
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// The same, if a party reports that it is in contact with a quorum.
 const RUNNING_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// The end of the year 9999, after which RFC 3339 has no representation.
+const LATEST_FORMATTED_TIME: Duration = Duration::from_secs(253_402_300_799);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state of a job. Its JSON form has times in RFC 3339.
@@ -63,11 +65,17 @@ fn serialize_time<S: Serializer>(
     time: &(impl Into<Option<Timestamp>> + Copy),
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    let format_time = |time: Timestamp| {
-        humantime::format_rfc3339_micros(SystemTime::UNIX_EPOCH + Duration::from_micros(time.0))
-            .to_string()
-    };
+    let format_time = |time| humantime::format_rfc3339_micros(to_system_time(time)).to_string();
     (*time).into().map(format_time).serialize(serializer)
+}
+
+/// Returns `time` in RFC 3339, to the second.
+pub fn format_time(time: Timestamp) -> String {
+    humantime::format_rfc3339_seconds(to_system_time(time)).to_string()
+}
+
+fn to_system_time(time: Timestamp) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_micros(time.0).min(LATEST_FORMATTED_TIME)
 }
 
 impl<E: Environment> Client<E> {

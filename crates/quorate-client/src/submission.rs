@@ -87,8 +87,7 @@ impl<E: Environment> Client<E> {
         let values = Zeroizing::new(values);
         let id = job.get_id();
         let bank = self.roster.get_party(self.member).ok_or(Refusal::NotBank)?;
-        (self.policy.check_job(&self.roster, job))
-            .map_err(|violation| ClientError::Policy(id.clone(), violation))?;
+        self.check_policy(job)?;
         let (roster, identity, owned) = (self.roster.clone(), self.identity.clone(), job.clone());
         let seed = Zeroizing::new(self.environment.generate_seed());
         let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);

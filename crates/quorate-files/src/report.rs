@@ -61,6 +61,12 @@ fn serialize_total<S: Serializer>(total: &Option<i128>, serializer: S) -> Result
 /// The result of a job.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
+    /// The job, with the occurrence of a series.
+    pub job_id: String,
+    /// The ISO 4217 code of the totals.
+    pub currency: Option<String>,
+    /// The time that the totals refer to, in RFC 3339.
+    pub as_of: Option<String>,
     /// The rows in rank order.
     pub rows: Vec<ReportRow>,
     /// The banks whose inputs are in the totals.
@@ -92,6 +98,24 @@ impl Report {
         }
     }
 
+    /// Returns the lines that qualify the rows: the occurrence, currency, time and missing inputs.
+    pub fn list_notes(&self) -> Vec<String> {
+        let join_names = |banks: &[String]| (!banks.is_empty()).then(|| banks.join(", "));
+        let notes = [
+            (
+                "job",
+                self.job_id.contains('@').then(|| self.job_id.clone()),
+            ),
+            ("currency", self.currency.clone()),
+            ("as of", self.as_of.clone()),
+            ("absent banks", join_names(&self.absent_banks)),
+            ("stale banks", join_names(&self.stale_banks)),
+        ];
+        (notes.into_iter())
+            .filter_map(|(label, text)| Some(format!("{label}: {}", text?)))
+            .collect()
+    }
+
     /// The name comes last, so that wide characters in it do not shift other columns.
     fn render_table(&self) -> String {
         let [rank, id, total] = COLUMN_NAMES;
@@ -113,11 +137,7 @@ impl Report {
                 .trim_end();
             table.push('\n');
         }
-        for (label, banks) in [("absent", &self.absent_banks), ("stale", &self.stale_banks)] {
-            if !banks.is_empty() {
-                table += &format!("{label} banks: {}\n", banks.join(", "));
-            }
-        }
+        table.extend(self.list_notes().into_iter().map(|note| note + "\n"));
         table
     }
 }
@@ -138,6 +158,9 @@ mod tests {
             total_exposure,
         };
         Report {
+            job_id: "daily".to_owned(),
+            currency: Some("EUR".to_owned()),
+            as_of: None,
             rows: vec![
                 build_row(1, "=1+1", "A\x1b[2J\nB", Some(-5)),
                 build_row(2, "C,2", "", None),
@@ -160,6 +183,7 @@ mod tests {
             "rank  counterparty_id  total_exposure  name\n",
             "   1  =1+1                      -0.05  A [2J B\n",
             "   2  C,2\n",
+            "currency: EUR\n",
             "absent banks: bank-02\n",
         );
         assert_eq!(build_report().render(OutputFormat::Table), expected);
@@ -169,6 +193,7 @@ mod tests {
     fn json_has_the_csv_fields_with_amounts_as_strings() {
         let json: serde_json::Value = build_report().render(OutputFormat::Json).parse().unwrap();
         let expected = serde_json::json!({
+            "job_id": "daily", "currency": "EUR", "as_of": null,
             "rows": [
                 {"rank": 1, "counterparty_id": "=1+1", "total_exposure": "-0.05"},
                 {"rank": 2, "counterparty_id": "C,2", "total_exposure": null},

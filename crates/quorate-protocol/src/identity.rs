@@ -33,6 +33,13 @@ pub struct PublicKeys {
     pub sealing_key: [u8; 32],
 }
 
+impl PublicKeys {
+    /// Returns the digest by which an organization recognizes its keys in a roster.
+    pub fn compute_fingerprint(&self) -> Digest {
+        Digest::from_value("quorate v1 public keys", self)
+    }
+}
+
 impl Identity {
     /// Generates a new identity.
     pub fn generate(random: &mut impl CryptoRng) -> Self {

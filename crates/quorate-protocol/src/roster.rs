@@ -154,9 +154,10 @@ impl Roster {
         self.find_member(|member| member.name == name)
     }
 
-    /// Returns the member with this Ed25519 public key.
-    pub fn find_by_signing_key(&self, signing_key: &[u8; 32]) -> Option<MemberId> {
-        self.find_member(|member| member.keys.signing_key == *signing_key)
+    /// Returns the member with both `keys`. A roster that pairs an organization's signing key with
+    /// a foreign sealing key would give that organization's shares away.
+    pub fn find_by_keys(&self, keys: &PublicKeys) -> Option<MemberId> {
+        self.find_member(|member| member.keys == *keys)
     }
 
     /// Verifies a signature that `signer` made with [`Identity::sign_value`].
@@ -177,6 +178,13 @@ impl Roster {
     fn find_member(&self, is_match: impl Fn(&Member) -> bool) -> Option<MemberId> {
         let index = self.members.iter().position(is_match)?;
         Some(MemberId(index as u16))
+    }
+}
+
+impl Member {
+    /// Checks the name and the signing key.
+    pub fn validate(&self) -> Result<(), RosterError> {
+        validate_member(self).map(drop)
     }
 }
 

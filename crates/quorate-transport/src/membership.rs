@@ -3,18 +3,25 @@
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::MemberId;
-use quorate_protocol::roster::Roster;
+use quorate_protocol::roster::{Member, Roster};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::TransportConfig;
+
+/// The conventional name of the key file.
+pub const IDENTITY_FILE_NAME: &str = "identity.key";
+/// The conventional name of a [`RosterFile`].
+pub const ROSTER_FILE_NAME: &str = "roster.toml";
 
 const IDENTITY_PREFIX: &str = "quorate-identity-v1:";
 
@@ -26,11 +33,23 @@ pub struct MembershipConfig {
     pub identity_file: PathBuf,
     /// A [`RosterFile`].
     pub roster_file: PathBuf,
+    /// Pins the roster: a file with another fingerprint is refused.
+    pub roster_fingerprint: Option<String>,
     /// Enables link emulation with the conditions in this file.
     pub links_file: Option<PathBuf>,
     /// By bank name, a `host:port` to dial in place of the roster's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub address_overrides: BTreeMap<String, String>,
+}
+
+/// The public file from which an organization's entry in the roster is made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberFile {
+    /// The `host:port` of a bank's party. An organization without one is not a bank.
+    pub address: Option<String>,
+    /// The name and the public keys.
+    pub member: Member,
 }
 
 /// The file that all organizations share.
@@ -85,8 +104,15 @@ impl MembershipConfig {
             roster,
             mut addresses,
         } = read_toml_file(&roster_path)?;
+        let fingerprint = roster.get_fingerprint().to_string();
+        if let Some(expected) = &self.roster_fingerprint
+            && !expected.eq_ignore_ascii_case(&fingerprint)
+        {
+            let cause = format!("the roster fingerprint is {fingerprint}, expected {expected}");
+            return Err(ConfigError::new(&roster_path, cause));
+        }
         let member = roster
-            .find_by_signing_key(&identity.get_public_keys().signing_key)
+            .find_by_keys(&identity.get_public_keys())
             .ok_or_else(|| {
                 ConfigError::new(
                     &identity_path,
@@ -99,12 +125,10 @@ impl MembershipConfig {
         let party_addresses = banks
             .iter()
             .map(|bank| {
-                addresses.remove(&bank.name).ok_or_else(|| {
-                    ConfigError::new(
-                        &roster_path,
-                        format!("addresses has no entry for {}", bank.name),
-                    )
-                })
+                (addresses.remove(&bank.name))
+                    .ok_or_else(|| format!("addresses has no entry for {}", bank.name))
+                    .and_then(|address| parse_address(&address))
+                    .map_err(|cause| ConfigError::new(&roster_path, cause))
             })
             .collect::<Result<_, _>>()?;
         if let Some(name) = addresses.keys().next() {
@@ -155,6 +179,19 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError
 pub fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
     let text = toml::to_string(value).map_err(|error| ConfigError::new(path, error))?;
     create_file(path, 0o644, &[&text])
+}
+
+/// Checks that `text` is a `host:port`, without resolving the host.
+pub fn parse_address(text: &str) -> Result<String, String> {
+    let is_name = |host: &str| {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        !host.is_empty() && host.bytes().all(is_allowed)
+    };
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        port.parse::<NonZeroU16>().is_ok() && (is_name(host) || text.parse::<SocketAddr>().is_ok())
+    });
+    (is_valid.then(|| text.to_owned()))
+        .ok_or_else(|| format!("address {text:?} is not HOST:PORT, such as mpc.example.com:7400"))
 }
 
 /// Reads a key file, and refuses one that other users have access to.

@@ -144,7 +144,7 @@ pub enum ResponseBody {
     /// The party's view of several jobs.
     Jobs(Vec<JobView>),
     /// The party's view of the cluster.
-    PartyStatus(PartyStatus),
+    PartyStatus(Box<PartyStatus>),
     /// Another party's answer to a relayed request.
     Relayed {
         /// The party that answered.

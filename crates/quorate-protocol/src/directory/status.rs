@@ -49,14 +49,14 @@ impl Directory {
     }
 
     pub(super) fn get_party_status(&self, context: &Context) -> ResponseBody {
-        ResponseBody::PartyStatus(PartyStatus {
+        ResponseBody::PartyStatus(Box::new(PartyStatus {
             is_ready: self.is_ready(),
             responsive_peers: context.responsive_peers,
             key_epoch: self.keys.get_latest_epoch(),
             active_job_count: self.count_active_jobs(),
             missing_blob_count: self.content.get_missing_count(),
             links: self.links.clone(),
-        })
+        }))
     }
 
     pub(super) fn count_active_jobs(&self) -> usize {

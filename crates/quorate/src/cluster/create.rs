@@ -12,15 +12,13 @@ use quorate_protocol::engine::EngineConfig;
 use quorate_protocol::roster::Roster;
 use quorate_transport::Links;
 use quorate_transport::membership::{
-    MembershipConfig, RosterFile, create_identity_file, create_toml_file,
+    IDENTITY_FILE_NAME, MembershipConfig, RosterFile, create_identity_file, create_toml_file,
 };
 
 use super::{
     CLIENT_CONFIG_FILE_NAME, ClusterError, ClusterOptions, LINKS_FILE_NAME, LocalCluster,
     OPTIONS_FILE_NAME, PARTY_CONFIG_FILE_NAME, PID_FILE_NAME, ROSTER_FILE_NAME, WithPath, ports,
 };
-
-const IDENTITY_FILE_NAME: &str = "identity.key";
 
 impl LocalCluster {
     /// Generates keys and configuration files in `directory`, without starting a party.
@@ -66,6 +64,7 @@ impl LocalCluster {
         let membership = MembershipConfig {
             identity_file: IDENTITY_FILE_NAME.into(),
             roster_file: Path::new("..").join(ROSTER_FILE_NAME),
+            roster_fingerprint: None,
             links_file: links.map(|_| Path::new("..").join(LINKS_FILE_NAME)),
             address_overrides: BTreeMap::new(),
         };

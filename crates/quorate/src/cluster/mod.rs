@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use quorate_node::NodeConfig;
 use quorate_protocol::ids::{MemberId, PartyId, PartySet};
 use quorate_protocol::roster::Roster;
-use quorate_transport::membership::{RosterFile, read_toml_file};
+use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
 pub use quorate_transport::{LinkChange, LinkSelection, Links};
 
 pub use error::ClusterError;
@@ -28,10 +28,11 @@ pub use start::DEFAULT_START_TIMEOUT;
 pub use temporary::TemporaryCluster;
 
 const OPTIONS_FILE_NAME: &str = "cluster.toml";
-const ROSTER_FILE_NAME: &str = "roster.toml";
 const LINKS_FILE_NAME: &str = "links.json";
-const PARTY_CONFIG_FILE_NAME: &str = "party.toml";
-const CLIENT_CONFIG_FILE_NAME: &str = "client.toml";
+/// The name of a party's configuration file.
+pub const PARTY_CONFIG_FILE_NAME: &str = "party.toml";
+/// The name of a client's configuration file.
+pub const CLIENT_CONFIG_FILE_NAME: &str = "client.toml";
 const PID_FILE_NAME: &str = "party.pid";
 const LOG_FILE_NAME: &str = "party.log";
 

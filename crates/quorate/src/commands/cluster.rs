@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use quorate::cluster::{ClusterError, ClusterOptions, LinkChange, LinkSelection, LocalCluster};
 
+use super::cluster_status::StatusCommand;
 use super::print_progress;
 
 /// A command of the `cluster` group.
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
+    /// Show which parties respond, the slack, and whether a party can be stopped now
+    Status(StatusCommand),
     /// Create a cluster, or restart its stopped parties, and wait until it accepts jobs
     Up {
         /// The cluster's directory
@@ -92,6 +95,7 @@ impl ClusterCommand {
     pub fn run(self) -> anyhow::Result<()> {
         let executable = std::env::current_exe()?;
         match self {
+            Self::Status(command) => command.run()?,
             Self::Up {
                 directory,
                 options,

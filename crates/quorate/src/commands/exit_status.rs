@@ -5,10 +5,33 @@ use quorate_client::ClientError;
 use quorate_files::FileError;
 use quorate_node::NodeError;
 use quorate_transport::LinksError;
+use quorate_transport::membership::ConfigError;
 
 const FAILURE: u8 = 1;
 const BAD_USAGE: u8 = 2;
 const TIMEOUT: u8 = 3;
+
+/// The arguments of a command are invalid.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(String);
+
+impl UsageError {
+    /// Returns the error with the message `cause`.
+    pub fn new(cause: impl ToString) -> Self {
+        Self(cause.to_string())
+    }
+}
+
+/// Too few parties are ready.
+#[derive(Debug, thiserror::Error)]
+#[error("no quorum: {ready_count} parties are ready, and jobs need {quorum_size}")]
+pub struct NoQuorumError {
+    /// The number of ready parties.
+    pub ready_count: usize,
+    /// 2t+1.
+    pub quorum_size: usize,
+}
 
 /// Returns the exit status for `error`.
 pub fn get_exit_status(error: &anyhow::Error) -> u8 {
@@ -27,7 +50,12 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
             _ => FAILURE,
         };
     }
-    let is_bad_file =
-        error.is::<FileError>() || matches!(error.downcast_ref(), Some(NodeError::Config(_)));
-    if is_bad_file { BAD_USAGE } else { FAILURE }
+    if error.is::<NoQuorumError>() {
+        return TIMEOUT;
+    }
+    let is_bad_usage = error.is::<UsageError>()
+        || error.is::<ConfigError>()
+        || error.is::<FileError>()
+        || matches!(error.downcast_ref(), Some(NodeError::Config(_)));
+    if is_bad_usage { BAD_USAGE } else { FAILURE }
 }

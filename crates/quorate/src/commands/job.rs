@@ -1,62 +1,91 @@
 //! `quorate job`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
-use quorate_client::{JobParameters, JobStatus, ReportOptions};
-use quorate_files::{CounterpartyList, OutputFormat};
+use quorate_client::{AuditDocument, JobState, JobStatus, JobSummary, ReportSummary, format_time};
+use quorate_files::OutputFormat;
 use quorate_protocol::directory::JobId;
-use serde_json::Value;
+use serde::Serialize;
 
+use super::audit::AuditFile;
 use super::connection::ConnectionOptions;
+use super::job_creation::CreateCommand;
 use super::output::{print_progress, print_result};
+use super::table::{format_list, format_record, format_table};
 
 /// A command of the `job` group.
 #[derive(clap::Subcommand)]
 pub enum JobCommand {
-    /// Create a concentration report; repeating the command is a success
-    Create(CreateCommand),
+    /// Create a concentration report or a series of them; repeating the command is a success
+    Create(Box<CreateCommand>),
+    /// Show the specification of a job
+    Show(JobQuery),
     /// Show the state and the progress of a job
-    Status {
-        /// The job
-        id: JobId,
-        /// Print a JSON object
-        #[arg(long)]
-        json: bool,
-        #[command(flatten)]
-        connection: ConnectionOptions,
-    },
+    Status(JobQuery),
     /// Fetch the result of a job, as its recipient
-    Result {
-        /// The job
+    Result(ResultCommand),
+    /// List the newest jobs
+    List(ListCommand),
+    /// Cancel a job or one occurrence before it is due, or end a series
+    Cancel {
+        /// The job, the occurrence ID@N, or the series
         id: JobId,
-        /// Wait for an unfinished job, up to the timeout
-        #[arg(long)]
-        wait: bool,
-        /// table, csv or json
-        #[arg(long, default_value = "table")]
-        format: OutputFormat,
         #[command(flatten)]
         connection: ConnectionOptions,
     },
 }
 
-/// The arguments of `job create`.
+/// The arguments of `job show` and `job status`.
 #[derive(clap::Args)]
-pub struct CreateCommand {
-    /// A name that no other job has had
+pub struct JobQuery {
+    /// The job; the ID of a series names the occurrence that opened last
     id: JobId,
-    /// The counterparty list, with the columns counterparty_id and name
-    #[arg(long, value_name = "FILE")]
-    counterparties: PathBuf,
-    /// Number of rows of the result
-    #[arg(long, value_name = "K", default_value_t = 200)]
-    top: usize,
-    /// Time after which the job runs without the banks that have not submitted
-    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
-    deadline: Duration,
+    /// Print a JSON object
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     connection: ConnectionOptions,
+}
+
+/// The arguments of `job result`.
+#[derive(clap::Args)]
+pub struct ResultCommand {
+    /// The job; the ID of a series names the occurrence that opened last
+    id: JobId,
+    /// Wait for an unfinished job, up to the timeout
+    #[arg(long)]
+    wait: bool,
+    /// Take the newest occurrence of the series that has a result
+    #[arg(long, conflicts_with = "wait")]
+    last_finished: bool,
+    /// table, csv or json
+    #[arg(long, default_value = "table")]
+    format: OutputFormat,
+    /// Save the signed certificate in this file or directory
+    #[arg(long, value_name = "PATH")]
+    certificate: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+/// The arguments of `job list`.
+#[derive(clap::Args)]
+pub struct ListCommand {
+    /// List only this job, or the occurrences of this series
+    id: Option<JobId>,
+    /// Print a JSON array of the objects of `job status`
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(Serialize)]
+struct JobDescription {
+    #[serde(flatten)]
+    job: JobSummary,
+    #[serde(flatten)]
+    report: Option<ReportSummary>,
 }
 
 impl JobCommand {
@@ -64,75 +93,100 @@ impl JobCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Create(command) => command.run(),
-            Self::Status {
-                id,
-                json,
-                connection,
-            } => connection.run_with_client(async |client, deadline| {
-                let status = client.get_status(&id, deadline).await?;
-                let text = if json {
-                    serde_json::to_string_pretty(&status)?
-                } else {
-                    format_status(&status)?
+            Self::Show(query) => query.connection.run_with_client(async |client, deadline| {
+                let job = client.get_job(&query.id, deadline).await?;
+                let description = JobDescription {
+                    job: JobSummary::new(client.get_roster(), &job.instance),
+                    report: job.summarize_report(),
                 };
-                Ok(print_result(&text)?)
+                Ok(print_result(&format_record(&description, query.json)?)?)
             }),
-            Self::Result {
-                id,
-                wait,
-                format,
-                connection,
-            } => connection.run_with_client(async |client, deadline| {
-                let job = client.get_job(&id, deadline).await?;
-                let report = client.get_result(&job, wait, deadline).await?.to_report()?;
-                print_result(&report.render(format))?;
-                if format == OutputFormat::Csv && !report.absent_banks.is_empty() {
-                    print_progress(format_args!(
-                        "Absent banks: {}",
-                        report.absent_banks.join(", ")
-                    ));
-                }
-                Ok(())
+            Self::Status(query) => query.connection.run_with_client(async |client, deadline| {
+                let status = client.get_status(&query.id, deadline).await?;
+                Ok(print_result(&format_record(&status, query.json)?)?)
             }),
+            Self::Result(command) => command.run(),
+            Self::List(command) => command.run(),
+            Self::Cancel { id, connection } => {
+                connection.run_with_client(async |client, deadline| {
+                    client.cancel_job(&id, deadline).await?;
+                    print_progress(format_args!("Job {id} is cancelled"));
+                    Ok(())
+                })
+            }
         }
     }
 }
 
-impl CreateCommand {
+impl ResultCommand {
     fn run(self) -> anyhow::Result<()> {
-        let counterparties = CounterpartyList::read_file(&self.counterparties)?;
-        let options = ReportOptions {
-            top_count: self.top,
-            ..ReportOptions::default()
-        };
-        let mut parameters = JobParameters::new_report(self.id.clone(), counterparties, &options)?;
-        parameters.deadline = self.deadline;
+        let certificate_file = self
+            .certificate
+            .as_deref()
+            .map(AuditFile::create)
+            .transpose()?;
         self.connection.run_with_client(async |client, deadline| {
-            client.create_job(&parameters, deadline).await?;
-            print_progress(format_args!("Job {} is created", self.id));
+            let mut id = self.id;
+            if self.last_finished {
+                let statuses = client.list_jobs(deadline).await?.into_iter();
+                let mut finished = statuses.filter(|status| status.state == JobState::Finished);
+                let newest = finished.find(|status| is_selected(status, &id));
+                id = newest.map_or(id, |status| status.id);
+            }
+            let job = client.get_job(&id, deadline).await?;
+            let result = client.get_result(&job, self.wait, deadline).await?;
+            let report = result.to_report()?;
+            if let Some(file) = certificate_file {
+                let roster = client.get_roster();
+                file.save_document(&AuditDocument::from_certificate(
+                    roster,
+                    &result.certificate,
+                ))?;
+            }
+            print_result(&report.render(self.format))?;
+            if self.format == OutputFormat::Csv {
+                report.list_notes().iter().for_each(print_progress);
+            }
             Ok(())
         })
     }
 }
 
-/// Returns the fields of the JSON status, one per line.
-fn format_status(status: &JobStatus) -> serde_json::Result<String> {
-    fn format_value(value: &Value) -> String {
-        match value {
-            Value::Null => "-".to_owned(),
-            Value::String(text) => text.escape_debug().to_string(),
-            Value::Array(items) if items.is_empty() => "-".to_owned(),
-            Value::Array(items) => items
-                .iter()
-                .map(format_value)
-                .collect::<Vec<_>>()
-                .join(", "),
-            _ => value.to_string(),
-        }
+impl ListCommand {
+    fn run(self) -> anyhow::Result<()> {
+        self.connection.run_with_client(async |client, deadline| {
+            let mut statuses = client.list_jobs(deadline).await?;
+            statuses.retain(|status| self.id.iter().all(|id| is_selected(status, id)));
+            let text = if self.json {
+                serde_json::to_string_pretty(&statuses)?
+            } else {
+                let header = [
+                    "id",
+                    "state",
+                    "opened_at",
+                    "fresh inputs",
+                    "stale banks",
+                    "failure",
+                ];
+                format_table(header, statuses.iter().map(format_job))
+            };
+            Ok(print_result(&text)?)
+        })
     }
-    let status = serde_json::to_value(status)?;
-    let fields = status.as_object().into_iter().flatten();
-    Ok(fields
-        .map(|(name, value)| format!("{name:<18}{}\n", format_value(value)))
-        .collect())
+}
+
+fn is_selected(status: &JobStatus, id: &JobId) -> bool {
+    status.id == *id || status.id.with_occurrence(None) == *id
+}
+
+fn format_job(status: &JobStatus) -> [String; 6] {
+    let failure = status.failure.as_deref().unwrap_or("-");
+    [
+        status.id.to_string(),
+        status.state.to_string(),
+        format_time(status.opened_at),
+        status.submitted_banks.len().to_string(),
+        format_list(&status.stale_banks),
+        failure.escape_debug().to_string(),
+    ]
 }

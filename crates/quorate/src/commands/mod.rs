@@ -1,13 +1,20 @@
 //! The subcommands, one file per group.
 
+mod audit;
 mod cluster;
+mod cluster_status;
+mod config;
 mod connection;
 mod demo;
 mod exit_status;
 mod input;
 mod job;
+mod job_creation;
+mod key;
 mod output;
 mod party;
+mod roster;
+mod table;
 
 pub use exit_status::get_exit_status;
 pub use output::print_progress;
@@ -17,18 +24,30 @@ pub use output::print_progress;
 pub enum Command {
     /// Run the concentration report on a temporary cluster and check the result
     Demo(demo::DemoCommand),
-    /// Control a cluster of processes on this machine
+    /// Show a cluster's health, or control a cluster of processes on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Generate an organization's keys
+    #[command(subcommand)]
+    Key(key::KeyCommand),
+    /// Assemble and compare the list of organizations
+    #[command(subcommand)]
+    Roster(roster::RosterCommand),
+    /// Write an organization's configuration files
+    #[command(subcommand)]
+    Config(config::ConfigCommand),
     /// Run one party
     #[command(subcommand)]
     Party(party::PartyCommand),
     /// Create jobs and fetch their status and results
     #[command(subcommand)]
     Job(job::JobCommand),
-    /// Submit a bank's exposures
+    /// Check and submit a bank's exposures
     #[command(subcommand)]
     Input(input::InputCommand),
+    /// Verify receipts and certificates
+    #[command(subcommand)]
+    Audit(audit::AuditCommand),
 }
 
 impl Command {
@@ -38,9 +57,13 @@ impl Command {
         match self {
             Self::Demo(command) => command.run(),
             Self::Cluster(command) => command.run(),
+            Self::Key(command) => command.run(),
+            Self::Roster(command) => command.run(),
+            Self::Config(command) => command.run(),
             Self::Party(command) => command.run(),
             Self::Job(command) => command.run(),
             Self::Input(command) => command.run(),
+            Self::Audit(command) => command.run(),
         }
     }
 }

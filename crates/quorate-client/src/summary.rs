@@ -1,0 +1,104 @@
+//! The specification of a job, with names and readable units.
+
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_files::format_amount;
+use quorate_protocol::directory::{JobId, JobInstance};
+use quorate_protocol::roster::Roster;
+use serde::{Deserialize, Serialize};
+
+use crate::client::get_member_name;
+use crate::job::Job;
+use crate::status::format_time;
+
+/// What the creator of a job signed. Times are in RFC 3339.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JobSummary {
+    /// The job, with the occurrence.
+    pub id: JobId,
+    /// The digest that inputs are bound to.
+    pub job_digest: String,
+    /// The member that created it.
+    pub creator: String,
+    /// The members that get the result.
+    pub recipients: Vec<String>,
+    /// The digest of the program.
+    pub program_digest: String,
+    /// The digest of the counterparty list.
+    pub counterparty_list_digest: Option<String>,
+    /// When the job opens.
+    pub opened_at: String,
+    /// Its deadline.
+    pub deadline_at: String,
+    /// It fails with fewer inputs.
+    pub min_bank_count: usize,
+    /// The ISO 4217 code of all amounts.
+    pub currency: Option<String>,
+    /// The time that the amounts refer to.
+    pub as_of: Option<String>,
+    /// The period of a series.
+    pub period: Option<String>,
+    /// How long a series carries an input forward.
+    pub max_input_age: Option<String>,
+}
+
+/// What a concentration report discloses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ReportSummary {
+    /// The length of the counterparty list.
+    pub counterparty_count: usize,
+    /// The number of groups, if the list has any.
+    pub group_count: Option<usize>,
+    /// The number of rows of the result.
+    pub result_row_count: usize,
+    /// Totals are multiples of this amount.
+    pub rounding_unit: String,
+    /// Whether each bank's negative net amounts count as zero.
+    pub is_floored: bool,
+}
+
+impl JobSummary {
+    /// Summarizes `instance` with the names of `roster`.
+    pub fn new(roster: &Roster, instance: &JobInstance) -> Self {
+        let specification = instance.get_specification();
+        let format_duration = |duration: Duration| humantime::format_duration(duration).to_string();
+        Self {
+            id: instance.get_id(),
+            job_digest: instance.compute_digest().to_string(),
+            creator: get_member_name(roster, instance.definition.signer),
+            recipients: (specification.recipients.iter())
+                .map(|recipient| get_member_name(roster, recipient.member))
+                .collect(),
+            program_digest: specification.program.digest.to_string(),
+            counterparty_list_digest: (specification.counterparties)
+                .map(|list| list.digest.to_string()),
+            opened_at: format_time(instance.get_opening_time()),
+            deadline_at: format_time(instance.get_deadline()),
+            min_bank_count: specification.min_bank_count,
+            currency: specification.currency.clone(),
+            as_of: instance.get_as_of_time().map(format_time),
+            period: (specification.series).map(|series| format_duration(series.period)),
+            max_input_age: (specification.series)
+                .map(|series| format_duration(series.max_input_age)),
+        }
+    }
+}
+
+impl Job {
+    /// Returns the options of the job, if it is a concentration report.
+    pub fn summarize_report(&self) -> Option<ReportSummary> {
+        let (Program::Report(parameters), Some(list)) = (&*self.program, &self.counterparties)
+        else {
+            return None;
+        };
+        Some(ReportSummary {
+            counterparty_count: list.len(),
+            group_count: list.has_groups().then_some(parameters.counterparty_count),
+            result_row_count: parameters.get_result_row_count(),
+            rounding_unit: format_amount(parameters.rounding_unit_hundredths.into()),
+            is_floored: parameters.is_floored,
+        })
+    }
+}

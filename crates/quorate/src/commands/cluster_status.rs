@@ -1,0 +1,160 @@
+//! `quorate cluster status`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use quorate_client::{ClusterStatus, NetworkClient, PartyHealth};
+
+use super::connection::ConnectionOptions;
+use super::exit_status::{NoQuorumError, UsageError};
+use super::output::print_result;
+use super::table::format_table;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The arguments of `cluster status`.
+#[derive(clap::Args)]
+pub struct StatusCommand {
+    /// Print a JSON object
+    #[arg(long)]
+    json: bool,
+    /// Exit 1 unless a quorum remains without this bank's party, or without that of BANK
+    #[arg(long, value_name = "BANK")]
+    safe_to_stop: Option<Option<String>>,
+    /// Exit 1 unless this many further parties could fail
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    min_slack: u8,
+    /// Repeat the check until it passes, up to the timeout
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+impl StatusCommand {
+    /// Runs the command.
+    pub fn run(self) -> anyhow::Result<()> {
+        self.connection.run_with_client(async |client, deadline| {
+            let party_index = self.find_party_index(client)?;
+            let mut status = client.get_cluster_status(deadline).await?;
+            while self.wait && self.check_status(&status, party_index).is_err() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                let next_status = client.get_cluster_status(deadline).await;
+                // An answer that the deadline cut short would understate the slack.
+                if client.compute_deadline(Duration::ZERO) >= deadline {
+                    break;
+                }
+                status = next_status?;
+            }
+            print_result(&if self.json {
+                serde_json::to_string_pretty(&status)?
+            } else {
+                format_status(&status, party_index)
+            })?;
+            self.check_status(&status, party_index)
+        })
+    }
+
+    /// Returns the party that the command is about: the named one, or else the client's own.
+    fn find_party_index(&self, client: &NetworkClient) -> Result<Option<usize>, UsageError> {
+        let roster = client.get_roster();
+        let member = match &self.safe_to_stop {
+            Some(Some(name)) => roster.find_by_name(name),
+            _ => Some(client.get_member()),
+        };
+        match member.and_then(|member| roster.get_party(member)) {
+            None if self.safe_to_stop.is_some() => Err(UsageError::new(
+                "--safe-to-stop needs the name of a bank in the roster",
+            )),
+            party => Ok(party.map(|party| party.to_index())),
+        }
+    }
+
+    fn check_status(
+        &self,
+        status: &ClusterStatus,
+        party_index: Option<usize>,
+    ) -> anyhow::Result<()> {
+        let min_slack = isize::from(self.min_slack);
+        ensure!(
+            status.slack >= 0,
+            NoQuorumError {
+                ready_count: status.ready_count,
+                quorum_size: status.quorum_size
+            }
+        );
+        if let Some(index) = party_index.filter(|_| self.safe_to_stop.is_some()) {
+            let party = &status.parties[index];
+            ensure!(
+                party.slack_after_stop >= min_slack,
+                "it is not safe to stop {}: the slack would be {}, expected at least {min_slack}",
+                party.name,
+                party.slack_after_stop
+            );
+        }
+        let slack = status.slack;
+        ensure!(
+            slack >= min_slack,
+            "the slack is {slack}, expected at least {min_slack}"
+        );
+        Ok(())
+    }
+}
+
+fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
+    let header = [
+        "party",
+        "state",
+        "peers",
+        "round trips",
+        "jobs",
+        "missing blobs",
+        "key epoch",
+        "safe to stop",
+    ];
+    let mut text = format_table(header, status.parties.iter().map(format_party));
+    text += &format!(
+        "\n{} of {} parties are ready; the quorum is {} and the slack is {}.\n",
+        status.ready_count,
+        status.parties.len(),
+        status.quorum_size,
+        status.slack
+    );
+    if let Some(party) = party_index.map(|index| &status.parties[index]) {
+        text += &format!(
+            "It is {} to stop {} now: the slack would be {}.",
+            if party.is_safe_to_stop {
+                "safe"
+            } else {
+                "NOT safe"
+            },
+            party.name,
+            party.slack_after_stop
+        );
+    }
+    text
+}
+
+fn format_party(party: &PartyHealth) -> [String; 8] {
+    fn format_cell(value: Option<impl ToString>) -> String {
+        value.map_or("-".to_owned(), |value| value.to_string())
+    }
+    let state = match (party.is_responsive, party.is_ready) {
+        (_, true) => "ready",
+        (true, false) => "not ready",
+        (false, false) => "unresponsive",
+    };
+    let times = party.round_trip_times_microseconds.iter().flatten();
+    let times_ms = times.map(|time| time.div_ceil(1000));
+    let time_range = times_ms.clone().min().zip(times_ms.max());
+    [
+        party.name.clone(),
+        state.to_owned(),
+        format_cell(party.is_responsive.then_some(party.responsive_peers.len())),
+        format_cell(time_range.map(|(min, max)| format!("{min}-{max} ms"))),
+        format_cell(party.active_job_count),
+        format_cell(party.missing_blob_count),
+        format_cell(party.key_epoch),
+        if party.is_safe_to_stop { "yes" } else { "no" }.to_owned(),
+    ]
+}

@@ -1,0 +1,172 @@
+//! `quorate config`.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use quorate::cluster::{CLIENT_CONFIG_FILE_NAME, PARTY_CONFIG_FILE_NAME};
+use quorate_client::{ClientConfig, Policy};
+use quorate_node::storage::StorageConfig;
+use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::ids::PartyId;
+use quorate_protocol::roster::Roster;
+use quorate_transport::membership::{
+    ConfigError, IDENTITY_FILE_NAME, MembershipConfig, ROSTER_FILE_NAME, RosterFile,
+    create_toml_file, parse_address, read_toml_file,
+};
+use serde::Serialize;
+
+use super::exit_status::UsageError;
+use super::output::print_progress;
+
+/// A command of the `config` group.
+#[derive(clap::Subcommand)]
+pub enum ConfigCommand {
+    /// Check the roster against the agreed fingerprint, and write client.toml and a bank's party.toml
+    Create(CreateCommand),
+}
+
+/// The arguments of `config create`.
+#[derive(clap::Args)]
+pub struct CreateCommand {
+    /// The roster fingerprint that all organizations have confirmed to each other
+    #[arg(long, value_name = "HEX")]
+    fingerprint: String,
+    /// Holds identity.key and roster.toml, and gets the new files
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    directory: PathBuf,
+    /// Where the party listens [default: all interfaces, on the port of its roster address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_address: Option<SocketAddr>,
+    /// Serve metrics and health on this loopback address
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_loopback_address)]
+    metrics_address: Option<SocketAddr>,
+    /// Where the party keeps data/ and party.state [default: DIR]
+    #[arg(long, value_name = "DIR")]
+    state_directory: Option<PathBuf>,
+    /// Dial this address in place of the bank's roster address; may be repeated
+    #[arg(long, value_name = "BANK=HOST:PORT", value_parser = parse_override)]
+    address_override: Vec<(String, String)>,
+}
+
+/// The part of `party.toml` that an operator reviews. The other keys keep their defaults.
+#[derive(Serialize)]
+struct PartyFile {
+    listen_address: SocketAddr,
+    metrics_address: Option<SocketAddr>,
+    membership: MembershipConfig,
+    storage: StorageConfig,
+    directory: DirectoryConfig,
+}
+
+impl ConfigCommand {
+    /// Runs the command.
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self::Create(command) = self;
+        command.run()
+    }
+}
+
+impl CreateCommand {
+    fn run(self) -> anyhow::Result<()> {
+        let config = MembershipConfig {
+            identity_file: IDENTITY_FILE_NAME.into(),
+            roster_file: ROSTER_FILE_NAME.into(),
+            roster_fingerprint: Some(self.fingerprint.clone()),
+            links_file: None,
+            address_overrides: self.address_override.iter().cloned().collect(),
+        };
+        let membership = config.load(&self.directory)?;
+        let party_file = (membership.roster.get_party(membership.member))
+            .map(|party| self.build_party_file(party, &config))
+            .transpose()?;
+        let [client_path, party_path] =
+            [CLIENT_CONFIG_FILE_NAME, PARTY_CONFIG_FILE_NAME].map(|name| self.directory.join(name));
+        if let Some(path) = [&client_path, &party_path]
+            .into_iter()
+            .find(|path| path.exists())
+        {
+            return Err(ConfigError::new(path, "the file exists; edit it or remove it").into());
+        }
+        let client_file = ClientConfig {
+            membership: config,
+            policy: build_policy(&membership.roster),
+        };
+        write_config_file(&client_path, &client_file)?;
+        if let Some(party_file) = party_file {
+            write_config_file(&party_path, &party_file)?;
+        }
+        Ok(())
+    }
+
+    fn build_party_file(
+        &self,
+        party: PartyId,
+        membership: &MembershipConfig,
+    ) -> anyhow::Result<PartyFile> {
+        let mut storage = StorageConfig::default();
+        if let Some(directory) = &self.state_directory {
+            let directory = std::path::absolute(directory)?;
+            storage.data_directory = directory.join(storage.data_directory);
+            storage.state_file = directory.join(storage.state_file);
+        }
+        Ok(PartyFile {
+            listen_address: match self.listen_address {
+                Some(address) => address,
+                None => self.derive_listen_address(party)?,
+            },
+            metrics_address: self.metrics_address,
+            membership: membership.clone(),
+            storage,
+            directory: DirectoryConfig::default(),
+        })
+    }
+
+    /// A loopback address stays as it is, so that a trial on one machine is not exposed.
+    fn derive_listen_address(&self, party: PartyId) -> anyhow::Result<SocketAddr> {
+        let file: RosterFile = read_toml_file(&self.directory.join(ROSTER_FILE_NAME))?;
+        let name = &file.roster.get_members()[party.to_index()].name;
+        let address = file.addresses.get(name).map_or("", String::as_str);
+        let port = (address.rsplit_once(':')).and_then(|(_, port)| port.parse::<u16>().ok());
+        let port = port.ok_or_else(|| {
+            UsageError::new(format!(
+                "the roster has no port for {name}; pass --listen-address"
+            ))
+        })?;
+        Ok(match address.parse::<SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => address,
+            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        })
+    }
+}
+
+/// Trusts the only member that is not a bank. Among several, only `risk-desk` is trusted.
+fn build_policy(roster: &Roster) -> Policy {
+    let party_count = roster.get_parties().len();
+    let mut policy = Policy {
+        min_bank_count: Some(party_count),
+        ..Policy::default()
+    };
+    if let [desk] = &roster.get_members()[party_count..] {
+        policy.creators = vec![desk.name.clone()];
+        policy.recipients = vec![desk.name.clone()];
+    }
+    policy
+}
+
+fn write_config_file(path: &Path, content: &impl Serialize) -> Result<(), ConfigError> {
+    create_toml_file(path, content)?;
+    print_progress(format_args!("Wrote {}", path.display()));
+    Ok(())
+}
+
+fn parse_override(text: &str) -> Result<(String, String), String> {
+    let (name, address) = text.split_once('=').ok_or("expected BANK=HOST:PORT")?;
+    Ok((name.to_owned(), parse_address(address)?))
+}
+
+fn parse_loopback_address(text: &str) -> Result<SocketAddr, &'static str> {
+    (text.parse().ok())
+        .filter(|address: &SocketAddr| address.ip().is_loopback())
+        .ok_or("expected a loopback address, such as 127.0.0.1:7401")
+}

@@ -1,0 +1,78 @@
+//! `quorate key`.
+
+use std::path::PathBuf;
+
+use quorate_protocol::identity::Identity;
+use quorate_protocol::roster::Member;
+use quorate_transport::membership::{
+    ConfigError, IDENTITY_FILE_NAME, MemberFile, create_identity_file, create_toml_file,
+    parse_address, read_identity_file,
+};
+
+use super::exit_status::UsageError;
+use super::output::{print_progress, print_result};
+
+/// A command of the `key` group.
+#[derive(clap::Subcommand)]
+pub enum KeyCommand {
+    /// Generate this organization's secret identity.key and its public NAME.member.toml
+    Generate {
+        /// The organization's name: a-z, 0-9 and '-'
+        name: String,
+        #[command(flatten)]
+        role: RoleOptions,
+        /// Where the files are written
+        #[arg(long, value_name = "DIR", default_value = ".")]
+        directory: PathBuf,
+    },
+}
+
+/// Whether the organization is a bank.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct RoleOptions {
+    /// For a bank: where the other organizations reach its party
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    address: Option<String>,
+    /// For an organization that runs no party and has no input, such as the risk desk
+    #[arg(long)]
+    no_party: bool,
+}
+
+impl KeyCommand {
+    /// Runs the command. An existing key is kept, so that a lost member file can be written again.
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self::Generate {
+            name,
+            role,
+            directory,
+        } = self;
+        let identity_path = directory.join(IDENTITY_FILE_NAME);
+        let is_new = !identity_path.exists();
+        let identity = if is_new {
+            Identity::generate(&mut rand::rng())
+        } else {
+            read_identity_file(&identity_path)?
+        };
+        let member = Member {
+            name,
+            keys: identity.get_public_keys(),
+        };
+        member.validate().map_err(UsageError::new)?;
+        std::fs::create_dir_all(&directory).map_err(|error| ConfigError::new(&directory, error))?;
+        if is_new {
+            create_identity_file(&identity_path, &identity)?;
+        }
+        let member_path = directory.join(format!("{}.member.toml", member.name));
+        let fingerprint = member.keys.compute_fingerprint();
+        let address = role.address;
+        create_toml_file(&member_path, &MemberFile { member, address })?;
+        print_progress(format_args!(
+            "{} {}: keep it secret, and back it up\nWrote {}: send it to the other organizations",
+            if is_new { "Wrote" } else { "Kept" },
+            identity_path.display(),
+            member_path.display()
+        ));
+        Ok(print_result(&format!("key fingerprint: {fingerprint}"))?)
+    }
+}

@@ -1,0 +1,117 @@
+//! `quorate roster`.
+
+use std::path::{Path, PathBuf};
+
+use quorate_math::SharingParameters;
+use quorate_protocol::roster::Roster;
+use quorate_transport::membership::{
+    ConfigError, MemberFile, ROSTER_FILE_NAME, RosterFile, create_toml_file, parse_address,
+    read_toml_file,
+};
+
+use super::exit_status::UsageError;
+use super::output::print_result;
+use super::table::format_table;
+
+/// A command of the `roster` group.
+#[derive(clap::Subcommand)]
+pub enum RosterCommand {
+    /// Assemble the roster from the member files of all organizations, in any order
+    Create {
+        /// The files that `key generate` wrote
+        #[arg(value_name = "MEMBER_FILE", required = true)]
+        member_files: Vec<PathBuf>,
+        /// The largest number of colluding parties that learn nothing [default: the smallest allowed]
+        #[arg(long, value_name = "T")]
+        threshold: Option<usize>,
+        /// The new file
+        #[arg(long, value_name = "FILE", default_value = ROSTER_FILE_NAME)]
+        output: PathBuf,
+    },
+    /// Show the members and the fingerprint that all organizations compare
+    Show {
+        /// The roster
+        #[arg(default_value = ROSTER_FILE_NAME)]
+        file: PathBuf,
+    },
+}
+
+impl RosterCommand {
+    /// Runs the command.
+    pub fn run(self) -> anyhow::Result<()> {
+        let roster_file = match self {
+            Self::Create {
+                member_files,
+                threshold,
+                output,
+            } => {
+                let roster_file = assemble_roster(&member_files, threshold)?;
+                create_toml_file(&output, &roster_file)?;
+                roster_file
+            }
+            Self::Show { file } => read_toml_file(&file)?,
+        };
+        Ok(print_result(&format_roster(&roster_file))?)
+    }
+}
+
+/// Sorts the members, so that everyone who has the same files gets the same fingerprint.
+fn assemble_roster(paths: &[PathBuf], threshold: Option<usize>) -> anyhow::Result<RosterFile> {
+    let files = paths.iter().map(|path| read_member_file(path));
+    let mut files = files.collect::<Result<Vec<_>, _>>()?;
+    files.sort_by_key(|file| (file.address.is_none(), file.member.name.clone()));
+    let party_count = files.partition_point(|file| file.address.is_some());
+    if party_count == files.len() {
+        let cause = "every member is a bank, so none could create a job; add the member file of a \
+                     risk desk (`key generate risk-desk --no-party`)";
+        return Err(UsageError::new(cause).into());
+    }
+    let parameters = match threshold {
+        Some(threshold) => SharingParameters::new(party_count, threshold),
+        None => SharingParameters::with_default_threshold(party_count),
+    };
+    let members = files.iter().map(|file| file.member.clone()).collect();
+    let roster =
+        Roster::new(parameters.map_err(UsageError::new)?, members).map_err(UsageError::new)?;
+    let addresses = files
+        .into_iter()
+        .filter_map(|file| Some((file.member.name, file.address?)));
+    Ok(RosterFile {
+        roster,
+        addresses: addresses.collect(),
+    })
+}
+
+fn read_member_file(path: &Path) -> Result<MemberFile, ConfigError> {
+    let file: MemberFile = read_toml_file(path)?;
+    if let Some(address) = &file.address {
+        parse_address(address).map_err(|cause| ConfigError::new(path, cause))?;
+    }
+    Ok(file)
+}
+
+fn format_roster(RosterFile { roster, addresses }: &RosterFile) -> String {
+    let parameters = roster.get_parameters();
+    let rows = roster
+        .get_members()
+        .iter()
+        .enumerate()
+        .map(|(index, member)| {
+            let is_bank = index < parameters.party_count;
+            [
+                member.name.clone(),
+                if is_bank { "bank" } else { "no party" }.to_owned(),
+                (addresses.get(&member.name))
+                    .map_or("-".to_owned(), |address| address.escape_debug().to_string()),
+                member.keys.compute_fingerprint().to_string(),
+            ]
+        });
+    format!(
+        "{}\n{} parties, threshold {}, quorum {}\nroster fingerprint: {}",
+        format_table(["name", "role", "address", "key fingerprint"], rows),
+        parameters.party_count,
+        parameters.threshold,
+        parameters.get_quorum_size(),
+        roster.get_fingerprint()
+    )
+}

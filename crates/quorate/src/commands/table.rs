@@ -1,0 +1,61 @@
+//! Aligned text for terminals.
+
+use serde::Serialize;
+use serde_json::Value;
+
+/// Returns `header` and `rows` in left-aligned columns.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<_> = std::iter::once(header.map(str::to_owned))
+        .chain(rows)
+        .collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        let lengths = rows.iter().map(|row| row[column].chars().count());
+        lengths.max().unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells = row.iter().zip(widths);
+        let line: String = cells
+            .map(|(cell, width)| format!("{cell:width$}  "))
+            .collect();
+        format!("{}\n", line.trim_end())
+    };
+    rows.iter().map(format_row).collect()
+}
+
+/// Returns `record` as JSON, or with one field per line.
+pub fn format_record(record: &impl Serialize, is_json: bool) -> serde_json::Result<String> {
+    if is_json {
+        return serde_json::to_string_pretty(record);
+    }
+    let record = serde_json::to_value(record)?;
+    let fields = record.as_object().into_iter().flatten();
+    let width = fields
+        .clone()
+        .map(|(name, _)| name.len())
+        .max()
+        .unwrap_or(0);
+    Ok(fields
+        .map(|(name, value)| format!("{name:width$}  {}\n", format_value(value)))
+        .collect())
+}
+
+/// Returns `names` separated by commas, or a dash if there are none.
+pub fn format_list(names: &[String]) -> String {
+    if names.is_empty() {
+        "-".to_owned()
+    } else {
+        names.join(", ")
+    }
+}
+
+fn format_value(value: &Value) -> String {
+    match value {
+        Value::Null => "-".to_owned(),
+        Value::String(text) => text.escape_debug().to_string(),
+        Value::Array(items) => format_list(&Vec::from_iter(items.iter().map(format_value))),
+        _ => value.to_string(),
+    }
+}
