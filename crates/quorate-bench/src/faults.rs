@@ -177,7 +177,8 @@ fn inject_stalls(
     Ok(())
 }
 
-fn is_ready(cluster: &LocalCluster, party: PartyId) -> bool {
+/// Returns whether `party` has recovered its state and is in contact with a quorum.
+pub fn is_ready(cluster: &LocalCluster, party: PartyId) -> bool {
     cluster
         .fetch_metrics(party)
         .is_ok_and(|metrics| metrics.get("quorate_is_ready") == Some(&1.0))

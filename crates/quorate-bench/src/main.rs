@@ -1,5 +1,6 @@
 //! `quorate-bench`: runs a scenario on real party processes and checks every result.
 
+mod chaos;
 mod faults;
 mod floors;
 mod jobs;
@@ -16,7 +17,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::options::Options;
+use crate::options::{Options, Scenario};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,7 +25,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[tokio::main]
 async fn main() -> anyhow::Result<ExitCode> {
     let options = Options::parse();
-    let summary = scenarios::run_scenario(&options).await?;
+    let summary = match options.scenario {
+        Scenario::Chaos => chaos::run_chaos(&options).await?,
+        _ => scenarios::run_scenario(&options).await?,
+    };
     println!(
         "{}",
         if options.json {

@@ -37,6 +37,8 @@ pub struct Options {
     /// Copies the parties' logs to this directory after each round
     #[arg(long, value_name = "DIR")]
     pub log_directory: Option<PathBuf>,
+    #[command(flatten)]
+    pub chaos: crate::chaos::ChaosOptions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -58,4 +60,6 @@ pub enum Scenario {
     Resume,
     /// 300 jobs of 500 to 400,000 counterparties, in bursts
     Mixed,
+    /// Random faults under load, with the history checked against the promises
+    Chaos,
 }

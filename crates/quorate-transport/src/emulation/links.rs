@@ -212,7 +212,8 @@ impl Links {
         }
     }
 
-    fn apply_change(
+    /// Applies `change` to this copy of the conditions.
+    pub fn apply_change(
         &mut self,
         selection: LinkSelection,
         change: LinkChange,

@@ -1,0 +1,145 @@
+//! Checks a recording against the promises and the rules of submission, and computes its figures.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quorate_protocol::ids::PartyId;
+use quorate_sim::checker::{Property, check_history, measure_job_times};
+use quorate_sim::history::{EventKind, History, InputSeed, SubmitOutcome};
+
+use super::programs::ShapeOracle;
+use super::recording::Recording;
+use crate::measurement::Measurement;
+
+/// Returns the job times, the figures and every violation.
+pub fn check_recording(mut recording: Recording) -> Measurement {
+    let no_fault_times = assign_no_fault_times(&mut recording);
+    let history = &recording.history;
+    let violations = check_history(history, &ShapeOracle(&recording.shapes));
+    let mut measurement = Measurement::default();
+    measurement.job_seconds = (measure_job_times(history).values())
+        .map(Duration::as_secs_f64)
+        .collect();
+    measurement.wrong_count = (violations.iter())
+        .filter(|violation| violation.property <= Property::SingleResult)
+        .count();
+    measurement.violations = (violations.iter().map(ToString::to_string))
+        .chain(check_refusals(history))
+        .chain(recording.anomalies)
+        .collect();
+    if measurement.job_seconds.is_empty() {
+        measurement.violations.push("no job finished".to_owned());
+    }
+    let count_events = |is_counted: fn(&EventKind) -> bool| {
+        let events = history.events.iter();
+        [events.filter(|event| is_counted(&event.kind)).count() as f64]
+    };
+    for (name, value) in [
+        (
+            "fault_count",
+            count_events(|kind| matches!(kind, EventKind::FaultStarted { .. })),
+        ),
+        (
+            "submission_count",
+            count_events(|kind| matches!(kind, EventKind::SubmitStarted(_))),
+        ),
+        (
+            "failure_answer_count",
+            count_events(|kind| matches!(kind, EventKind::JobFailed { .. })),
+        ),
+        (
+            "peak_disk_megabytes_per_party",
+            [recording.peak_disk_bytes as f64 / 1e6],
+        ),
+    ] {
+        measurement.add_to_maximum(name, value);
+    }
+    measurement.add_to_maximum(
+        "max_no_fault_seconds",
+        no_fault_times.values().map(Duration::as_secs_f64),
+    );
+    measurement
+}
+
+/// A job's no-fault time is that of the slowest job of its class that ended before the first fault.
+fn assign_no_fault_times(recording: &mut Recording) -> BTreeMap<usize, Duration> {
+    let mut prefix = recording.history.clone();
+    let is_fault = |kind: &_| matches!(kind, EventKind::FaultStarted { .. });
+    let fault_index = (prefix.events.iter()).position(|event| is_fault(&event.kind));
+    prefix.events.truncate(fault_index.unwrap_or(usize::MAX));
+    let get_class = |job: &String| recording.shapes.get(job).map(|shape| shape.get_class());
+    let mut times = BTreeMap::new();
+    for (job, time) in measure_job_times(&prefix) {
+        if let Some(class) = get_class(&job) {
+            let slowest = times.entry(class).or_insert(time);
+            *slowest = time.max(*slowest);
+        }
+    }
+    for event in &mut recording.history.events {
+        if let EventKind::JobCreated {
+            job, no_fault_time, ..
+        } = &mut event.kind
+        {
+            *no_fault_time = get_class(job).and_then(|class| times.get(&class).copied());
+        }
+    }
+    times
+}
+
+/// What the clients of one bank sent to one job so far.
+#[derive(Default)]
+struct SlotRecord {
+    started_inputs: BTreeSet<InputSeed>,
+    is_saved: bool,
+    is_refused: bool,
+}
+
+/// A bank that only ever sends one input is refused only after the deadline, never once that input
+/// is saved, and never if the result includes it.
+fn check_refusals(history: &History) -> Vec<String> {
+    let mut slots: BTreeMap<(&String, PartyId), SlotRecord> = BTreeMap::new();
+    let mut deadlines = BTreeMap::new();
+    let mut violations = Vec::new();
+    for event in &history.events {
+        match &event.kind {
+            EventKind::JobCreated { job, deadline, .. } => drop(deadlines.insert(job, *deadline)),
+            EventKind::SubmitStarted(submission) => {
+                let slot = slots.entry((&submission.job, submission.bank)).or_default();
+                slot.started_inputs.insert(submission.input);
+            }
+            EventKind::SubmitEnded(submission, outcome) => {
+                let (job, bank) = (&submission.job, submission.bank);
+                let slot = slots.entry((job, bank)).or_default();
+                slot.is_saved |= *outcome == SubmitOutcome::Saved;
+                if *outcome == SubmitOutcome::Refused && slot.started_inputs.len() == 1 {
+                    slot.is_refused = true;
+                    if deadlines
+                        .get(job)
+                        .is_some_and(|&deadline| event.time < deadline)
+                    {
+                        violations
+                            .push(format!("job {job}: {bank} was refused before the deadline"));
+                    }
+                }
+            }
+            EventKind::ResultReceived {
+                job,
+                included_banks,
+                ..
+            } => {
+                for &bank in included_banks {
+                    slots.entry((job, bank)).or_default().is_saved = true;
+                }
+            }
+            _ => {}
+        }
+    }
+    for ((job, bank), slot) in slots {
+        if slot.is_refused && slot.is_saved && slot.started_inputs.len() == 1 {
+            violations.push(format!(
+                "job {job}: the only input of {bank} was both refused and saved"
+            ));
+        }
+    }
+    violations
+}

@@ -1,0 +1,284 @@
+//! The fault schedule: a period without faults, then episodes in random order.
+//!
+//! It keeps the promises' assumptions: no job sees damaged disks at more than t parties.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use quorate_protocol::ids::{MemberId, PartyId, PartySet};
+use quorate_sim::history::FaultKind::{self, *};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::Run;
+use super::injector::{ActiveFault, wait_until};
+use super::load::{CALL_TIMEOUT, draw_duration};
+use super::recording::RECOVERY_TIME;
+
+const MAX_NO_FAULT_DURATION: Duration = Duration::from_secs(60);
+const CHURN_DURATION: Duration = Duration::from_secs(15);
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(6);
+const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(12);
+/// Faults that are meant to overlap start up to this long after each other.
+const MAX_START_GAP: Duration = Duration::from_millis(400);
+/// The longest deadline, the 30 s of P4, and the time of a job.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(75);
+
+const OUTAGE_KINDS: &[FaultKind] = &[Kill, Kill, Freeze, Freeze, Partition, OneWayCut];
+const DEGRADATION_KINDS: &[FaultKind] = &[LinkCut, SlowLink, SlowLink, FullDisk];
+const DAMAGE_KINDS: &[FaultKind] = &[LostDisk, RestoredDisk, CorruptedDisk];
+
+#[derive(Clone, Copy, Debug)]
+enum Episode {
+    /// Short faults move from party to party, at n-(2t+1) parties at a time.
+    Churn,
+    /// n-(2t+1) parties fail until all jobs in progress have ended.
+    ExactQuorum,
+    /// n-(2t+1) parties are killed, and a link among the others is cut.
+    CutInsideQuorum,
+    /// The network splits into two sides, of which none may have a quorum.
+    Split,
+    /// More than n-(2t+1) parties fail.
+    BelowQuorum,
+    /// One quorum works alone, all parties are killed, and the most different quorum restarts.
+    TotalRestart,
+}
+
+/// Each episode, and whether it damages disks.
+const EPISODES: [(Episode, bool); 10] = [
+    (Episode::Churn, false),
+    (Episode::Churn, true),
+    (Episode::ExactQuorum, false),
+    (Episode::ExactQuorum, true),
+    (Episode::CutInsideQuorum, false),
+    (Episode::Split, false),
+    (Episode::BelowQuorum, false),
+    (Episode::BelowQuorum, true),
+    (Episode::TotalRestart, false),
+    (Episode::TotalRestart, true),
+];
+
+/// Injects faults for the duration of the run. An error is a stall or a party that has exited.
+pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
+    let duration = run.options.chaos.duration;
+    let random = &mut run.create_random(0);
+    sleep((duration / 5).min(MAX_NO_FAULT_DURATION));
+    wait_for_jobs(run, run.jobs.get_started_count(), CALL_TIMEOUT)?;
+    let mut damaged_job_count = 0;
+    let mut pending_episodes = Vec::new();
+    loop {
+        if pending_episodes.is_empty() {
+            pending_episodes.extend(EPISODES);
+            pending_episodes.shuffle(random);
+        }
+        let (episode, has_damage) = pending_episodes.pop().context("no episode")?;
+        if has_damage {
+            wait_for_jobs(run, damaged_job_count, PROGRESS_TIMEOUT)?;
+        }
+        let name = format!(
+            "{episode:?}{}",
+            if has_damage {
+                " with damaged disks"
+            } else {
+                ""
+            }
+        );
+        let job_count = run.jobs.get_started_count();
+        (run.recorder).print_progress(&format!("{job_count} jobs started; {name}"));
+        let mut script = Script::new(run, has_damage, random);
+        script.run_episode(episode).context(name)?;
+        if has_damage {
+            damaged_job_count = run.jobs.get_started_count();
+        }
+        if run.recorder.get_time() >= duration {
+            return Ok(());
+        }
+        sleep(draw_duration(RECOVERY_TIME * 2, random));
+    }
+}
+
+fn wait_for_jobs(run: &Run, job_count: u64, timeout: Duration) -> anyhow::Result<()> {
+    let condition = format!("the first {job_count} jobs have ended");
+    wait_until(&condition, timeout, || Ok(run.jobs.have_ended(job_count)))
+}
+
+/// The random choices of one episode.
+struct Script<'a> {
+    run: &'a Run,
+    /// All parties, in random order.
+    parties: Vec<PartyId>,
+    /// The parties whose faults damage their disks. They are the first of `parties`.
+    damaged_parties: PartySet,
+    /// The number of parties that may be unresponsive.
+    slack: usize,
+    random: ChaCha8Rng,
+}
+
+impl<'a> Script<'a> {
+    fn new(run: &'a Run, has_damage: bool, random: &mut impl Rng) -> Self {
+        let cluster = &run.testbed.cluster;
+        let mut parties = Vec::from_iter(cluster.get_parties().iter());
+        parties.shuffle(random);
+        let slack = run.testbed.get_slack();
+        let damage_count = match has_damage {
+            true => slack.min(cluster.get_roster().get_parameters().threshold),
+            false => 0,
+        };
+        Self {
+            run,
+            damaged_parties: parties[..damage_count].iter().copied().collect(),
+            parties,
+            slack,
+            random: ChaCha8Rng::from_rng(random),
+        }
+    }
+
+    fn run_episode(&mut self, episode: Episode) -> anyhow::Result<()> {
+        let (run, party_count) = (self.run, self.parties.len());
+        let faults = match episode {
+            Episode::Churn => return self.run_churn(),
+            Episode::ExactQuorum => {
+                let kinds = [OUTAGE_KINDS, DEGRADATION_KINDS].concat();
+                let faults = self.start_faults(self.slack, &kinds)?;
+                sleep(RECOVERY_TIME);
+                self.wait_for_current_jobs();
+                faults
+            }
+            Episode::CutInsideQuorum => {
+                let mut faults = run.kill_parties(self.select_parties(0..self.slack))?;
+                let kind = if self.random.random() {
+                    LinkCut
+                } else {
+                    OneWayCut
+                };
+                let end = self.select_parties(self.slack..self.slack + 1);
+                faults.push(run.start_partition(
+                    kind,
+                    end,
+                    &[self.parties[self.slack + 1].into()],
+                )?);
+                self.wait_for_current_jobs();
+                faults
+            }
+            Episode::Split => {
+                let side_size = self.random.random_range(1..=party_count / 2);
+                let others = self.parties[side_size..].iter().map(|&party| party.into());
+                let desk = self
+                    .random
+                    .random_bool(0.5)
+                    .then(|| run.testbed.desk.get_member());
+                let others: Vec<MemberId> = others.chain(desk).collect();
+                let fault =
+                    run.start_partition(Partition, self.select_parties(0..side_size), &others)?;
+                sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
+                vec![fault]
+            }
+            Episode::BelowQuorum => {
+                let fault_count = self.random.random_range(self.slack + 1..=party_count);
+                let faults = self.start_faults(fault_count, OUTAGE_KINDS)?;
+                sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
+                faults
+            }
+            Episode::TotalRestart => self.restart_cluster()?,
+        };
+        run.end_faults(faults)?;
+        run.wait_until_ready(self.select_parties(0..party_count))
+    }
+
+    /// Returns the faults of the parties that have not restarted.
+    fn restart_cluster(&mut self) -> anyhow::Result<Vec<ActiveFault>> {
+        let (run, slack, party_count) = (self.run, self.slack, self.parties.len());
+        let mut restarted =
+            run.kill_parties(self.select_parties(party_count - slack..party_count))?;
+        sleep(draw_duration(MAX_FAULT_DURATION, &mut self.random));
+        let damage_count = self.damaged_parties.len();
+        let mut remaining = self.start_faults(damage_count, OUTAGE_KINDS)?;
+        let mut killed =
+            run.kill_parties(self.select_parties(damage_count..party_count - slack))?;
+        // The parties that stay down are the damaged ones, and then any that were killed last.
+        remaining.extend(killed.drain(..slack - damage_count));
+        restarted.extend(killed);
+        sleep(draw_duration(MAX_FAULT_DURATION, &mut self.random));
+        run.end_faults(restarted)?;
+        self.wait_for_current_jobs();
+        Ok(remaining)
+    }
+
+    /// Divides the parties into `slack` groups, each of which has one fault at a time.
+    fn run_churn(&mut self) -> anyhow::Result<()> {
+        // Without a pause, a party may still be catching up when the next one fails.
+        let pause = RECOVERY_TIME * self.random.random_range(0..=1);
+        let seeds: Vec<u64> = (0..self.slack).map(|_| self.random.random()).collect();
+        let script = &*self;
+        std::thread::scope(|scope| {
+            let spawn_group = |(index, seed)| {
+                let parties = script.parties.iter().copied().skip(index);
+                let group = Vec::from_iter(parties.step_by(script.slack));
+                scope.spawn(move || script.churn_group(&group, pause, seed))
+            };
+            let threads: Vec<_> = seeds.into_iter().enumerate().map(spawn_group).collect();
+            (threads.into_iter())
+                .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a thread panicked"))?)
+        })
+    }
+
+    fn churn_group(&self, group: &[PartyId], pause: Duration, seed: u64) -> anyhow::Result<()> {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let kinds = [OUTAGE_KINDS, DEGRADATION_KINDS].concat();
+        let started_at = Instant::now();
+        for &party in group.iter().cycle() {
+            let kind = draw_kind(self.damaged_parties.contains(party), &kinds, random)?;
+            let fault = self.run.start_fault(kind, party, random)?;
+            sleep(draw_duration(MAX_FAULT_DURATION, random));
+            self.run.end_faults(vec![fault])?;
+            self.run.wait_until_ready(PartySet::from_iter([party]))?;
+            if started_at.elapsed() >= CHURN_DURATION {
+                break;
+            }
+            sleep(pause);
+        }
+        Ok(())
+    }
+
+    /// Starts a fault at each of the first `fault_count` parties.
+    fn start_faults(
+        &mut self,
+        fault_count: usize,
+        kinds: &[FaultKind],
+    ) -> anyhow::Result<Vec<ActiveFault>> {
+        let random = &mut self.random;
+        let max_gap = MAX_START_GAP * random.random_range(0..=1);
+        let start_fault = |&party: &PartyId| {
+            sleep(draw_duration(max_gap, random));
+            let kind = draw_kind(self.damaged_parties.contains(party), kinds, random)?;
+            self.run.start_fault(kind, party, random)
+        };
+        self.parties[..fault_count]
+            .iter()
+            .map(start_fault)
+            .collect()
+    }
+
+    /// A stall is recorded and the episode goes on, so that the history shows what ends the stall.
+    fn wait_for_current_jobs(&self) {
+        let job_count = self.run.jobs.get_started_count();
+        if let Err(error) = wait_for_jobs(self.run, job_count, PROGRESS_TIMEOUT) {
+            self.run.recorder.report_anomaly(format!("{error:#}"));
+        }
+    }
+
+    fn select_parties(&self, range: std::ops::Range<usize>) -> PartySet {
+        self.parties[range].iter().copied().collect()
+    }
+}
+
+fn draw_kind(
+    is_damaged: bool,
+    kinds: &[FaultKind],
+    random: &mut impl Rng,
+) -> anyhow::Result<FaultKind> {
+    let kinds = if is_damaged { DAMAGE_KINDS } else { kinds };
+    kinds.choose(random).copied().context("no kind of fault")
+}

@@ -1,0 +1,258 @@
+//! The risk desk: creates one job after another, watches it, and fetches its result.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
+use quorate_client::{ClientError, Job, JobId, JobParameters, JobState, NetworkClient};
+use quorate_protocol::directory::Refusal;
+use quorate_protocol::ids::{MemberId, PartyId};
+use quorate_sim::history::EventKind;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{sleep, timeout};
+
+use super::programs::JobShape;
+use super::submissions::Submitter;
+use super::{RETENTION, Run};
+
+/// The timeout of a client call. It exceeds every outage that the schedule contains.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(150);
+/// A dying client lives for up to this long, which covers every step of a call.
+pub const MAX_CLIENT_LIFETIME: Duration = Duration::from_millis(1800);
+const MAX_CREATION_DELAY: Duration = Duration::from_secs(1);
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+const DEADLINES_SECONDS: [u64; 5] = [6, 8, 8, 12, 20];
+const MAX_REFETCH_DELAY: Duration = Duration::from_secs(20);
+const ABSENT_BANK_PROBABILITY: f64 = 0.15;
+/// The probability of each irregular action of the risk desk.
+const IRREGULAR_PROBABILITY: f64 = 0.1;
+
+/// Numbers the jobs, and knows which have not ended.
+#[derive(Default)]
+pub struct JobTable(Mutex<(u64, BTreeSet<u64>)>);
+
+impl JobTable {
+    /// Returns the number of jobs that have started.
+    pub fn get_started_count(&self) -> u64 {
+        self.0.lock().0
+    }
+
+    /// Returns whether the first `job_count` jobs have ended.
+    pub fn have_ended(&self, job_count: u64) -> bool {
+        let (started_count, active_jobs) = &*self.0.lock();
+        *active_jobs.first().unwrap_or(started_count) >= job_count
+    }
+
+    fn start_job(&self) -> u64 {
+        let (started_count, active_jobs) = &mut *self.0.lock();
+        active_jobs.insert(*started_count);
+        *started_count += 1;
+        *started_count - 1
+    }
+
+    fn end_job(&self, number: u64) {
+        self.0.lock().1.remove(&number);
+    }
+}
+
+/// A job that exists on the cluster.
+#[derive(Clone)]
+pub struct CreatedJob {
+    pub job: Job,
+    pub shape: JobShape,
+    /// When its creation began, as a time of the run.
+    pub started_at: Duration,
+}
+
+impl CreatedJob {
+    /// Returns whether `error` reports a deletion that the retention period allows.
+    pub fn is_expiry(&self, run: &Run, error: &ClientError) -> bool {
+        matches!(error, ClientError::Refused(Refusal::DeletedJob(_)))
+            && run.recorder.get_time() >= self.started_at + RETENTION
+    }
+}
+
+/// Runs one job at a time until the run stops.
+pub async fn run_jobs(run: Arc<Run>) {
+    while !run.is_stopping() {
+        let number = run.jobs.start_job();
+        if let Err(error) = run_job(&run, number).await {
+            (run.recorder).report_anomaly(format!("job-{number}: {error:#}"));
+        }
+        run.jobs.end_job(number);
+    }
+}
+
+/// Returns a client of `member` with connections of its own, like a new process.
+pub fn connect_client(run: &Run, member: impl Into<MemberId>) -> anyhow::Result<NetworkClient> {
+    let path = run.testbed.cluster.get_client_config_path(member);
+    Ok(NetworkClient::connect_from_file(&path)?)
+}
+
+pub fn draw_duration(max_duration: Duration, random: &mut impl Rng) -> Duration {
+    max_duration.mul_f64(random.random())
+}
+
+async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
+    let random = &mut run.create_random(number + 1);
+    sleep(draw_duration(MAX_CREATION_DELAY, random)).await;
+    let shape = JobShape::draw_shape(number, run.options.chaos.scale, random);
+    let parameters = JobParameters {
+        deadline: Duration::from_secs(*DEADLINES_SECONDS.choose(random).context("no deadline")?),
+        ..shape.build_parameters(build_job_id(number)?)?
+    };
+    let job = create_job(run, &parameters, shape, random).await?;
+
+    let banks = Vec::from_iter(run.testbed.cluster.get_parties().iter());
+    let absent_count = match random.random_bool(ABSENT_BANK_PROBABILITY) {
+        true => random.random_range(1..=banks.len() * 2 / 3),
+        false => 0,
+    };
+    for &bank in banks.choose_multiple(random, banks.len() - absent_count) {
+        let submitter = Submitter::new(run.clone(), job.clone(), bank, random.random());
+        run.tasks.spawn(submitter.submit_inputs());
+    }
+    if random.random_bool(IRREGULAR_PROBABILITY) {
+        let (run, job) = (run.clone(), job.clone());
+        let delay = draw_duration(MAX_REFETCH_DELAY, random);
+        let bank = *banks.choose(random).context("no bank")?;
+        run.tasks.clone().spawn(async move {
+            sleep(delay).await;
+            if let Err(error) = repeat_requests(&run, &job, &parameters, bank).await {
+                (run.recorder).report_anomaly(format!("job-{number}, repeated: {error:#}"));
+            }
+        });
+    }
+    let fetch = fetch_result(run, &run.testbed.desk, &job);
+    tokio::select! {
+        outcome = fetch => outcome.context("fetching the result")?,
+        Err(error) = watch_status(run, &job) => return Err(error.context("reading the status")),
+    }
+    if random.random_bool(IRREGULAR_PROBABILITY) {
+        let earlier_number = random.random_range(0..=number);
+        if run.jobs.have_ended(earlier_number + 1) {
+            reuse_job_id(run, shape.build_parameters(build_job_id(earlier_number)?)?).await?;
+        }
+    }
+    Ok(())
+}
+
+fn build_job_id(number: u64) -> anyhow::Result<JobId> {
+    Ok(format!("job-{number}").parse()?)
+}
+
+/// Creates the job, sometimes after a client that dies while it does the same.
+async fn create_job(
+    run: &Run,
+    parameters: &JobParameters,
+    shape: JobShape,
+    random: &mut ChaCha8Rng,
+) -> anyhow::Result<CreatedJob> {
+    let (desk, started_at) = (&run.testbed.desk, run.recorder.get_time());
+    let deadline = desk.compute_deadline(CALL_TIMEOUT);
+    if random.random_bool(IRREGULAR_PROBABILITY) {
+        let client = connect_client(run, desk.get_member())?;
+        let lifetime = draw_duration(MAX_CLIENT_LIFETIME, random);
+        if let Ok(outcome) = timeout(lifetime, client.create_job(parameters, deadline)).await {
+            outcome.context("creating the job")?;
+        }
+    }
+    let job = (desk.create_job(parameters, deadline).await).context("creating the job")?;
+    let remaining = job.instance.get_deadline() - desk.compute_deadline(Duration::ZERO);
+    run.recorder.record_shape(parameters.id.to_string(), shape);
+    run.recorder.record_event(EventKind::JobCreated {
+        job: parameters.id.to_string(),
+        deadline: run.recorder.get_time() + remaining,
+        no_fault_time: None,
+    });
+    Ok(CreatedJob {
+        job,
+        shape,
+        started_at,
+    })
+}
+
+async fn fetch_result(run: &Run, client: &NetworkClient, job: &CreatedJob) -> anyhow::Result<()> {
+    let id = job.job.get_id().to_string();
+    let is_recipient = client.get_member() == run.testbed.desk.get_member();
+    let deadline = client.compute_deadline(CALL_TIMEOUT);
+    let event = match client.get_result(&job.job, true, deadline).await {
+        Ok(result) => {
+            result.certificate.verify(client.get_roster())?;
+            let banks = result.certificate.plan.get_included_banks().into_iter();
+            EventKind::ResultReceived {
+                job: id,
+                is_recipient,
+                included_banks: banks.map(|index| PartyId(index as u8)).collect(),
+                output: job.shape.compute_result_digest(&result)?,
+            }
+        }
+        Err(ClientError::JobFailed(_, failure)) => EventKind::JobFailed {
+            job: id,
+            reason: failure.to_string(),
+        },
+        Err(ClientError::Refused(Refusal::NotRecipient(_))) if !is_recipient => return Ok(()),
+        // The checker reports a job that expires before its first result has arrived.
+        Err(error) if job.is_expiry(run, &error) => return Ok(()),
+        Err(error) => return Err(error.into()),
+    };
+    run.recorder.record_event(event);
+    Ok(())
+}
+
+/// Records the progress of the job for as long as the caller polls it.
+async fn watch_status(run: &Run, job: &CreatedJob) -> anyhow::Result<()> {
+    let (desk, id) = (&run.testbed.desk, job.job.get_id());
+    loop {
+        sleep(STATUS_INTERVAL).await;
+        let requested_at = run.recorder.get_time();
+        let status = desk.get_status(&id, desk.compute_deadline(CALL_TIMEOUT));
+        let status = status.await?;
+        ensure!(status.committed_layer <= status.layer, "{status:?}");
+        // A running job is reported as paused unless a quorum answered.
+        if status.state == JobState::Running {
+            run.recorder.record_event(EventKind::StatusReceived {
+                job: id.to_string(),
+                requested_at,
+                layer: status.layer.into(),
+                committed_layer: status.committed_layer.into(),
+            });
+        }
+    }
+}
+
+/// Creates the job again, and asks for its result as `bank` and as a new client of the risk desk.
+async fn repeat_requests(
+    run: &Run,
+    job: &CreatedJob,
+    parameters: &JobParameters,
+    bank: PartyId,
+) -> anyhow::Result<()> {
+    let client = connect_client(run, run.testbed.desk.get_member())?;
+    let deadline = client.compute_deadline(CALL_TIMEOUT);
+    match client.create_job(parameters, deadline).await {
+        Ok(repeated) => ensure!(
+            repeated.instance == job.job.instance,
+            "the ID names a second job"
+        ),
+        Err(error) if job.is_expiry(run, &error) => {}
+        Err(error) => return Err(error).context("creating the job"),
+    }
+    fetch_result(run, &run.testbed.banks[bank.to_index()], job).await?;
+    fetch_result(run, &client, job).await
+}
+
+/// Tries to create another job under the ID of one that has ended, and may have been deleted.
+async fn reuse_job_id(run: &Run, parameters: JobParameters) -> anyhow::Result<()> {
+    let desk = &run.testbed.desk;
+    let creation = desk.create_job(&parameters, desk.compute_deadline(CALL_TIMEOUT));
+    match creation.await {
+        Err(ClientError::Refused(Refusal::ConflictingJob(_) | Refusal::DeletedJob(_))) => Ok(()),
+        Err(error) => Err(error).with_context(|| format!("reusing the ID {}", parameters.id)),
+        Ok(_) => bail!("the ID {} was reused with other parameters", parameters.id),
+    }
+}

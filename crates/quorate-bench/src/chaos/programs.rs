@@ -1,0 +1,115 @@
+//! The programs of the load, their inputs, and their results in cleartext.
+
+use std::collections::BTreeMap;
+
+use quorate::dataset::Dataset;
+use quorate_client::{JobParameters, JobResult, ReportOptions};
+use quorate_files::CounterpartyList;
+use quorate_protocol::directory::JobId;
+use quorate_protocol::ids::{Digest, PartyId};
+use quorate_sim::checker::Oracle;
+use quorate_sim::history::InputSeed;
+use quorate_sim::oracle::generate_amounts;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+/// Jobs take these sizes in turn, so every size occurs before the first fault.
+const COUNTERPARTY_COUNTS: [usize; 15] = [
+    10_000, 300, 1, 1000, 300, 40, 3000, 300, 1000, 40, 300, 3000, 1000, 300, 300,
+];
+const TOP_COUNTS: [usize; 4] = [1, 20, 200, 200];
+
+/// Every bank's amount for the first counterparty, so that its multiples are totals.
+pub const PLANTED_AMOUNT: i64 = 731_942_658_103_577;
+/// The lowest bits of the first amounts, in the order of a bit plane.
+pub const PLANTED_BITS: [u8; 16] = *b"quorate-planted!";
+
+/// What a job computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobShape {
+    Report {
+        counterparty_count: usize,
+        top_count: usize,
+    },
+}
+
+impl JobShape {
+    /// Returns the program of the job with this `number`.
+    pub fn draw_shape(number: u64, scale: f64, random: &mut impl Rng) -> Self {
+        let size = COUNTERPARTY_COUNTS[number as usize % COUNTERPARTY_COUNTS.len()];
+        Self::Report {
+            counterparty_count: (size as f64 * scale).ceil() as usize,
+            top_count: TOP_COUNTS[random.random_range(0..TOP_COUNTS.len())],
+        }
+    }
+
+    /// Jobs of one class share their no-fault time.
+    pub fn get_class(self) -> usize {
+        let Self::Report {
+            counterparty_count, ..
+        } = self;
+        counterparty_count
+    }
+
+    pub fn build_parameters(self, id: JobId) -> anyhow::Result<JobParameters> {
+        let Self::Report {
+            counterparty_count,
+            top_count,
+        } = self;
+        let text = Dataset::from_fn(1, counterparty_count, |_, _| 0).format_counterparties();
+        let list = CounterpartyList::parse_bytes("counterparties", text.as_bytes())?;
+        let options = ReportOptions {
+            top_count,
+            ..ReportOptions::default()
+        };
+        Ok(JobParameters::new_report(id, list, &options)?)
+    }
+
+    /// Returns the values that `input` names.
+    pub fn generate_values(self, input: InputSeed) -> Vec<i64> {
+        let Self::Report {
+            counterparty_count, ..
+        } = self;
+        let mut amounts = generate_amounts(input, counterparty_count);
+        // The last amount keeps the inputs of different seeds distinct.
+        let planted_count = (8 * PLANTED_BITS.len()).min(counterparty_count - 1);
+        for (index, amount) in amounts[..planted_count].iter_mut().enumerate() {
+            let bit = i64::from(PLANTED_BITS[index / 8] >> (index % 8) & 1);
+            *amount = match index {
+                0 => PLANTED_AMOUNT,
+                _ => *amount / 4 * 2 + bit,
+            };
+        }
+        amounts
+    }
+
+    /// Returns the digest that [`ShapeOracle`] computes for a correct `result`.
+    pub fn compute_result_digest(self, result: &JobResult) -> anyhow::Result<Digest> {
+        let rows = result.to_report()?.rows.into_iter();
+        Ok(compute_rows_digest(
+            rows.map(|row| (row.counterparty_id, row.total_exposure)),
+        ))
+    }
+}
+
+/// Computes results without the circuit, from the shape of each job.
+pub struct ShapeOracle<'a>(pub &'a BTreeMap<String, JobShape>);
+
+impl Oracle for ShapeOracle<'_> {
+    fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
+        let Some(&shape) = self.0.get(job) else {
+            return Digest::default();
+        };
+        let JobShape::Report { top_count, .. } = shape;
+        let amounts = inputs.values().map(|&input| shape.generate_values(input));
+        let dataset = Dataset {
+            amounts: amounts.collect(),
+        };
+        let rows = dataset.compute_top_rows(&Vec::from_iter(0..inputs.len()), top_count);
+        compute_rows_digest(rows.into_iter().map(|(id, total)| (id, Some(total))))
+    }
+}
+
+fn compute_rows_digest(rows: impl Iterator<Item = (String, Option<i128>)>) -> Digest {
+    Digest::from_value("quorate-bench report", &Vec::from_iter(rows))
+}

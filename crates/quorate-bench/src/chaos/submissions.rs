@@ -1,0 +1,151 @@
+//! One bank's submissions to one job: plain, repeated, conflicting, replaced, late or interrupted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use quorate_client::{ClientError, InputReceipt, NetworkClient};
+use quorate_protocol::directory::Refusal;
+use quorate_protocol::ids::PartyId;
+use quorate_sim::history::{EventKind, InputSeed, Submission, SubmitOutcome};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{sleep, timeout};
+
+use super::Run;
+use super::load::{CALL_TIMEOUT, CreatedJob, MAX_CLIENT_LIFETIME, connect_client, draw_duration};
+
+const MAX_SUBMISSION_DELAY: Duration = Duration::from_millis(1500);
+/// A late bank starts this long before the deadline at most, so that it competes with the closing.
+const MAX_LATE_MARGIN: Duration = Duration::from_secs(1);
+
+/// The client side of one slot.
+pub struct Submitter {
+    run: Arc<Run>,
+    job: CreatedJob,
+    bank: PartyId,
+    seed: u64,
+}
+
+impl Submitter {
+    pub fn new(run: Arc<Run>, job: CreatedJob, bank: PartyId, seed: u64) -> Self {
+        Self {
+            run,
+            job,
+            bank,
+            seed,
+        }
+    }
+
+    /// Draws the bank's behaviour and performs it.
+    pub async fn submit_inputs(self) {
+        if let Err(error) = self.perform_behaviour().await {
+            let description = format!("{}, {}: {error:#}", self.job.job.get_id(), self.bank);
+            self.run.recorder.report_anomaly(description);
+        }
+    }
+
+    async fn perform_behaviour(&self) -> anyhow::Result<()> {
+        let random = &mut ChaCha8Rng::seed_from_u64(self.seed);
+        let client = &self.run.testbed.banks[self.bank.to_index()];
+        let [first, second] = [self.seed, self.seed.wrapping_add(1)].map(InputSeed);
+        let submit = |input, is_replacement| self.submit_input(client, input, is_replacement);
+        sleep(draw_duration(MAX_SUBMISSION_DELAY, random)).await;
+        match random.random_range(0..100) {
+            0..3 => {
+                self.submit_and_die(first, random).await?;
+                submit(first, false).await
+            }
+            3 => self.submit_and_die(first, random).await,
+            4 => {
+                self.submit_and_die(first, random).await?;
+                submit(second, random.random()).await
+            }
+            5..8 => {
+                submit(first, false).await?;
+                sleep(draw_duration(4 * MAX_SUBMISSION_DELAY, random)).await;
+                submit(first, false).await
+            }
+            8..12 => {
+                submit(first, false).await?;
+                submit(second, random.random()).await
+            }
+            12..15 => {
+                let other = if random.random() { first } else { second };
+                let outcomes = tokio::join!(submit(first, false), submit(other, random.random()));
+                outcomes.0.and(outcomes.1)
+            }
+            15 => {
+                let now = client.compute_deadline(draw_duration(MAX_LATE_MARGIN, random));
+                sleep(self.job.job.instance.get_deadline() - now).await;
+                submit(first, false).await
+            }
+            _ => submit(first, false).await,
+        }
+    }
+
+    /// Submits through a new client, whose connections close at a random time.
+    async fn submit_and_die(&self, input: InputSeed, random: &mut impl Rng) -> anyhow::Result<()> {
+        let client = connect_client(&self.run, self.bank)?;
+        let lifetime = draw_duration(MAX_CLIENT_LIFETIME, random);
+        let submission = timeout(lifetime, self.submit_input(&client, input, false));
+        submission.await.unwrap_or(Ok(()))
+    }
+
+    async fn submit_input(
+        &self,
+        client: &NetworkClient,
+        input: InputSeed,
+        is_replacement: bool,
+    ) -> anyhow::Result<()> {
+        let build_submission = |id| Submission {
+            id,
+            job: self.job.job.get_id().to_string(),
+            bank: self.bank,
+            input,
+            is_replacement,
+        };
+        let recorder = &self.run.recorder;
+        let id =
+            recorder.record_numbered_event(|id| EventKind::SubmitStarted(build_submission(id)));
+        let deadline = client.compute_deadline(CALL_TIMEOUT);
+        let submission = async {
+            let job = client.get_job(&self.job.job.get_id(), deadline).await?;
+            let values = self.job.shape.generate_values(input);
+            (client.submit_input(&job, values, is_replacement, deadline)).await
+        };
+        let outcome = match submission.await {
+            Ok(receipt) => {
+                receipt.verify(client.get_roster())?;
+                self.inspect_disks(&receipt);
+                SubmitOutcome::Saved
+            }
+            Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_))) => {
+                SubmitOutcome::Refused
+            }
+            Err(error) if self.job.is_expiry(&self.run, &error) => SubmitOutcome::Unknown,
+            Err(error) => return Err(error).context("submitting"),
+        };
+        recorder.record_event(EventKind::SubmitEnded(build_submission(id), outcome));
+        Ok(())
+    }
+
+    /// Counts the disks that hold the bundle, or that a fault may have removed it from.
+    fn inspect_disks(&self, receipt: &InputReceipt) {
+        let (run, cluster) = (&self.run, &self.run.testbed.cluster);
+        let has_bundle = |party: &PartyId| {
+            let directory = cluster.get_data_directory(*party).join("content");
+            (receipt.record.bundle.iter_content())
+                .all(|content| directory.join(content.digest.to_string()).exists())
+        };
+        let holders = cluster.get_parties().iter().filter(has_bundle).collect();
+        let damaged_parties = run.injector.find_damaged_parties(self.job.started_at);
+        if run.recorder.get_time() < self.job.started_at + super::RETENTION {
+            run.recorder.record_event(EventKind::InputInspected {
+                job: self.job.job.get_id().to_string(),
+                bank: self.bank,
+                durable_count: (damaged_parties | holders).len(),
+            });
+        }
+    }
+}
