@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_math::{Field, reconstruct_vector};
 use quorate_protocol::directory::{RequestBody, Response, ResponseBody};
 use quorate_protocol::engine::{self, Body, PieceKind};
 use quorate_protocol::ids::{ClientId, Digest, PartyId};
@@ -16,6 +17,8 @@ pub struct Observer {
     /// After this, a party may send wrong shares under a valid label, which P5 excludes.
     pub has_corrupted_memory: bool,
     masked_values: BTreeSet<(String, [u8; 16])>,
+    /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
+    first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
     /// The job of each uploaded header, until a party reports the input as saved.
     unsaved_headers: BTreeMap<Digest, String>,
     /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
@@ -64,6 +67,9 @@ impl Simulation {
         else {
             return;
         };
+        if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
+            self.observe_first_layer((*plan, *attempt), header.field, sender, prefix);
+        }
         if !self.observer.has_corrupted_memory {
             let label = format!(
                 "layer {} of attempt {attempt} of plan {plan:?}",
@@ -144,6 +150,30 @@ impl Simulation {
                 self.observer.required_blobs.insert(job, blobs);
             }
             _ => {}
+        }
+    }
+
+    /// Opens the first layer, whose cleartext is the same in all plans and attempts with equal inputs.
+    fn observe_first_layer(
+        &mut self,
+        key: (Digest, u32),
+        field: Field,
+        sender: PartyId,
+        prefix: [u8; 16],
+    ) {
+        let quorum_size = self.config.parameters.get_quorum_size();
+        let shares = self.observer.first_shares.entry(key).or_default();
+        if shares.insert(sender.to_index(), prefix).is_none() && shares.len() == quorum_size {
+            let shares: Vec<_> = shares
+                .iter()
+                .map(|(&party, share)| (party, &share[..]))
+                .collect();
+            let value =
+                reconstruct_vector(field, quorum_size - 1, &shares).expect("there are 2t+1 shares");
+            self.observe_masked_value(
+                format!("the first opened value of plan and attempt {key:?}"),
+                &value,
+            );
         }
     }
 

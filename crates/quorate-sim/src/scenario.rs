@@ -73,6 +73,13 @@ impl Scenario {
         let mut jobs: Vec<_> = (0..job_count)
             .map(|index| generate_job(index, party_count, is_timed, random))
             .collect();
+        // Equal inputs make a mask that two jobs have in common visible.
+        if job_count > 1 && random.random_bool(0.3) {
+            jobs[1] = JobScript {
+                id: jobs[1].id.clone(),
+                ..jobs[0].clone()
+            };
+        }
         if !is_timed && job_count > 1 && random.random_bool(0.3) {
             let JobScript {
                 shape, deadline, ..
