@@ -33,7 +33,7 @@ use recording::{Recorder, Recording};
 
 const DEFAULT_JOB_COUNT: u16 = 30;
 /// Short, so that deletion runs under faults and the disks stay small.
-const RETENTION: Duration = Duration::from_secs(30);
+const RETENTION: Duration = Duration::from_secs(15);
 const KEY_ROTATION_PERIOD: Duration = Duration::from_secs(45);
 
 /// What the clients, the fault injector and the disk search share.
