@@ -18,6 +18,8 @@ pub struct ClusterConfig {
     pub directory: DirectoryConfig,
     /// Each pair of organizations has a fixed one-way latency from this range.
     pub latency: RangeInclusive<Duration>,
+    /// Each frame takes up to this much longer. Control frames still arrive in order.
+    pub max_jitter: Duration,
     /// The bandwidth of each link.
     pub link_bandwidth_mbit: u64,
     /// The probability that a message between parties arrives a second time, up to seconds later.
@@ -38,6 +40,7 @@ impl ClusterConfig {
             engine: EngineConfig::default(),
             directory: DirectoryConfig::default(),
             latency: Duration::from_millis(60)..=Duration::from_millis(120),
+            max_jitter: Duration::ZERO,
             link_bandwidth_mbit: 100,
             duplicate_probability: 0.0,
             max_clock_skew: Duration::from_millis(10),

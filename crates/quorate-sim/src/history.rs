@@ -69,6 +69,13 @@ pub enum EventKind {
         /// The reported committed layer.
         committed_layer: u64,
     },
+    /// One party reported the decided plan of a job.
+    PlanReported {
+        /// The job ID.
+        job: String,
+        /// The digest of the plan.
+        plan: Digest,
+    },
     /// A client accepted a result.
     ResultReceived {
         /// The job ID.

@@ -80,6 +80,7 @@ pub enum Signal {
 pub struct Network {
     random: ChaCha8Rng,
     latencies: BTreeMap<(MemberId, MemberId), Duration>,
+    max_jitter: Duration,
     bandwidth_mbit: u64,
     duplicate_probability: f64,
     /// The number of active faults with this effect, sender and receiver.
@@ -102,6 +103,7 @@ impl Network {
         Self {
             random,
             latencies,
+            max_jitter: config.max_jitter,
             bandwidth_mbit: config.link_bandwidth_mbit,
             duplicate_probability: config.duplicate_probability,
             impairments: BTreeMap::new(),
@@ -178,7 +180,7 @@ impl Network {
         delivery: Delivery,
     ) {
         let transmission_time = self.compute_transmission_time(route, &frame);
-        let latency = self.get_latency(route);
+        let latency = self.draw_latency(route);
         let Some(link) = self.links.get_mut(&route) else {
             return;
         };
@@ -278,13 +280,8 @@ impl Network {
                 sent_at,
                 Event::Network(NetworkEvent::Transmitted(route, link_id)),
             );
-            self.schedule_arrival(
-                queue,
-                route,
-                link_id,
-                frame,
-                sent_at + self.get_latency(route),
-            );
+            let arrival_at = sent_at + self.draw_latency(route);
+            self.schedule_arrival(queue, route, link_id, frame, arrival_at);
         }
     }
 
@@ -347,6 +344,10 @@ impl Network {
             .copied()
             .unwrap_or(LOCAL_LATENCY);
         latency + SLOW_LINK_LATENCY * u32::from(self.is_impaired(Impairment::Slow, route))
+    }
+
+    fn draw_latency(&mut self, route: Route) -> Duration {
+        self.get_latency(route) + self.random.random_range(Duration::ZERO..=self.max_jitter)
     }
 
     fn compute_transmission_time(&self, route: Route, frame: &[u8]) -> Duration {

@@ -23,6 +23,7 @@ pub struct Observer {
     unsaved_headers: BTreeMap<Digest, String>,
     /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
     required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
+    reported_plans: BTreeSet<Digest>,
     ended_jobs: BTreeSet<String>,
 }
 
@@ -148,6 +149,17 @@ impl Simulation {
                 let job = share.plan.job.get_id().to_string();
                 self.observer.ended_jobs.insert(job.clone());
                 self.observer.required_blobs.insert(job, blobs);
+            }
+            (ResponseBody::Status(view), _) => {
+                if let Some(plan) = view
+                    .plan
+                    .filter(|&plan| self.observer.reported_plans.insert(plan))
+                {
+                    self.clients.record_event(EventKind::PlanReported {
+                        job: view.id.to_string(),
+                        plan,
+                    });
+                }
             }
             _ => {}
         }

@@ -54,6 +54,18 @@ pub struct Scenario {
     pub is_timed: bool,
 }
 
+/// What a scenario concentrates on. Uniformly random faults rarely meet these cases.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Focus {
+    /// The job time with a minority of parties unresponsive.
+    Timing,
+    /// Wrong shares and operands while jobs run.
+    Corruption,
+    /// Submissions that compete with each other and with the deadline.
+    Contention,
+    Mixed,
+}
+
 enum Step {
     TakeBackup,
     StartFault(usize),
@@ -67,11 +79,17 @@ impl Scenario {
         let (party_count, threshold) = choose_item(random, &CLUSTER_SIZES);
         let parameters =
             SharingParameters::new(party_count, threshold).expect("the size is allowed");
-        let is_timed = party_count > parameters.get_quorum_size() && random.random_bool(0.15);
+        let focus = match random.random_range(0..100) {
+            0..15 if party_count > parameters.get_quorum_size() => Focus::Timing,
+            15..25 => Focus::Corruption,
+            25..50 => Focus::Contention,
+            _ => Focus::Mixed,
+        };
+        let is_timed = focus == Focus::Timing;
         let config = generate_config(parameters, is_timed, random);
         let job_count = choose_item(random, &[1, 1, 2, 3]);
         let mut jobs: Vec<_> = (0..job_count)
-            .map(|index| generate_job(index, party_count, is_timed, random))
+            .map(|index| generate_job(index, party_count, focus, random))
             .collect();
         // Equal inputs make a mask that two jobs have in common visible.
         if job_count > 1 && random.random_bool(0.3) {
@@ -89,17 +107,22 @@ impl Scenario {
                     (format!("series@{occurrence}"), shape, deadline);
             }
         }
-        let period = Duration::from_secs(if is_timed { 3 } else { 0 })..Duration::from_secs(9);
+        let (start_seconds, end_seconds) = match focus {
+            Focus::Timing | Focus::Corruption => (3, 9),
+            Focus::Contention => (1, 5),
+            Focus::Mixed => (0, 9),
+        };
+        let period = Duration::from_secs(start_seconds)..Duration::from_secs(end_seconds);
         let backup_time = random.random_range(Duration::ZERO..Duration::from_secs(6));
         let mut builder = ScheduleBuilder {
             parameters,
             period,
             random,
         };
-        let faults = if is_timed {
-            builder.draw_minority_outages()
-        } else {
-            builder.draw_any_faults()
+        let faults = match focus {
+            Focus::Timing => builder.draw_minority_outages(),
+            Focus::Corruption => builder.draw_corruption(),
+            Focus::Contention | Focus::Mixed => builder.draw_any_faults(),
         };
         Self {
             seed,
@@ -191,6 +214,7 @@ fn generate_config(
     }
     let (min_ms, max_ms) = choose_item(random, &[(1, 30), (20, 150), (20, 150), (60, 120)]);
     config.latency = Duration::from_millis(min_ms)..=Duration::from_millis(max_ms);
+    config.max_jitter = Duration::from_millis(choose_item(random, &[0, max_ms]));
     config.link_bandwidth_mbit = choose_item(random, &[5, 100]);
     config.max_evaluation_time = Duration::from_millis(choose_item(random, &[4, 4, 100]));
     config.duplicate_probability = choose_item(random, &[0.0, 0.0, 0.02]);
@@ -203,7 +227,7 @@ fn generate_config(
 fn generate_job(
     index: usize,
     bank_count: usize,
-    is_timed: bool,
+    focus: Focus,
     random: &mut ChaCha8Rng,
 ) -> JobScript {
     let max_counterparty_count = choose_item(random, &[4, 40, 40, 300]);
@@ -217,9 +241,9 @@ fn generate_job(
         shape,
         PartySet::with_all(bank_count).iter(),
     );
-    if is_timed {
+    if matches!(focus, Focus::Timing | Focus::Corruption) {
         job.delay = Duration::from_secs(2);
-        job.deadline = Duration::from_secs(6);
+        job.deadline = Duration::from_secs(if focus == Focus::Timing { 6 } else { 3 });
         return job;
     }
     job.delay = draw_duration(random, 2000);
@@ -240,6 +264,21 @@ fn generate_job(
                 is_retried: random.random_bool(0.8),
                 ..submission
             });
+        }
+    }
+    if focus == Focus::Contention {
+        job.delay = draw_duration(random, 500);
+        job.deadline = Duration::from_secs(3);
+        for submission in std::mem::take(&mut submissions) {
+            let delay = draw_duration(random, 3000);
+            for _ in 0..2 {
+                let input = InputSeed(random.random_range(0..8));
+                submissions.push(SubmissionScript {
+                    delay,
+                    input,
+                    ..submission
+                });
+            }
         }
     }
     JobScript { submissions, ..job }

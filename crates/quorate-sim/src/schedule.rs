@@ -49,6 +49,32 @@ impl ScheduleBuilder<'_> {
         victims.iter().map(draw_outage).collect()
     }
 
+    /// Returns corrupted memory at up to t parties, often in a quorum that has no party to spare.
+    pub fn draw_corruption(&mut self) -> Vec<ScheduledFault> {
+        let absent_count = self
+            .random
+            .random_range(0..=3 * self.get_slack())
+            .min(self.get_slack());
+        let absent = self.choose_parties(self.get_parties(), absent_count);
+        let corrupted_count = self.random.random_range(1..=self.parameters.threshold);
+        let corrupted = self.choose_parties(self.get_parties() - absent, corrupted_count);
+        let end = Some(self.random.random_range(self.period.clone()));
+        vec![
+            ScheduledFault {
+                kind: Kill,
+                parties: absent,
+                start: self.period.start,
+                end: Some(self.period.end),
+            },
+            ScheduledFault {
+                kind: CorruptedMemory,
+                parties: corrupted,
+                start: self.period.start,
+                end,
+            },
+        ]
+    }
+
     /// Returns faults of any kind and extent. At most t parties lose or corrupt state, and the
     /// faults that never end leave a quorum with n-2t intact parties.
     pub fn draw_any_faults(&mut self) -> Vec<ScheduledFault> {
@@ -70,10 +96,11 @@ impl ScheduleBuilder<'_> {
             faults.push(self.draw_fault(&kinds, parties));
         }
 
-        let damaged_count = self
-            .random
-            .random_range(0..=2 * threshold)
-            .saturating_sub(threshold);
+        let damaged_count = if self.random.random_bool(0.6) {
+            self.random.random_range(1..=threshold)
+        } else {
+            0
+        };
         let damaged = self.choose_parties(self.get_parties(), damaged_count);
         for (index, party) in damaged.iter().enumerate() {
             let is_rollback_safe = party_count + index <= 4 * threshold;

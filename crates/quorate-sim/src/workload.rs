@@ -339,6 +339,7 @@ fn build_parameters(script: &JobScript) -> JobParameters {
         }),
         counterparties: Some(Arc::new(list.expect("the counterparty IDs are distinct"))),
         deadline: script.deadline,
+        min_bank_count: Some(0),
         ..JobParameters::new(id.with_occurrence(None), program)
     }
 }

@@ -20,6 +20,7 @@ pub(super) struct JobRecord<'a> {
     pub results: BTreeSet<(&'a [PartyId], Digest)>,
     /// The job that each stale bank's input was submitted to.
     pub input_sources: BTreeMap<PartyId, &'a str>,
+    pub plans: BTreeSet<Digest>,
     pub may_be_cancelled: bool,
     pub is_cancelled: bool,
     pub failure: Option<&'a str>,
@@ -110,6 +111,9 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
                     .or_default()
                     .input_sources
                     .insert(*bank, source_job);
+            }
+            EventKind::PlanReported { job, plan } => {
+                jobs.entry(job).or_default().plans.insert(*plan);
             }
             EventKind::CancelStarted { job } => {
                 jobs.entry(job).or_default().may_be_cancelled = true
