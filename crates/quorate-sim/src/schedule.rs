@@ -102,10 +102,10 @@ impl ScheduleBuilder<'_> {
             0
         };
         let damaged = self.choose_parties(self.get_parties(), damaged_count);
-        for (index, party) in damaged.iter().enumerate() {
-            let is_rollback_safe = party_count + index <= 4 * threshold;
-            let mut kinds = FaultKind::DAMAGING.to_vec();
-            kinds.retain(|&kind| is_rollback_safe || kind != RestoredMachine);
+        let is_rollback_safe = party_count + damaged_count <= 4 * threshold + 1;
+        let mut kinds = FaultKind::DAMAGING.to_vec();
+        kinds.retain(|&kind| is_rollback_safe || kind != RestoredMachine);
+        for party in damaged.iter() {
             for _ in 0..self.random.random_range(1..=max_fault_count / 4) {
                 faults.push(self.draw_fault(&kinds, PartySet::from_iter([party])));
             }
