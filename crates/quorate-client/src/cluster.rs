@@ -17,7 +17,7 @@ use crate::status::GRACE_PERIOD;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The health of all parties.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct ClusterStatus {
     /// The number of parties that a job needs: 2t+1.
     pub quorum_size: usize,
@@ -30,7 +30,7 @@ pub struct ClusterStatus {
 }
 
 /// The health of one party.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct PartyHealth {
     /// The name of its bank.
     pub name: String,

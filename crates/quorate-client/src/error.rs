@@ -45,6 +45,9 @@ pub enum ClientError {
     /// The parameters of a new job are invalid. Nothing was sent.
     #[error(transparent)]
     Specification(#[from] SpecificationError),
+    /// The named option of a new job is invalid. Nothing was sent.
+    #[error("invalid option {0}: {1}")]
+    InvalidOption(&'static str, String),
     /// A recipient's name is not in the roster. Nothing was sent.
     #[error("recipient {0:?} is not in the roster")]
     UnknownRecipient(String),
@@ -78,6 +81,7 @@ impl ClientError {
         match self {
             Self::Config(_)
             | Self::Specification(_)
+            | Self::InvalidOption(..)
             | Self::UnknownRecipient(_)
             | Self::File(_)
             | Self::InvalidInput(_) => 2,

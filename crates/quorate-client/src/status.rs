@@ -25,11 +25,13 @@ const LATEST_FORMATTED_TIME: Duration = Duration::from_secs(253_402_300_799);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state of a job. Its JSON form has times in RFC 3339.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct JobStatus {
     /// The job, with the occurrence.
+    #[schema(value_type = String)]
     pub id: JobId,
     /// Its phase.
+    #[schema(value_type = String, pattern = "^(collecting|running|paused|finished|failed)$")]
     pub state: JobState,
     /// Why it failed.
     pub failure: Option<String>,
@@ -49,16 +51,27 @@ pub struct JobStatus {
     pub plan_digest: Option<String>,
     /// When the job opened.
     #[serde(serialize_with = "serialize_time")]
+    #[schema(value_type = String, format = DateTime)]
     pub opened_at: Timestamp,
     /// Its deadline.
     #[serde(serialize_with = "serialize_time")]
+    #[schema(value_type = String, format = DateTime)]
     pub deadline_at: Timestamp,
     /// When it became due.
     #[serde(serialize_with = "serialize_time")]
+    #[schema(value_type = Option<String>, format = DateTime)]
     pub due_at: Option<Timestamp>,
     /// When it finished or failed.
     #[serde(serialize_with = "serialize_time")]
+    #[schema(value_type = Option<String>, format = DateTime)]
     pub finished_at: Option<Timestamp>,
+}
+
+impl JobStatus {
+    /// Returns whether this is the job `id`, or an occurrence of the series `id`.
+    pub fn belongs_to(&self, id: &JobId) -> bool {
+        self.id == *id || self.id.with_occurrence(None) == *id
+    }
 }
 
 fn serialize_time<S: Serializer>(
@@ -155,6 +168,18 @@ impl<E: Environment> Client<E> {
             answers.into_iter().flat_map(|(_, views)| views),
             answer_count,
         ))
+    }
+
+    /// Returns the newest occurrence of the series `id` that has a result, or else `id`.
+    pub async fn find_last_finished(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<JobId, ClientError> {
+        let mut statuses = self.list_jobs(deadline).await?.into_iter();
+        let newest =
+            statuses.find(|status| status.state == JobState::Finished && status.belongs_to(id));
+        Ok(newest.map_or_else(|| id.clone(), |status| status.id))
     }
 
     /// Returns one status per job ID in `views`, newest first.

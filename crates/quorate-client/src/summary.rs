@@ -13,10 +13,11 @@ use crate::job::Job;
 use crate::status::format_time;
 
 /// What the creator of a job signed. Times are in RFC 3339.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct JobSummary {
     /// The job, with the occurrence.
+    #[schema(value_type = String)]
     pub id: JobId,
     /// The digest that inputs are bound to.
     pub job_digest: String,
@@ -45,7 +46,7 @@ pub struct JobSummary {
 }
 
 /// What a concentration report discloses.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct ReportSummary {
     /// The length of the counterparty list.
     pub counterparty_count: usize,
@@ -57,6 +58,15 @@ pub struct ReportSummary {
     pub rounding_unit: String,
     /// Whether each bank's negative net amounts count as zero.
     pub is_floored: bool,
+}
+
+/// The specification of a job with the options of its program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct JobDescription {
+    /// What the creator signed.
+    pub job: JobSummary,
+    /// The options of a concentration report.
+    pub report: Option<ReportSummary>,
 }
 
 impl JobSummary {
@@ -87,6 +97,14 @@ impl JobSummary {
 }
 
 impl Job {
+    /// Describes the job with the names of `roster`.
+    pub fn build_description(&self, roster: &Roster) -> JobDescription {
+        JobDescription {
+            job: JobSummary::new(roster, &self.instance),
+            report: self.summarize_report(),
+        }
+    }
+
     /// Returns the options of the job, if it is a concentration report.
     pub fn summarize_report(&self) -> Option<ReportSummary> {
         let (Program::Report(parameters), Some(list)) = (&*self.program, &self.counterparties)

@@ -66,13 +66,24 @@ impl Exposures {
         file_name: &str,
         rows: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<str>)>,
     ) -> Result<Self, FileError> {
+        let rows = rows.into_iter().map(|(id, amount)| (id, amount, false));
+        Self::from_typed_rows(file_name, rows)
+    }
+
+    /// Like [`Self::from_rows`], with a flag that marks an amount as the digits of a number. Its
+    /// point is always the decimal mark, never a thousands separator.
+    pub fn from_typed_rows(
+        file_name: &str,
+        rows: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<str>, bool)>,
+    ) -> Result<Self, FileError> {
         let mut builder = ExposuresBuilder::default();
         (rows.into_iter().zip(1..))
-            .try_for_each(|((id, amount), line)| {
-                let (id, amount) = (
-                    Cell::from_text(id.as_ref()),
-                    Cell::from_text(amount.as_ref()),
-                );
+            .try_for_each(|((id, amount, is_number), line)| {
+                let id = Cell::from_text(id.as_ref());
+                let amount = Cell {
+                    is_number,
+                    ..Cell::from_text(amount.as_ref())
+                };
                 builder
                     .add_row(line, id, amount)
                     .map_err(|kind| kind.attach_line(line))

@@ -46,7 +46,7 @@ pub struct ReportRow {
     pub rank: usize,
     /// The ID as the counterparty list spells it.
     pub counterparty_id: String,
-    /// The name from the counterparty list. Only the table shows it.
+    /// The name from the counterparty list. The JSON form omits it.
     #[serde(skip)]
     pub name: String,
     /// The total in hundredths, or `None` for a recipient that gets ranks only.
@@ -82,16 +82,7 @@ impl Report {
     pub fn render(&self, format: OutputFormat) -> String {
         match format {
             OutputFormat::Table => self.render_table(),
-            OutputFormat::Csv => {
-                let rows = self.rows.iter().map(|row| {
-                    [
-                        row.rank.to_string().into(),
-                        escape_formula(&row.counterparty_id),
-                        format_total(row).into(),
-                    ]
-                });
-                write_csv(&COLUMN_NAMES, rows)
-            }
+            OutputFormat::Csv => self.render_csv(false),
             OutputFormat::Json => {
                 serde_json::to_string_pretty(self).expect("a report has no maps") + "\n"
             }
@@ -114,6 +105,21 @@ impl Report {
         (notes.into_iter())
             .filter_map(|(label, text)| Some(format!("{label}: {}", text?)))
             .collect()
+    }
+
+    /// Returns the CSV form, with a last column `name` if `has_names`.
+    pub fn render_csv(&self, has_names: bool) -> String {
+        let mut header = COLUMN_NAMES.to_vec();
+        header.extend(has_names.then_some("name"));
+        let rows = self.rows.iter().map(|row| {
+            let cells = [
+                row.rank.to_string().into(),
+                escape_formula(&row.counterparty_id),
+                format_total(row).into(),
+            ];
+            (cells.into_iter()).chain(has_names.then(|| escape_formula(&row.name)))
+        });
+        write_csv(&header, rows)
     }
 
     /// The name comes last, so that wide characters in it do not shift other columns.

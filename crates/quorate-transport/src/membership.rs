@@ -194,8 +194,8 @@ pub fn parse_address(text: &str) -> Result<String, String> {
         .ok_or_else(|| format!("address {text:?} is not HOST:PORT, such as mpc.example.com:7400"))
 }
 
-/// Reads a key file, and refuses one that other users have access to.
-pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
+/// Reads a file with a secret, and refuses one that other users have access to.
+pub fn read_private_file(path: &Path) -> Result<Zeroizing<String>, ConfigError> {
     let to_error = |error| ConfigError::new(path, error);
     let mode = fs::metadata(path).map_err(to_error)?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
@@ -204,7 +204,17 @@ pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
             format!("mode {mode:o} gives other users access to the key; run chmod 600"),
         ));
     }
-    let text = Zeroizing::new(fs::read_to_string(path).map_err(to_error)?);
+    Ok(Zeroizing::new(fs::read_to_string(path).map_err(to_error)?))
+}
+
+/// Writes `pieces` to a new file that is private to its owner. An existing file is never overwritten.
+pub fn create_private_file(path: &Path, pieces: &[&str]) -> Result<(), ConfigError> {
+    create_file(path, 0o600, pieces)
+}
+
+/// Reads a key file, and refuses one that other users have access to.
+pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
+    let text = read_private_file(path)?;
     let mut secret = Zeroizing::new([0; 32]);
     text.trim()
         .strip_prefix(IDENTITY_PREFIX)
@@ -221,7 +231,7 @@ pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
 /// Writes a new key file that is private to its owner. An existing file is never overwritten.
 pub fn create_identity_file(path: &Path, identity: &Identity) -> Result<(), ConfigError> {
     let digits = Zeroizing::new(hex::encode(identity.to_secret_bytes()));
-    create_file(path, 0o600, &[IDENTITY_PREFIX, &digits, "\n"])
+    create_private_file(path, &[IDENTITY_PREFIX, &digits, "\n"])
 }
 
 fn create_file(path: &Path, mode: u32, pieces: &[&str]) -> Result<(), ConfigError> {

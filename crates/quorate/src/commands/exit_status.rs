@@ -3,6 +3,7 @@
 use quorate::cluster::ClusterError;
 use quorate_client::ClientError;
 use quorate_files::FileError;
+use quorate_http::ServerError;
 use quorate_node::NodeError;
 use quorate_transport::LinksError;
 use quorate_transport::membership::ConfigError;
@@ -37,6 +38,9 @@ pub struct NoQuorumError {
 pub fn get_exit_status(error: &anyhow::Error) -> u8 {
     if let Some(error) = error.downcast_ref::<ClientError>() {
         return error.get_exit_status();
+    }
+    if let Some(ServerError::Token(_) | ServerError::RemoteAddress(_)) = error.downcast_ref() {
+        return BAD_USAGE;
     }
     if let Some(error) = error.downcast_ref::<ClusterError>() {
         return match error {

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use quorate_client::{AuditDocument, JobState, JobStatus, JobSummary, ReportSummary, format_time};
+use quorate_client::{
+    AuditDocument, JobDescription, JobStatus, JobSummary, ReportSummary, format_time,
+};
 use quorate_files::OutputFormat;
 use quorate_protocol::directory::JobId;
 use serde::Serialize;
@@ -81,7 +83,7 @@ pub struct ListCommand {
 }
 
 #[derive(Serialize)]
-struct JobDescription {
+struct FlatDescription {
     #[serde(flatten)]
     job: JobSummary,
     #[serde(flatten)]
@@ -95,10 +97,8 @@ impl JobCommand {
             Self::Create(command) => command.run(),
             Self::Show(query) => query.connection.run_with_client(async |client, deadline| {
                 let job = client.get_job(&query.id, deadline).await?;
-                let description = JobDescription {
-                    job: JobSummary::new(client.get_roster(), &job.instance),
-                    report: job.summarize_report(),
-                };
+                let JobDescription { job, report } = job.build_description(client.get_roster());
+                let description = FlatDescription { job, report };
                 Ok(print_result(&format_record(&description, query.json)?)?)
             }),
             Self::Status(query) => query.connection.run_with_client(async |client, deadline| {
@@ -128,10 +128,7 @@ impl ResultCommand {
         self.connection.run_with_client(async |client, deadline| {
             let mut id = self.id;
             if self.last_finished {
-                let statuses = client.list_jobs(deadline).await?.into_iter();
-                let mut finished = statuses.filter(|status| status.state == JobState::Finished);
-                let newest = finished.find(|status| is_selected(status, &id));
-                id = newest.map_or(id, |status| status.id);
+                id = client.find_last_finished(&id, deadline).await?;
             }
             let job = client.get_job(&id, deadline).await?;
             let result = client.get_result(&job, self.wait, deadline).await?;
@@ -156,7 +153,7 @@ impl ListCommand {
     fn run(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
             let mut statuses = client.list_jobs(deadline).await?;
-            statuses.retain(|status| self.id.iter().all(|id| is_selected(status, id)));
+            statuses.retain(|status| self.id.iter().all(|id| status.belongs_to(id)));
             let text = if self.json {
                 serde_json::to_string_pretty(&statuses)?
             } else {
@@ -173,10 +170,6 @@ impl ListCommand {
             Ok(print_result(&text)?)
         })
     }
-}
-
-fn is_selected(status: &JobStatus, id: &JobId) -> bool {
-    status.id == *id || status.id.with_occurrence(None) == *id
 }
 
 fn format_job(status: &JobStatus) -> [String; 6] {

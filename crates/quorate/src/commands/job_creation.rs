@@ -1,12 +1,11 @@
 //! `quorate job create`.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use quorate_client::{JobParameters, ReportOptions};
-use quorate_files::{CounterpartyList, parse_amount};
+use quorate_client::JobOptions;
+use quorate_files::CounterpartyList;
 use quorate_protocol::directory::JobId;
-use quorate_protocol::time::Timestamp;
 
 use super::connection::ConnectionOptions;
 use super::output::print_progress;
@@ -35,8 +34,8 @@ pub struct CreateCommand {
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
     /// The UTC time that the amounts refer to, such as 2027-01-06T17:00:00Z; it advances in a series
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    as_of: Option<Timestamp>,
+    #[arg(long, value_name = "TIME")]
+    as_of: Option<String>,
     #[command(flatten)]
     connection: ConnectionOptions,
     #[command(flatten)]
@@ -50,15 +49,15 @@ struct ReportArguments {
     /// The counterparty list: counterparty_id, name and, to add up connected ones, group_id
     #[arg(long, value_name = "FILE")]
     counterparties: PathBuf,
-    /// Number of rows of the result
-    #[arg(long, value_name = "K", default_value_t = ReportOptions::default().top_count)]
-    top: usize,
+    /// Number of rows of the result [default: 200]
+    #[arg(long, value_name = "K")]
+    top: Option<usize>,
     /// Release the totals of all counterparties; each bank's policy must allow it
     #[arg(long, conflicts_with = "top")]
     all_totals: bool,
     /// Release totals rounded to a multiple of this amount, such as 1000
-    #[arg(long, value_name = "AMOUNT", default_value = "0.01", value_parser = parse_rounding_unit)]
-    round_to: u64,
+    #[arg(long, value_name = "AMOUNT")]
+    round_to: Option<String>,
     /// Count each bank's negative net amounts as zero
     #[arg(long)]
     floor: bool,
@@ -67,17 +66,21 @@ struct ReportArguments {
 impl CreateCommand {
     /// Runs the command.
     pub fn run(self) -> anyhow::Result<()> {
-        let mut parameters = JobParameters {
+        let options = JobOptions {
+            deadline: self.deadline,
+            every: self.every,
+            max_input_age: self.max_input_age,
+            min_banks: self.min_banks,
             recipients: self.recipients,
-            min_bank_count: self.min_banks,
-            currency: self.currency.map(|code| code.to_ascii_uppercase()),
+            currency: self.currency,
             as_of: self.as_of,
-            ..self.report.build_parameters(self.id.clone())?
+            top: self.report.top,
+            all_totals: self.report.all_totals,
+            round_to: self.report.round_to,
+            floor: self.report.floor,
         };
-        if let Some(period) = self.every {
-            parameters.set_period(period, self.max_input_age);
-        }
-        parameters.deadline = self.deadline.unwrap_or(parameters.deadline);
+        let counterparties = CounterpartyList::read_file(&self.report.counterparties)?;
+        let parameters = options.build_report(self.id.clone(), counterparties)?;
         self.connection.run_with_client(async |client, deadline| {
             let job = client.create_job(&parameters, deadline).await?;
             let kind = if self.every.is_some() {
@@ -93,31 +96,4 @@ impl CreateCommand {
             Ok(())
         })
     }
-}
-
-impl ReportArguments {
-    fn build_parameters(&self, id: JobId) -> anyhow::Result<JobParameters> {
-        let counterparties = CounterpartyList::read_file(&self.counterparties)?;
-        let options = ReportOptions {
-            top_count: self.top,
-            has_all_totals: self.all_totals,
-            rounding_unit_hundredths: self.round_to,
-            is_floored: self.floor,
-        };
-        Ok(JobParameters::new_report(id, counterparties, &options)?)
-    }
-}
-
-fn parse_rounding_unit(text: &str) -> Result<u64, String> {
-    let hundredths = parse_amount(text).map_err(|cause| format!("the amount {cause}"))?;
-    (u64::try_from(hundredths).ok().filter(|&unit| unit > 0))
-        .ok_or_else(|| "expected an amount of at least 0.01".to_owned())
-}
-
-/// A time without `Z` is refused, because it may be meant as local time.
-fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
-    (humantime::parse_rfc3339(text).ok())
-        .and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok())
-        .map(|elapsed| Timestamp::default() + elapsed)
-        .ok_or("expected a UTC time in RFC 3339, such as 2027-01-06T17:00:00Z")
 }

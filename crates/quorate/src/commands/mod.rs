@@ -14,6 +14,7 @@ mod key;
 mod output;
 mod party;
 mod roster;
+mod serve;
 mod table;
 
 pub use exit_status::get_exit_status;
@@ -48,12 +49,14 @@ pub enum Command {
     /// Verify receipts and certificates
     #[command(subcommand)]
     Audit(audit::AuditCommand),
+    /// Serve the HTTP API and the dashboard of one organization
+    Serve(serve::ServeCommand),
 }
 
 impl Command {
     /// Runs the command to its end.
     pub fn run(self) -> anyhow::Result<()> {
-        output::initialize_logging(matches!(self, Self::Party(_)));
+        output::initialize_logging(matches!(self, Self::Party(_) | Self::Serve(_)));
         match self {
             Self::Demo(command) => command.run(),
             Self::Cluster(command) => command.run(),
@@ -64,6 +67,7 @@ impl Command {
             Self::Job(command) => command.run(),
             Self::Input(command) => command.run(),
             Self::Audit(command) => command.run(),
+            Self::Serve(command) => command.run(),
         }
     }
 }

@@ -23,9 +23,9 @@ pub fn print_progress(line: impl Display) {
     let _ = writeln!(io::stderr().lock(), "{line}");
 }
 
-/// Logs JSON lines, filtered by `QUORATE_LOG`. By default only a party logs.
-pub fn initialize_logging(is_party: bool) {
-    let default_level = if is_party {
+/// Logs JSON lines, filtered by `QUORATE_LOG`. By default only a party and the HTTP server log.
+pub fn initialize_logging(is_service: bool) {
+    let default_level = if is_service {
         LevelFilter::INFO
     } else {
         LevelFilter::OFF

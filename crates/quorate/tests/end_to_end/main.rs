@@ -8,5 +8,7 @@ mod commands;
 mod disks;
 mod faults;
 mod harness;
+mod http;
+mod http_server;
 mod lifecycle;
 mod results;

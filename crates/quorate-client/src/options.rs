@@ -1,0 +1,117 @@
+//! The options of a new job as users write them, for the command line, the HTTP API and Python.
+
+use std::time::{Duration, SystemTime};
+
+use quorate_files::{CounterpartyList, parse_amount};
+use quorate_protocol::directory::JobId;
+use quorate_protocol::time::Timestamp;
+use serde::{Deserialize, Deserializer};
+
+use crate::creation::JobParameters;
+use crate::error::ClientError;
+use crate::report::ReportOptions;
+
+/// The options of a new job. The names are those of `quorate job create`.
+#[derive(Clone, Debug, Default, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct JobOptions {
+    /// The time after which the job runs without further inputs: `10m`, or the period if shorter.
+    #[serde(with = "humantime_serde")]
+    #[param(value_type = Option<String>)]
+    pub deadline: Option<Duration>,
+    /// Makes a series whose occurrences open at this interval, such as `1h`.
+    #[serde(with = "humantime_serde")]
+    #[param(value_type = Option<String>)]
+    pub every: Option<Duration>,
+    /// How long a series carries a late bank's input forward: a day, or 3 periods if longer.
+    #[serde(with = "humantime_serde")]
+    #[param(value_type = Option<String>)]
+    pub max_input_age: Option<Duration>,
+    /// The job fails with fewer inputs: all banks for a series, else the policy's `min_bank_count`.
+    pub min_banks: Option<usize>,
+    /// The members that get the result, separated by commas. The default is the creator.
+    #[serde(deserialize_with = "split_names")]
+    #[param(value_type = Option<String>)]
+    pub recipients: Vec<String>,
+    /// The ISO 4217 code of all amounts.
+    pub currency: Option<String>,
+    /// The UTC time that the amounts refer to, such as `2027-01-06T17:00:00Z`.
+    pub as_of: Option<String>,
+    /// The number of rows of a report. The default is 200.
+    pub top: Option<usize>,
+    /// A report releases the totals of all counterparties.
+    pub all_totals: bool,
+    /// A report rounds its totals to a multiple of this amount, such as `1000`.
+    pub round_to: Option<String>,
+    /// A report counts each bank's negative net amounts as zero.
+    pub floor: bool,
+}
+
+impl JobOptions {
+    /// Returns the concentration report `id` over `list`.
+    pub fn build_report(
+        self,
+        id: JobId,
+        list: CounterpartyList,
+    ) -> Result<JobParameters, ClientError> {
+        if self.all_totals && self.top.is_some() {
+            return Err(build_error("top", "it cannot be combined with all_totals"));
+        }
+        let defaults = ReportOptions::default();
+        let rounding_unit = self
+            .round_to
+            .as_deref()
+            .map(parse_rounding_unit)
+            .transpose()?;
+        let options = ReportOptions {
+            top_count: self.top.unwrap_or(defaults.top_count),
+            has_all_totals: self.all_totals,
+            rounding_unit_hundredths: rounding_unit.unwrap_or(defaults.rounding_unit_hundredths),
+            is_floored: self.floor,
+        };
+        self.apply_options(JobParameters::new_report(id, list, &options)?)
+    }
+
+    fn apply_options(self, parameters: JobParameters) -> Result<JobParameters, ClientError> {
+        let mut parameters = JobParameters {
+            recipients: self.recipients,
+            min_bank_count: self.min_banks,
+            currency: self.currency.map(|code| code.to_ascii_uppercase()),
+            as_of: self.as_of.as_deref().map(parse_time).transpose()?,
+            ..parameters
+        };
+        match (self.every, self.max_input_age) {
+            (Some(period), max_input_age) => parameters.set_period(period, max_input_age),
+            (None, Some(_)) => return Err(build_error("max_input_age", "it requires every")),
+            (None, None) => {}
+        }
+        parameters.deadline = self.deadline.unwrap_or(parameters.deadline);
+        Ok(parameters)
+    }
+}
+
+fn build_error(name: &'static str, cause: impl ToString) -> ClientError {
+    ClientError::InvalidOption(name, cause.to_string())
+}
+
+fn split_names<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    let names = String::deserialize(deserializer)?;
+    Ok(names.split(',').map(str::to_owned).collect())
+}
+
+fn parse_rounding_unit(text: &str) -> Result<u64, ClientError> {
+    let hundredths = parse_amount(text)
+        .map_err(|cause| build_error("round_to", format!("the amount {cause}")))?;
+    (u64::try_from(hundredths).ok().filter(|&unit| unit > 0))
+        .ok_or_else(|| build_error("round_to", "expected an amount of at least 0.01"))
+}
+
+/// A time without `Z` is refused, because it may be meant as local time.
+fn parse_time(text: &str) -> Result<Timestamp, ClientError> {
+    let cause = "expected a UTC time in RFC 3339, such as 2027-01-06T17:00:00Z";
+    (humantime::parse_rfc3339(text).ok())
+        .and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok())
+        .map(|elapsed| Timestamp::default() + elapsed)
+        .ok_or_else(|| build_error("as_of", cause))
+}

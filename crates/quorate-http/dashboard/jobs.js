@@ -1,0 +1,60 @@
+// The table of jobs.
+
+import { createBadge, createElement, createTable, formatTime, replaceContent } from "./dom.js";
+
+const STATE_TONES = { collecting: "neutral", running: "active", paused: "warning", finished: "good", failed: "bad" };
+/** With more banks, a set is shown as a count only. */
+const MAX_DOT_COUNT = 16;
+
+export function createStateBadge(job) {
+  return createBadge(STATE_TONES[job.state], job.state);
+}
+
+/** Returns a cell with one dot per bank, and the number of `members` and `staleMembers`. */
+function createBankCell(banks, members, staleMembers = []) {
+  const createDot = (bank) => {
+    const kind = members.includes(bank) ? "member" : staleMembers.includes(bank) ? "stale" : "absent";
+    return createElement(`i.dot.${kind}`, { title: `${bank}: ${kind}` });
+  };
+  const dots = banks.length <= MAX_DOT_COUNT ? banks.map(createDot) : [];
+  const count = createElement("span.count", {}, members.length + staleMembers.length);
+  return createElement("td", {}, count, dots);
+}
+
+function createLayerCell(job, largestLayer) {
+  if (job.layer === 0) return createElement("td.muted", {}, "–");
+  const variables = { opened: job.layer / largestLayer, committed: job.committed_layer / largestLayer };
+  const title = `${job.layer} layers opened, ${job.committed_layer} committed`;
+  const bar = createElement("span.layers", { variables });
+  return createElement("td", { title }, bar, `${job.committed_layer} / ${job.layer}`);
+}
+
+function formatJobTime(job) {
+  if (!job.due_at || job.state !== "finished") return "–";
+  return `${(Math.max(0, Date.parse(job.finished_at) - Date.parse(job.due_at)) / 1000).toFixed(2)} s`;
+}
+
+/** Shows `jobs`, or nothing if it is null. */
+export function renderJobs(jobs, selectedJob, { banks }) {
+  if (!jobs) return replaceContent("jobs");
+  if (jobs.length === 0) {
+    return replaceContent("jobs", createElement("p.note", {}, "No jobs yet. The risk desk creates them with “quorate job create”."));
+  }
+  const largestLayer = Math.max(...jobs.map((job) => job.layer));
+  const rows = jobs.map((job) =>
+    createElement(
+      job === selectedJob ? "tr.selected" : "tr",
+      {},
+      createElement("td.name", {}, createElement("a", { href: `#${job.id}` }, job.id)),
+      createElement("td", {}, createStateBadge(job)),
+      createBankCell(banks, job.submitted_banks, job.stale_banks),
+      createLayerCell(job, largestLayer),
+      createBankCell(banks, job.committee),
+      createElement("td.number", {}, job.handoff_count),
+      createElement("td.number", {}, formatTime(job.due_at ?? job.deadline_at)),
+      createElement("td.number", {}, formatJobTime(job)),
+    ),
+  );
+  const headings = ["Job", "State", "Inputs", "Layers committed / opened", "Committee", ">Handoffs", ">Due (UTC)", ">Job time"];
+  replaceContent("jobs", createTable(headings, rows));
+}

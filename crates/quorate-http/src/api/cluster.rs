@@ -1,0 +1,63 @@
+//! The organization and the health of the cluster.
+
+use axum::Json;
+use axum::extract::State;
+use quorate_client::ClusterStatus;
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiState, ErrorResponses};
+use crate::error::ApiError;
+use crate::extract::{Parameters, TimeoutQuery};
+
+/// The organization that the server acts for.
+#[derive(Serialize, ToSchema)]
+struct Organization {
+    /// Its name in the roster.
+    name: String,
+    /// Whether it runs a party and submits inputs.
+    is_bank: bool,
+    /// The names of all banks, in roster order.
+    banks: Vec<String>,
+    /// The number of parties that may collude: t.
+    threshold: usize,
+    /// The fingerprint of the roster, in hexadecimal.
+    roster_fingerprint: String,
+    /// The version of the server.
+    version: &'static str,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(get_organization))
+        .routes(routes!(get_cluster_status))
+}
+
+/// Read which organization the server acts for
+#[utoipa::path(get, path = "/v1/organization", tag = "cluster", responses(
+    (status = 200, description = "The organization.", body = Organization), ErrorResponses))]
+async fn get_organization(State(state): State<ApiState>) -> Json<Organization> {
+    let (roster, member) = (state.client.get_roster(), state.client.get_member());
+    let banks = roster.get_members().iter().take(roster.get_parties().len());
+    Json(Organization {
+        name: roster.get_members()[usize::from(member.0)].name.clone(),
+        is_bank: roster.get_party(member).is_some(),
+        banks: banks.map(|bank| bank.name.clone()).collect(),
+        threshold: roster.get_parameters().threshold,
+        roster_fingerprint: roster.get_fingerprint().to_string(),
+        version: env!("CARGO_PKG_VERSION"),
+    })
+}
+
+/// Read who is responsive, the slack, and which parties can stop
+#[utoipa::path(get, path = "/v1/cluster", tag = "cluster", params(TimeoutQuery), responses(
+    (status = 200, description = "At least one party answered.", body = ClusterStatus),
+    ErrorResponses))]
+async fn get_cluster_status(
+    State(state): State<ApiState>,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<Json<ClusterStatus>, ApiError> {
+    Ok(Json(state.client.get_cluster_status(deadline).await?))
+}

@@ -1,0 +1,139 @@
+//! A bank's inputs.
+
+use axum::Json;
+use axum::extract::{Request, State};
+use quorate_client::{AuditDocument, Job, JobId};
+use quorate_files::format_amount;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiState, ErrorResponses};
+use crate::error::ApiError;
+use crate::extract::{JobPath, Parameters, TimeoutQuery};
+use crate::upload::{ExposureRow, TableFile};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SubmitQuery {
+    /// Replaces an earlier input with other amounts, if the job has not closed.
+    #[serde(default)]
+    replace: bool,
+}
+
+/// An input that is saved and in the job's plan.
+#[derive(Serialize, ToSchema)]
+struct SavedInput {
+    /// The job, with the occurrence.
+    job_id: String,
+    /// The number of data rows.
+    row_count: usize,
+    /// The signed receipt, which `quorate audit verify` checks offline.
+    #[schema(value_type = Object)]
+    receipt: AuditDocument,
+}
+
+/// A valid input that was not sent.
+#[derive(Serialize, ToSchema)]
+struct CheckedInput {
+    /// The job, with the occurrence.
+    job_id: String,
+    /// The number of data rows.
+    row_count: usize,
+    /// The sum of all rows.
+    total: String,
+}
+
+/// An upload that fits its job.
+struct ValidInput {
+    job: Job,
+    values: Vec<i64>,
+    row_count: usize,
+    total: String,
+    _permit: OwnedSemaphorePermit,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(submit_input))
+        .routes(routes!(check_input))
+}
+
+/// Submit the bank's input
+///
+/// Secret-shares the amounts and answers once they are saved and in the job's plan. Repeating the
+/// request with the same amounts is a success.
+#[utoipa::path(put, path = "/v1/jobs/{id}/input", tag = "inputs",
+    params(JobPath, SubmitQuery, TimeoutQuery),
+    request_body(content(
+        (TableFile = "application/octet-stream"), (Vec<ExposureRow> = "application/json"))),
+    responses((status = 200, description = "The input is saved.", body = SavedInput), ErrorResponses))]
+async fn submit_input(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    parameters: Parameters<SubmitQuery>,
+    request: Request,
+) -> Result<Json<SavedInput>, ApiError> {
+    let input = read_input(&state, &id, &parameters, request).await?;
+    let Parameters {
+        query, deadline, ..
+    } = parameters;
+    let receipt = (state.client).submit_input(&input.job, input.values, query.replace, deadline);
+    Ok(Json(SavedInput {
+        receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt.await?),
+        job_id: input.job.get_id().to_string(),
+        row_count: input.row_count,
+    }))
+}
+
+/// Validate an input against the job and the bank's policy, without sending it
+#[utoipa::path(post, path = "/v1/jobs/{id}/input/check", tag = "inputs",
+    params(JobPath, TimeoutQuery),
+    request_body(content(
+        (TableFile = "application/octet-stream"), (Vec<ExposureRow> = "application/json"))),
+    responses((status = 200, description = "The input is valid.", body = CheckedInput), ErrorResponses))]
+async fn check_input(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    parameters: Parameters,
+    request: Request,
+) -> Result<Json<CheckedInput>, ApiError> {
+    let input = read_input(&state, &id, &parameters, request).await?;
+    state.client.check_policy(&input.job)?;
+    Ok(Json(CheckedInput {
+        job_id: input.job.get_id().to_string(),
+        row_count: input.row_count,
+        total: input.total,
+    }))
+}
+
+/// Receives and parses the upload while the job's description is downloaded.
+async fn read_input<T>(
+    state: &ApiState,
+    id: &JobId,
+    parameters: &Parameters<T>,
+    request: Request,
+) -> Result<ValidInput, ApiError> {
+    let read_exposures = async {
+        let upload = state
+            .uploads
+            .read_upload(request, parameters.timeout)
+            .await?;
+        (state.run_blocking(move || Ok((upload.parse_exposures()?, upload.into_permit())))).await
+    };
+    let read_job = async { Ok(state.client.get_job(id, parameters.deadline).await?) };
+    let ((exposures, permit), job) = tokio::try_join!(read_exposures, read_job)?;
+    let validate_input = move || {
+        Ok(ValidInput {
+            values: job.compute_values(&exposures)?,
+            job,
+            row_count: exposures.get_row_count(),
+            total: format_amount(exposures.get_total()),
+            _permit: permit,
+        })
+    };
+    state.run_blocking(validate_input).await
+}

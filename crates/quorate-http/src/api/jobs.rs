@@ -1,0 +1,120 @@
+//! Creating, describing and cancelling jobs.
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use quorate_client::{JobDescription, JobOptions, JobStatus};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiState, CSV_CONTENT_TYPE, ErrorResponses};
+use crate::error::{ApiError, ErrorCode};
+use crate::extract::{JobPath, Parameters, TimeoutQuery};
+use crate::upload::{CounterpartyRow, TableFile};
+
+pub(super) fn build_router() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(list_jobs))
+        .routes(routes!(create_report, get_job_status))
+        .routes(routes!(get_specification))
+        .routes(routes!(get_counterparties))
+        .routes(routes!(cancel_job))
+}
+
+/// List the most recently opened jobs
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(TimeoutQuery), responses(
+    (status = 200, description = "Up to 1,000 jobs, newest first.", body = Vec<JobStatus>),
+    ErrorResponses))]
+async fn list_jobs(
+    State(state): State<ApiState>,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<Json<Vec<JobStatus>>, ApiError> {
+    Ok(Json(state.client.list_jobs(deadline).await?))
+}
+
+/// Create a concentration report or a series of them
+///
+/// The body is the counterparty list. Repeating the request is a success, and the same ID with
+/// other parameters is refused.
+#[utoipa::path(put, path = "/v1/jobs/{id}", tag = "jobs", params(JobPath, JobOptions, TimeoutQuery),
+    request_body(content(
+        (TableFile = "application/octet-stream"), (Vec<CounterpartyRow> = "application/json"))),
+    responses((status = 200, description = "The job exists.", body = JobDescription), ErrorResponses))]
+async fn create_report(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query,
+        deadline,
+        timeout,
+    }: Parameters<JobOptions>,
+    request: Request,
+) -> Result<Json<JobDescription>, ApiError> {
+    let upload = state.uploads.read_upload(request, timeout).await?;
+    let build_parameters = move || {
+        let parameters = query.build_report(id, upload.parse_counterparties()?)?;
+        Ok((parameters, upload.into_permit()))
+    };
+    let (parameters, _permit) = state.run_blocking(build_parameters).await?;
+    let job = state.client.create_job(&parameters, deadline).await?;
+    Ok(Json(job.build_description(state.client.get_roster())))
+}
+
+/// Read the state and the progress of a job
+#[utoipa::path(get, path = "/v1/jobs/{id}", tag = "jobs", params(JobPath, TimeoutQuery), responses(
+    (status = 200, description = "Below quorum, the view of the reachable parties.", body = JobStatus),
+    ErrorResponses))]
+async fn get_job_status(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<Json<JobStatus>, ApiError> {
+    Ok(Json(state.client.get_status(&id, deadline).await?))
+}
+
+/// Read what a job computes, and for whom
+#[utoipa::path(get, path = "/v1/jobs/{id}/specification", tag = "jobs",
+    params(JobPath, TimeoutQuery), responses(
+    (status = 200, description = "The specification.", body = JobDescription), ErrorResponses))]
+async fn get_specification(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<Json<JobDescription>, ApiError> {
+    let job = state.client.get_job(&id, deadline).await?;
+    Ok(Json(job.build_description(state.client.get_roster())))
+}
+
+/// Download the counterparty list of a report
+#[utoipa::path(get, path = "/v1/jobs/{id}/counterparties", tag = "jobs",
+    params(JobPath, TimeoutQuery), responses(
+    (status = 200, description = "The list.", body = String, content_type = "text/csv"),
+    ErrorResponses))]
+async fn get_counterparties(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<impl IntoResponse, ApiError> {
+    let list = state.client.get_job(&id, deadline).await?.counterparties;
+    let list = list.ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::NotFound,
+            format!("job {id} has no counterparty list"),
+        )
+    })?;
+    let text = state.run_blocking(move || Ok(list.to_csv())).await?;
+    Ok(([(header::CONTENT_TYPE, CSV_CONTENT_TYPE)], text))
+}
+
+/// Cancel a job or an occurrence before it is due, or end a series
+#[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs", params(JobPath, TimeoutQuery),
+    responses((status = 204, description = "The job is cancelled."), ErrorResponses))]
+async fn cancel_job(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<StatusCode, ApiError> {
+    state.client.cancel_job(&id, deadline).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

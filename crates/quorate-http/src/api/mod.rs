@@ -1,0 +1,107 @@
+//! The routes under `/v1` and their OpenAPI document.
+
+mod cluster;
+mod inputs;
+mod jobs;
+mod results;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header;
+use axum::middleware::from_fn_with_state;
+use axum::routing::get;
+use quorate_client::NetworkClient;
+use tokio::sync::Semaphore;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{IntoResponses, OpenApi};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::error::{ApiError, ErrorCode};
+use crate::monitoring::{self, Metrics};
+use crate::token::Token;
+use crate::upload::UploadBudget;
+
+/// Bounds the memory of parsing, which can be several times that of a body.
+const MAX_BLOCKING_TASK_COUNT: usize = 4;
+const CSV_CONTENT_TYPE: &str = "text/csv; charset=utf-8";
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Quorate",
+        description = "Acts for one organization in a Quorate cluster. Every operation is \
+            idempotent: after a timeout the outcome is unknown, so repeat the request."
+    ),
+    components(schemas(ApiError)),
+    security(("token" = []))
+)]
+struct ApiDocument;
+
+/// The error responses of every operation.
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "only the schema is used")]
+enum ErrorResponses {
+    /// The request is refused. `code` names the class and `message` the cause.
+    #[response(status = "4XX")]
+    Refused(ApiError),
+    /// The cluster is unavailable or did not answer before the timeout.
+    #[response(status = "5XX")]
+    Failed(ApiError),
+}
+
+/// What all handlers share.
+#[derive(Clone)]
+pub(crate) struct ApiState {
+    pub client: NetworkClient,
+    pub metrics: Arc<Metrics>,
+    uploads: UploadBudget,
+    blocking_permits: Arc<Semaphore>,
+}
+
+impl ApiState {
+    pub(crate) fn new(client: NetworkClient, metrics: Arc<Metrics>) -> Self {
+        Self {
+            client,
+            metrics,
+            uploads: UploadBudget::new(),
+            blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
+        }
+    }
+
+    /// Runs `task`, whose time grows with the size of a file, off the I/O threads.
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let permit = self.blocking_permits.clone().acquire_owned().await;
+        let run_task = move || {
+            let _permit = permit;
+            task()
+        };
+        (tokio::task::spawn_blocking(run_task).await)
+            .map_err(|_| ApiError::new(ErrorCode::Internal, "the request's task panicked"))?
+    }
+}
+
+/// Returns the API, the monitoring routes and `/openapi.json`.
+pub(crate) fn build_router(state: ApiState, token: Token) -> Router {
+    let require_token = from_fn_with_state(Arc::new(token), crate::guard::require_token);
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .merge(cluster::build_router())
+        .merge(jobs::build_router())
+        .merge(inputs::build_router())
+        .merge(results::build_router())
+        .route_layer(require_token)
+        .merge(monitoring::build_router())
+        .split_for_parts();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    (document.components.get_or_insert_default()).add_security_scheme("token", scheme);
+    let text = document
+        .to_pretty_json()
+        .expect("the document's maps have string keys");
+    let response = ([(header::CONTENT_TYPE, "application/json")], text);
+    router
+        .route("/openapi.json", get(response))
+        .with_state(state)
+}

@@ -1,0 +1,144 @@
+//! A recipient's results.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use quorate_client::{AuditDocument, JobId, JobResult};
+use quorate_files::{Report, format_amount};
+use quorate_protocol::time::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiState, CSV_CONTENT_TYPE, ErrorResponses};
+use crate::error::ApiError;
+use crate::extract::{JobPath, Parameters, TimeoutQuery};
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum ResultFormat {
+    #[default]
+    Json,
+    Csv,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ResultQuery {
+    /// Waits for an unfinished job, up to the timeout.
+    wait: bool,
+    /// Takes the newest occurrence of the series that has a result.
+    last_finished: bool,
+    /// The CSV is that of `quorate job result`.
+    #[param(inline)]
+    format: ResultFormat,
+    /// Adds the column `name` to the CSV.
+    names: bool,
+}
+
+/// The result of a concentration report.
+#[derive(Serialize, ToSchema)]
+struct ReportResult {
+    /// The job, with the occurrence.
+    job_id: String,
+    /// The ISO 4217 code of the totals.
+    currency: Option<String>,
+    /// The time that the totals refer to.
+    #[schema(format = DateTime)]
+    as_of: Option<String>,
+    /// The rows by descending total.
+    rows: Vec<ResultRow>,
+    /// The banks whose inputs are in the totals.
+    included_banks: Vec<String>,
+    /// The banks without an input.
+    absent_banks: Vec<String>,
+    /// The banks whose inputs were carried forward.
+    stale_banks: Vec<String>,
+    /// The signed certificate, which `quorate audit verify` checks offline.
+    #[schema(value_type = Object)]
+    certificate: AuditDocument,
+}
+
+/// One counterparty or group.
+#[derive(Serialize, ToSchema)]
+struct ResultRow {
+    /// The position, from 1.
+    rank: usize,
+    /// The ID as the counterparty list spells it.
+    counterparty_id: String,
+    /// The name from the counterparty list.
+    name: String,
+    /// A decimal with 2 decimal places, or null for a recipient that is a bank.
+    total_exposure: Option<String>,
+}
+
+impl ReportResult {
+    fn new(report: Report, certificate: AuditDocument) -> Self {
+        let rows = report.rows.into_iter().map(|row| ResultRow {
+            rank: row.rank,
+            counterparty_id: row.counterparty_id,
+            name: row.name,
+            total_exposure: row.total_exposure.map(format_amount),
+        });
+        Self {
+            job_id: report.job_id,
+            currency: report.currency,
+            as_of: report.as_of,
+            rows: rows.collect(),
+            included_banks: report.included_banks,
+            absent_banks: report.absent_banks,
+            stale_banks: report.stale_banks,
+            certificate,
+        }
+    }
+}
+
+pub(super) fn build_router() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new().routes(routes!(get_report))
+}
+
+/// Fetch the result of a report, as its recipient
+#[utoipa::path(get, path = "/v1/jobs/{id}/result", tag = "results",
+    params(JobPath, ResultQuery, TimeoutQuery), responses(
+    (status = 200, description = "The result.",
+        content((ReportResult = "application/json"), (String = "text/csv"))),
+    ErrorResponses))]
+async fn get_report(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query, deadline, ..
+    }: Parameters<ResultQuery>,
+) -> Result<Response, ApiError> {
+    let (result, certificate) = fetch_result(&state, id, &query, deadline).await?;
+    let render_report = move || {
+        let report = result.to_report()?;
+        Ok(match query.format {
+            ResultFormat::Json => Json(ReportResult::new(report, certificate)).into_response(),
+            ResultFormat::Csv => {
+                let headers = [(header::CONTENT_TYPE, CSV_CONTENT_TYPE)];
+                (headers, report.render_csv(query.names)).into_response()
+            }
+        })
+    };
+    state.run_blocking(render_report).await
+}
+
+async fn fetch_result(
+    state: &ApiState,
+    mut id: JobId,
+    query: &ResultQuery,
+    deadline: Timestamp,
+) -> Result<(JobResult, AuditDocument), ApiError> {
+    let client = &state.client;
+    if query.last_finished {
+        id = client.find_last_finished(&id, deadline).await?;
+    }
+    let job = client.get_job(&id, deadline).await?;
+    let result = client.get_result(&job, query.wait, deadline).await?;
+    let certificate = AuditDocument::from_certificate(client.get_roster(), &result.certificate);
+    Ok((result, certificate))
+}

@@ -1,0 +1,89 @@
+//! Extractors whose rejections are [`ApiError`]s.
+
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use quorate_client::JobId;
+use quorate_protocol::time::Timestamp;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::IntoParams;
+
+use crate::api::ApiState;
+use crate::error::{ApiError, ErrorCode};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// The job ID in the path.
+#[derive(IntoParams)]
+#[into_params(names("id"), parameter_in = Path)]
+pub(crate) struct JobPath(
+    /// The job. `name@N` is occurrence N of a series, and its plain name the latest occurrence.
+    #[param(value_type = String, pattern = "^[A-Za-z0-9_.:-]{1,64}(@[1-9][0-9]{0,8})?$")]
+    pub JobId,
+);
+
+impl FromRequestParts<ApiState> for JobPath {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        let Path(id) = (Path::from_request_parts(parts, state).await)
+            .map_err(|rejection| ApiError::new(ErrorCode::InvalidRequest, rejection.body_text()))?;
+        Ok(Self(id))
+    }
+}
+
+/// The query parameter that every operation takes.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct TimeoutQuery {
+    /// The time after which the server answers 504, at most `1h`.
+    #[serde(default, with = "humantime_serde")]
+    #[param(value_type = Option<String>, default = "60s")]
+    timeout: Option<Duration>,
+}
+
+/// The query of an operation that has no parameter besides `timeout`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EmptyQuery {}
+
+/// The query parameters of an operation, and the deadline that `timeout` gives.
+pub(crate) struct Parameters<T = EmptyQuery> {
+    pub query: T,
+    pub deadline: Timestamp,
+    pub timeout: Duration,
+}
+
+impl<T: DeserializeOwned> FromRequestParts<ApiState> for Parameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        // `T` refuses unknown parameters, so it must not see `timeout`.
+        let (timeout_pairs, other_pairs): (Vec<_>, Vec<_>) = (parts.uri.query())
+            .unwrap_or_default()
+            .split('&')
+            .partition(|pair| pair.starts_with("timeout="));
+        let timeout = parse_query::<TimeoutQuery>(&timeout_pairs)?.timeout;
+        let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
+        if timeout > MAX_TIMEOUT {
+            let message = format!("timeout {timeout:?} exceeds the limit of {MAX_TIMEOUT:?}");
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
+        Ok(Self {
+            query: parse_query(&other_pairs)?,
+            deadline: state.client.compute_deadline(timeout),
+            timeout,
+        })
+    }
+}
+
+fn parse_query<T: DeserializeOwned>(pairs: &[&str]) -> Result<T, ApiError> {
+    let uri = format!("/?{}", pairs.join("&")).parse();
+    let uri = uri.map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error))?;
+    let Query(query) = Query::try_from_uri(&uri)
+        .map_err(|rejection| ApiError::new(ErrorCode::InvalidRequest, rejection.body_text()))?;
+    Ok(query)
+}

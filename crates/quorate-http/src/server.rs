@@ -1,0 +1,171 @@
+//! The listener and its connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::middleware::from_fn_with_state;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use quorate_client::NetworkClient;
+use quorate_transport::membership::ConfigError;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::api::{self, ApiState};
+use crate::error::{ApiError, ErrorCode};
+use crate::monitoring::{Metrics, record_request};
+use crate::token::Token;
+use crate::{dashboard, guard};
+
+const MAX_CONNECTION_COUNT: usize = 512;
+/// Also closes a connection that is idle between two requests.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the rest of a refused body is discarded.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The settings of a [`Server`].
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// Port 0 takes a free port.
+    pub listen_address: SocketAddr,
+    /// The file with the bearer token. It is created if absent.
+    pub token_file: PathBuf,
+    /// The names that are accepted in the `Host` header, besides `localhost` and IP addresses.
+    pub allowed_hosts: Vec<String>,
+    /// Permits a `listen_address` other than loopback. The server has no TLS, so turn this on only
+    /// on a network that is encrypted or private to a TLS proxy. See `journal/http.md`.
+    pub allows_remote_plaintext: bool,
+}
+
+/// Why a [`Server`] cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// The token file cannot be used.
+    #[error(transparent)]
+    Token(#[from] ConfigError),
+    /// The address is reachable from other hosts.
+    #[error(
+        "{0} is not a loopback address, and the token and the amounts would travel unencrypted; \
+         use a TLS proxy on this host, or pass --allow-remote-plaintext"
+    )]
+    RemoteAddress(SocketAddr),
+    /// The operating system refused the address.
+    #[error("cannot listen on {0}: {1}")]
+    Bind(SocketAddr, io::Error),
+}
+
+/// A bound HTTP server that acts for one organization.
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    router: Router,
+    metrics: Arc<Metrics>,
+}
+
+impl Server {
+    /// Loads the token and starts to listen.
+    pub async fn bind(config: &ServerConfig, client: NetworkClient) -> Result<Self, ServerError> {
+        let address = config.listen_address;
+        if !(address.ip().is_loopback() || config.allows_remote_plaintext) {
+            return Err(ServerError::RemoteAddress(address));
+        }
+        let token = Token::load_file(&config.token_file, &mut rand::rng())?;
+        let to_error = |error| ServerError::Bind(address, error);
+        let listener = TcpListener::bind(address).await.map_err(to_error)?;
+        let metrics = Arc::new(Metrics::new());
+        let allowed_hosts: Arc<[String]> = config.allowed_hosts.clone().into();
+        let router = api::build_router(ApiState::new(client, metrics.clone()), token)
+            .merge(dashboard::build_router())
+            .fallback(async || {
+                ApiError::new(ErrorCode::NotFound, "unknown path; see /openapi.json")
+            })
+            .method_not_allowed_fallback(async || {
+                ApiError::new(
+                    ErrorCode::MethodNotAllowed,
+                    "unknown method; see /openapi.json",
+                )
+            })
+            .layer(from_fn_with_state(allowed_hosts, guard::guard_origin))
+            .layer(from_fn_with_state(metrics.clone(), record_request));
+        Ok(Self {
+            address: listener.local_addr().map_err(to_error)?,
+            listener,
+            router,
+            metrics,
+        })
+    }
+
+    /// Returns the address with the actual port.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until `shutdown` completes, then gives unfinished requests 5 s.
+    pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) {
+        tracing::info!(address = %self.address, "listening");
+        // Each connection holds one receiver.
+        let stop_signal = watch::Sender::new(());
+        tokio::pin!(shutdown);
+        loop {
+            let (stream, _) = tokio::select! {
+                accepted = Listener::accept(&mut self.listener) => accepted,
+                () = &mut shutdown => break,
+            };
+            if stop_signal.receiver_count() < MAX_CONNECTION_COUNT {
+                tokio::spawn(serve_connection(
+                    stream,
+                    self.router.clone(),
+                    stop_signal.subscribe(),
+                ));
+            } else {
+                self.metrics.refused_connections.inc();
+            }
+        }
+        drop(self.listener);
+        stop_signal.send_replace(());
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, stop_signal.closed()).await;
+        tracing::info!("stopped");
+    }
+}
+
+async fn serve_connection(
+    mut stream: TcpStream,
+    router: Router,
+    mut stop_signal: watch::Receiver<()>,
+) {
+    let _ = stream.set_nodelay(true);
+    let mut connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+    let result = tokio::select! {
+        result = &mut connection => result,
+        _ = stop_signal.changed() => {
+            std::pin::Pin::new(&mut connection).graceful_shutdown();
+            let _ = connection.await;
+            return;
+        }
+    };
+    drop(connection);
+    if let Err(error) = result {
+        tracing::debug!(%error, "a connection failed");
+    }
+    let _ = tokio::time::timeout(LINGER_TIMEOUT, discard_input(stream)).await;
+}
+
+/// Closing a socket with unread input resets it, and a client that is still sending its body
+/// would lose the response that names the cause of the refusal.
+async fn discard_input(mut stream: TcpStream) -> io::Result<()> {
+    let _ = stream.shutdown().await;
+    let mut buffer = vec![0; 64 << 10];
+    while stream.read(&mut buffer).await? > 0 {}
+    Ok(())
+}

@@ -1,0 +1,215 @@
+//! Reads request bodies within a memory budget, and parses them.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::HttpBody;
+use axum::extract::Request;
+use axum::http::header;
+use http_body_util::BodyExt;
+use quorate_files::{Counterparty, CounterpartyList, Exposures, MAX_FILE_BYTES};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use utoipa::ToSchema;
+use zeroize::Zeroizing;
+
+use crate::error::{ApiError, ErrorCode};
+
+/// The total size of the bodies of all unfinished requests.
+const BUDGET_BYTES: usize = 2 * MAX_FILE_BYTES;
+/// Errors name the upload by this.
+const FILE_NAME: &str = "request body";
+
+/// A file in any form that the command line accepts: CSV in any dialect, or xlsx.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(crate) struct TableFile(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
+
+/// One row of a counterparty list.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CounterpartyRow {
+    /// Unique in the list, ignoring letter case.
+    counterparty_id: String,
+    /// Any text.
+    #[serde(default)]
+    name: String,
+    /// Counterparties with the same group ID are added up.
+    group_id: Option<String>,
+}
+
+/// One row of a bank's input. Repeated IDs are summed.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ExposureRow<'a> {
+    /// An ID of the job's counterparty list.
+    #[serde(borrow)]
+    #[schema(value_type = String)]
+    counterparty_id: Cow<'a, str>,
+    /// An exact decimal with at most 2 decimal places. A JSON number is read from its digits.
+    #[serde(borrow)]
+    #[schema(value_type = String, example = "-1250.75")]
+    exposure: &'a RawValue,
+}
+
+/// The memory that request bodies share.
+#[derive(Clone)]
+pub(crate) struct UploadBudget(Arc<Semaphore>);
+
+/// A request body. It holds its part of the budget until it is dropped.
+pub(crate) struct Upload {
+    bytes: Zeroizing<Vec<u8>>,
+    is_json: bool,
+    permit: OwnedSemaphorePermit,
+}
+
+impl UploadBudget {
+    pub(crate) fn new() -> Self {
+        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    }
+
+    /// Reads the body of `request`. A declared length over a limit is refused without reading.
+    pub(crate) async fn read_upload(
+        &self,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Upload, ApiError> {
+        let media_type = (request.headers().get(header::CONTENT_TYPE))
+            .and_then(|value| value.to_str().ok()?.split(';').next());
+        let is_json =
+            media_type.is_some_and(|name| name.trim().eq_ignore_ascii_case("application/json"));
+        let mut body = request.into_body();
+        let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        let mut permit = self.reserve_bytes(declared_bytes, 0)?;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(declared_bytes));
+        let read_frames = async {
+            while let Some(frame) = body.frame().await {
+                let frame = frame.map_err(|error| {
+                    ApiError::new(ErrorCode::InvalidRequest, format!("{FILE_NAME}: {error}"))
+                })?;
+                let data = frame.into_data().unwrap_or_default();
+                permit.merge(self.reserve_bytes(bytes.len() + data.len(), permit.num_permits())?);
+                bytes.extend_from_slice(&data);
+            }
+            Ok::<_, ApiError>(())
+        };
+        tokio::time::timeout(timeout, read_frames)
+            .await
+            .map_err(|_| {
+                let message = format!("timeout while reading the {FILE_NAME}");
+                ApiError::new(ErrorCode::Timeout, message)
+            })??;
+        Ok(Upload {
+            bytes,
+            is_json,
+            permit,
+        })
+    }
+
+    /// Extends a reservation of `reserved_bytes` to at least `total_bytes`.
+    fn reserve_bytes(
+        &self,
+        total_bytes: usize,
+        reserved_bytes: usize,
+    ) -> Result<OwnedSemaphorePermit, ApiError> {
+        if total_bytes > MAX_FILE_BYTES {
+            let message = format!("the {FILE_NAME} exceeds the limit of {MAX_FILE_BYTES} bytes");
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        let missing_bytes = total_bytes.saturating_sub(reserved_bytes) as u32;
+        (self.0.clone().try_acquire_many_owned(missing_bytes)).map_err(|_| {
+            let message = format!("concurrent uploads exceed the limit of {BUDGET_BYTES} bytes");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
+    }
+}
+
+impl Upload {
+    /// Frees the body, and keeps its reservation for the data that was parsed from it.
+    pub(crate) fn into_permit(self) -> OwnedSemaphorePermit {
+        self.permit
+    }
+
+    pub(crate) fn parse_counterparties(&self) -> Result<CounterpartyList, ApiError> {
+        if !self.is_json {
+            return Ok(CounterpartyList::parse_bytes(FILE_NAME, &self.bytes)?);
+        }
+        let rows = self.parse_json::<CounterpartyRow>()?.into_iter();
+        let counterparties = rows.map(|row| Counterparty {
+            id: row.counterparty_id,
+            name: row.name,
+            group_id: row.group_id,
+        });
+        Ok(CounterpartyList::new(counterparties.collect())?)
+    }
+
+    pub(crate) fn parse_exposures(&self) -> Result<Exposures, ApiError> {
+        if !self.is_json {
+            return Ok(Exposures::parse_bytes(FILE_NAME, &self.bytes)?);
+        }
+        let rows = self.parse_json::<ExposureRow>()?.into_iter().map(|row| {
+            // A number keeps its digits, so no amount passes through floating point.
+            let text = row.exposure.get();
+            let string = text
+                .starts_with('"')
+                .then(|| serde_json::from_str(text).ok());
+            match string.flatten() {
+                Some(string) => (row.counterparty_id, Cow::Owned(string), false),
+                None => (row.counterparty_id, Cow::Borrowed(text), true),
+            }
+        });
+        Ok(Exposures::from_typed_rows(FILE_NAME, rows)?)
+    }
+
+    fn parse_json<'a, T: Deserialize<'a>>(&'a self) -> Result<Vec<T>, ApiError> {
+        serde_json::from_slice(&self.bytes).map_err(|error| {
+            ApiError::new(ErrorCode::InvalidInput, format!("{FILE_NAME}: {error}"))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+
+    use super::*;
+
+    async fn parse_json_total(text: &'static str) -> Result<i128, String> {
+        let request = Request::builder().header("content-type", "Application/JSON; charset=utf-8");
+        let request = request.body(Body::from(text)).unwrap();
+        let upload = UploadBudget::new()
+            .read_upload(request, Duration::MAX)
+            .await;
+        let exposures = upload.and_then(|upload| upload.parse_exposures());
+        exposures
+            .map(|exposures| exposures.get_total())
+            .map_err(|error| error.message)
+    }
+
+    #[tokio::test]
+    async fn json_amounts_are_exact() {
+        let text = r#"[{"counterparty_id": "A", "exposure": 9999999999999.99},
+                       {"counterparty_id": "B", "exposure": "-0.07"}]"#;
+        assert_eq!(parse_json_total(text).await, Ok(999_999_999_999_992));
+    }
+
+    #[tokio::test]
+    async fn a_json_number_is_never_read_with_a_thousands_separator() {
+        let text = r#"[{"counterparty_id": "A", "exposure": 1.234},
+                       {"counterparty_id": "B", "exposure": "2,50"}]"#;
+        assert!(parse_json_total(text).await.unwrap_err().contains("1.234"));
+    }
+
+    #[test]
+    fn the_budget_is_shared_and_returned() {
+        let budget = UploadBudget::new();
+        let get_code = |size| budget.reserve_bytes(size, 0).err().map(|error| error.code);
+        assert_eq!(get_code(MAX_FILE_BYTES + 1), Some(ErrorCode::TooLarge));
+        let permits = [(); 2].map(|()| budget.reserve_bytes(MAX_FILE_BYTES, 0).ok());
+        assert_eq!(get_code(1), Some(ErrorCode::Unavailable));
+        drop(permits);
+        assert_eq!(get_code(1), None);
+    }
+}
