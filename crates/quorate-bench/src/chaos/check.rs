@@ -143,3 +143,122 @@ fn check_refusals(history: &History) -> Vec<String> {
     }
     violations
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::SharingParameters;
+    use quorate_sim::checker::Oracle;
+    use quorate_sim::history::{Event, FaultKind, Submission};
+
+    use super::super::programs::JobShape;
+    use super::*;
+
+    const BANKS: [PartyId; 3] = [PartyId(0), PartyId(1), PartyId(2)];
+
+    fn create_recording() -> Recording {
+        Recording::new(SharingParameters::new(3, 1).unwrap())
+    }
+
+    fn add_event(recording: &mut Recording, seconds: u64, kind: EventKind) {
+        let time = Duration::from_secs(seconds);
+        recording.history.events.push(Event { time, kind });
+    }
+
+    fn add_submission(
+        recording: &mut Recording,
+        seconds: u64,
+        job: &str,
+        bank: PartyId,
+        outcome: SubmitOutcome,
+    ) {
+        let submission = Submission {
+            id: recording.history.events.len() as u64,
+            job: job.to_owned(),
+            bank,
+            input: InputSeed(bank.0.into()),
+            is_replacement: false,
+        };
+        add_event(
+            recording,
+            seconds,
+            EventKind::SubmitStarted(submission.clone()),
+        );
+        add_event(
+            recording,
+            seconds,
+            EventKind::SubmitEnded(submission, outcome),
+        );
+    }
+
+    /// Adds a job that is due at `seconds.start` and has its correct result at `seconds.end`.
+    fn add_job(recording: &mut Recording, job: &str, seconds: std::ops::Range<u64>) {
+        let shape = JobShape::Report {
+            counterparty_count: 40,
+            top_count: 5,
+        };
+        recording.shapes.insert(job.to_owned(), shape);
+        let creation = EventKind::JobCreated {
+            job: job.to_owned(),
+            deadline: Duration::from_secs(1000),
+            no_fault_time: None,
+        };
+        add_event(recording, seconds.start, creation);
+        for bank in BANKS {
+            add_submission(recording, seconds.start, job, bank, SubmitOutcome::Saved);
+        }
+        let inputs = BANKS.map(|bank| (bank, InputSeed(bank.0.into()))).into();
+        let result = EventKind::ResultReceived {
+            job: job.to_owned(),
+            is_recipient: true,
+            included_banks: BANKS.to_vec(),
+            output: ShapeOracle(&recording.shapes).compute_output(job, &inputs),
+        };
+        add_event(recording, seconds.end, result);
+    }
+
+    #[test]
+    fn a_job_may_take_three_times_as_long_as_those_before_the_first_fault() {
+        for (end_seconds, expected_count) in [(26, 0), (27, 1)] {
+            let mut recording = create_recording();
+            add_job(&mut recording, "first", 0..2);
+            let fault = EventKind::FaultStarted {
+                id: 0,
+                kind: FaultKind::Kill,
+                parties: vec![BANKS[0]],
+            };
+            add_event(&mut recording, 3, fault);
+            add_event(&mut recording, 4, EventKind::FaultEnded { id: 0 });
+            add_job(&mut recording, "second", 20..end_seconds);
+            assert_eq!(check_recording(recording).violations.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn a_result_of_other_inputs_counts_as_wrong() {
+        let mut recording = create_recording();
+        add_job(&mut recording, "job", 0..2);
+        for event in &mut recording.history.events {
+            if let EventKind::SubmitStarted(submission) = &mut event.kind {
+                submission.input.0 += 1;
+            }
+        }
+        assert_eq!(check_recording(recording).wrong_count, 1);
+    }
+
+    #[test]
+    fn a_repeated_submission_must_not_be_refused() {
+        let mut recording = create_recording();
+        add_job(&mut recording, "job", 0..2);
+        add_submission(
+            &mut recording,
+            2000,
+            "job",
+            BANKS[1],
+            SubmitOutcome::Refused,
+        );
+        assert_eq!(
+            check_recording(recording).violations,
+            ["job job: the only input of bank-02 was both refused and saved"]
+        );
+    }
+}

@@ -49,9 +49,21 @@ pub(super) fn list_quorum_periods(
     periods
 }
 
-/// Returns whether the history has a fault of one of these `kinds`.
-pub(super) fn has_fault(history: &History, kinds: &[FaultKind]) -> bool {
-    history.events.iter().any(
-        |event| matches!(&event.kind, EventKind::FaultStarted { kind, .. } if kinds.contains(kind)),
-    )
+/// Returns the period of each fault of one of these `kinds`.
+pub(super) fn list_fault_periods(history: &History, kinds: &[FaultKind]) -> Vec<Range<Duration>> {
+    let mut periods = BTreeMap::new();
+    for event in &history.events {
+        match &event.kind {
+            EventKind::FaultStarted { id, kind, .. } if kinds.contains(kind) => {
+                periods.insert(*id, event.time..Duration::MAX);
+            }
+            EventKind::FaultEnded { id } => {
+                periods
+                    .entry(*id)
+                    .and_modify(|period| period.end = event.time);
+            }
+            _ => {}
+        }
+    }
+    periods.into_values().collect()
 }

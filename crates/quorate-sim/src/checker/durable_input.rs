@@ -1,6 +1,6 @@
 //! P2: a saved input is durable at 2t+1 parties, and is not lost.
 
-use super::availability::has_fault;
+use super::availability::list_fault_periods;
 use super::job_record::Jobs;
 use crate::history::{EventKind, FaultKind, History};
 
@@ -21,7 +21,8 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
         }
     }
     // A job fails after a bounded number of attempts that compute on corrupted values.
-    let may_exhaust_attempts = has_fault(history, &[FaultKind::CorruptedMemory]);
+    let may_exhaust_attempts =
+        !list_fault_periods(history, &[FaultKind::CorruptedMemory]).is_empty();
     for (id, job) in jobs {
         let saved_times = job.get_saved_times();
         for (banks, _) in &job.results {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::availability::{has_fault, list_quorum_periods};
+use super::availability::{list_fault_periods, list_quorum_periods};
 use super::job_record::Jobs;
 use super::timeliness::MAX_SLOWDOWN;
 use crate::history::{EventKind, FaultKind, History};
@@ -13,7 +13,7 @@ pub const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let periods = list_quorum_periods(history, Duration::ZERO);
-    let mut violations = check_committed_layers(history);
+    let mut violations = check_committed_layers(history, jobs);
     for (id, job) in jobs {
         let Some(due_at) = job.get_due_time(history.parameters.party_count) else {
             continue;
@@ -35,11 +35,16 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
 }
 
 /// Two quorums intersect, so a later status shows at least the layer that an earlier one
-/// reported as committed, unless the common parties' disks were damaged.
-fn check_committed_layers(history: &History) -> Vec<String> {
-    if has_fault(history, &FaultKind::DAMAGING) {
-        return Vec::new();
-    }
+/// reported as committed, unless the common parties' disks were damaged while the job existed.
+fn check_committed_layers(history: &History, jobs: &Jobs) -> Vec<String> {
+    let damage_periods = list_fault_periods(history, &FaultKind::DAMAGING);
+    let is_damaged = |job: &str, time: Duration| {
+        let created_at = jobs
+            .get(job)
+            .and_then(|job| job.created_at)
+            .unwrap_or_default();
+        (damage_periods.iter()).any(|period| period.start <= time && created_at <= period.end)
+    };
     let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();
     let mut violations = Vec::new();
     for event in &history.events {
@@ -49,6 +54,7 @@ fn check_committed_layers(history: &History) -> Vec<String> {
             layer,
             committed_layer,
         } = &event.kind
+            && !is_damaged(job, event.time)
         {
             let first_seen = commits.entry(job).or_default();
             let mut later_layers = first_seen.range(layer + 1..);
