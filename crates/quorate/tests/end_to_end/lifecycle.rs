@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use quorate::cluster::LocalCluster;
+use quorate::dataset::Dataset;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::command::{build_command, get_executable, run_quorate, wait_until};
@@ -157,4 +158,50 @@ fn a_party_refuses_a_second_process_and_another_partys_data() {
     cluster
         .run("cluster start cluster --party 1")
         .expect_error(1, "another party");
+}
+
+#[test]
+fn a_party_reports_metrics_and_logs_json_without_amounts() {
+    const AMOUNT_HUNDREDTHS: i64 = 314_159_265_358;
+    let cluster = TestCluster::start("--parties 3");
+    let job = cluster.create_job(
+        "report",
+        Dataset::from_fn(3, 300, |_, _| AMOUNT_HUNDREDTHS),
+        200,
+        "",
+    );
+    job.submit_all_inputs().verify_complete_result();
+    assert_eq!(cluster.get_metric(1, "finished_job_count"), 1.0);
+    for name in [
+        "sent_bytes_total",
+        "received_bytes_total",
+        "disk_written_bytes_total",
+        "blob_bytes",
+    ] {
+        assert!(cluster.get_metric(1, name) > 3000.0, "{name}");
+    }
+
+    cluster.run("cluster down cluster").expect_success();
+    let log = cluster.read_log_tail(to_party(1), usize::MAX);
+    assert!(
+        log.lines()
+            .all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok()),
+        "{log}"
+    );
+    for amount in [AMOUNT_HUNDREDTHS, 3 * AMOUNT_HUNDREDTHS] {
+        assert!(!log.contains(&(amount / 100).to_string()));
+    }
+}
+
+#[test]
+fn a_party_refuses_an_unknown_setting() {
+    let cluster = TestCluster::start("--parties 3");
+    let config = std::fs::read_to_string(cluster.get_party_config_path(to_party(1))).unwrap();
+    cluster.write_file(
+        "cluster/bank-01/typo.toml",
+        &config.replace("reserve_bytes", "reserved_bytes"),
+    );
+    cluster
+        .run("party run --config cluster/bank-01/typo.toml")
+        .expect_error(2, "reserved_bytes");
 }
