@@ -1,9 +1,9 @@
 //! The counterparty list of a job.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
 use std::path::Path;
 
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::error::{FileError, FileErrorKind, LineError, check_limit};
@@ -182,7 +182,9 @@ pub(crate) fn check_id(column: &'static str, id: &str) -> Result<(), FileErrorKi
     if id.trim().is_empty() {
         return Err(FileErrorKind::EmptyCell(column));
     }
-    if id.contains(char::is_control) {
+    // Most IDs are printable ASCII, which a loop without branches confirms.
+    let is_printable = |is_printable, byte| is_printable & matches!(byte, b' '..=b'~');
+    if !id.bytes().fold(true, is_printable) && id.contains(char::is_control) {
         return Err(FileErrorKind::ControlCharacter(column));
     }
     check_limit("the length of an ID in bytes", id.len(), MAX_ID_BYTES)
@@ -191,10 +193,8 @@ pub(crate) fn check_id(column: &'static str, id: &str) -> Result<(), FileErrorKi
 /// Returns the form in which IDs are compared.
 pub(crate) fn normalize_id(id: &str) -> Cow<'_, str> {
     let id = id.trim();
-    if id
-        .bytes()
-        .any(|byte| byte.is_ascii_lowercase() || !byte.is_ascii())
-    {
+    // Bytes from 'a' up include the lower-case letters and everything outside ASCII.
+    if id.bytes().max() >= Some(b'a') {
         Cow::Owned(id.to_uppercase())
     } else {
         Cow::Borrowed(id)

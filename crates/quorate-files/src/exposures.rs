@@ -8,7 +8,9 @@ use indexmap::IndexMap;
 use zeroize::Zeroizing;
 
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalMark, MarkEvidence, scan_amount};
-use crate::counterparties::{CounterpartyList, ID_COLUMN, check_id, normalize_id};
+use crate::counterparties::{
+    CounterpartyList, ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id, normalize_id,
+};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::table::{Cell, Column, MAX_ROW_COUNT, parse_file, read_table};
 
@@ -54,6 +56,8 @@ impl Exposures {
     /// Parses the content of a CSV file or a workbook. Errors name it `file_name`.
     pub fn parse_bytes(file_name: &str, bytes: &[u8]) -> Result<Self, FileError> {
         let mut builder = ExposuresBuilder::default();
+        let line_count = bytes.iter().filter(|&&byte| byte == b'\n').count();
+        (builder.net_exposures).reserve(line_count.min(MAX_COUNTERPARTY_COUNT));
         read_table(bytes, &[ID_COLUMN, AMOUNT_COLUMN], |line, [id, amount]| {
             builder.add_row(line, id, amount)
         })

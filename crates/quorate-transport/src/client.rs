@@ -26,7 +26,7 @@ pub enum ClientEvent {
     Connected(PartyId),
     /// The connection and its queued messages are lost. The endpoint redials.
     Disconnected(PartyId),
-    /// One end rejected the other's key, roster or version. The endpoint redials.
+    /// One end rejected the other's key, roster or version, or a limit is reached. The endpoint redials.
     Refused {
         /// The party that was dialed.
         party: PartyId,

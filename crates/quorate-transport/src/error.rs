@@ -44,16 +44,26 @@ pub(crate) enum ConnectionError {
     /// Not even a keepalive arrived.
     #[error("the link is silent")]
     Silent,
+    /// The party has too many connections from this organization.
+    #[error("too many client connections")]
+    ConnectionLimit,
     /// The remote end broke the wire format or a limit.
     #[error("protocol violation: {0}")]
     Violation(&'static str),
 }
 
 impl ConnectionError {
-    /// Returns the cause if either end rejected the other's key, roster or version.
+    /// Returns the cause if either end rejected the other's key, roster or version, or if the
+    /// party is at its connection limit.
     pub(crate) fn get_refusal_reason(&self) -> Option<&'static str> {
         use rustls::AlertDescription::{AccessDenied, NoApplicationProtocol};
-        let Self::Io(error) = self else { return None };
+        let error = match self {
+            Self::Io(error) => error,
+            Self::ConnectionLimit => {
+                return Some("this organization has reached its limit of client connections");
+            }
+            _ => return None,
+        };
         match error.get_ref()?.downcast_ref()? {
             rustls::Error::AlertReceived(NoApplicationProtocol)
             | rustls::Error::NoApplicationProtocol => {

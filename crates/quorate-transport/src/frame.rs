@@ -30,6 +30,8 @@ pub(crate) enum Header {
     Abort { message_id: u32 },
     /// Shows that the link works, and measures its round-trip time.
     Keepalive(Keepalive),
+    /// The party closes this client connection, because its organization has too many.
+    ConnectionLimit,
 }
 
 /// Timestamps in wrapping microseconds.
@@ -51,6 +53,7 @@ impl Header {
                 chunk_bytes,
             } => (1, [message_id, message_bytes, chunk_bytes]),
             Self::Abort { message_id } => (2, [message_id, 0, 0]),
+            Self::ConnectionLimit => (4, [0; 3]),
             Self::Keepalive(Keepalive {
                 sent_at_us,
                 echo_us,
@@ -79,6 +82,7 @@ impl Header {
                 sent_at_us,
                 echo_us: (has_echo == 1).then_some(echo_us),
             })),
+            (4, [0, 0, 0]) => Ok(Self::ConnectionLimit),
             _ => Err(ConnectionError::Violation("unknown frame header")),
         }
     }
@@ -104,6 +108,10 @@ mod tests {
             (
                 Header::Abort { message_id: 7 },
                 [2, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+            ),
+            (
+                Header::ConnectionLimit,
+                [4, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
             ),
             (keepalive, [3, 5, 0, 0, 0, 1, 0, 0, 0, 9, 0, 0, 0]),
         ] {

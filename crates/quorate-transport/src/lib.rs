@@ -27,6 +27,7 @@ pub use emulation::{LinkChange, LinkSelection, Links, LinksError};
 pub use error::TransportError;
 pub use inbound::InboundFrame;
 pub use party::{PartyEndpoint, PartyEvent, PeerStatus};
+pub use reassembly::decode_stream;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

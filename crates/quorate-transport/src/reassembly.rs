@@ -34,6 +34,19 @@ pub(crate) struct Reassembler {
     partial_messages: BTreeMap<u32, PartialMessage>,
 }
 
+/// Returns the messages in `stream`, which holds what a connection received inside TLS, up to the
+/// first invalid frame.
+pub async fn decode_stream(mut stream: &[u8]) -> Vec<Bytes> {
+    let mut reassembler = Reassembler::default();
+    let mut messages = Vec::new();
+    while let Ok((received, _)) = reassembler.read_frame(&mut stream).await {
+        if let Received::Message(message) = received {
+            messages.push(message);
+        }
+    }
+    messages
+}
+
 impl Reassembler {
     /// Reads one frame, and returns its effect and its size in bytes.
     pub(crate) async fn read_frame(
@@ -44,6 +57,7 @@ impl Reassembler {
         input.read_exact(&mut header).await?;
         match Header::from_bytes(&header)? {
             Header::Keepalive(keepalive) => Ok((Received::Keepalive(keepalive), HEADER_BYTES)),
+            Header::ConnectionLimit => Err(ConnectionError::ConnectionLimit),
             Header::Abort { message_id } => {
                 self.partial_messages.remove(&message_id);
                 Ok((Received::Partial, HEADER_BYTES))

@@ -31,7 +31,7 @@ pub struct Node {
     pub ignores_clients: bool,
 }
 
-enum Packet {
+pub enum Packet {
     Message(PartyId, PartyId, Message),
     Request(ClientId, PartyId, Request),
     Response(PartyId, Response),
@@ -40,7 +40,7 @@ enum Packet {
 pub struct World {
     pub now: Timestamp,
     pub nodes: Vec<Node>,
-    packets: VecDeque<Packet>,
+    pub packets: VecDeque<Packet>,
     channels: BTreeMap<u64, UnboundedSender<ChannelEvent>>,
     channel_count: u64,
     random: ChaCha20Rng,

@@ -1,20 +1,27 @@
 //! The client connections of a party.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_protocol::action::Delivery;
 use quorate_protocol::ids::{ClientId, MemberId};
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
 
 use super::{PartyEvent, PartyState};
 use crate::channel::{Channel, Traffic, TrafficCounters};
 use crate::config::MAX_CLIENT_CONNECTIONS_PER_MEMBER;
 use crate::connection::Connection;
 use crate::connector::Stream;
+use crate::frame::Header;
 use crate::inbound::InboundBudget;
 use crate::lock_mutex;
+
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Clients {
@@ -51,6 +58,9 @@ impl Clients {
                 MAX_CLIENT_CONNECTIONS_PER_MEMBER,
                 "refused a client"
             );
+            if let Ok(Err(error)) = timeout(REFUSAL_TIMEOUT, send_refusal(stream)).await {
+                tracing::debug!(%error, "cannot send the refusal");
+            }
             return;
         };
         let connection = Connection {
@@ -81,4 +91,16 @@ impl Clients {
             )
         })
     }
+}
+
+/// Reads on until the client closes, because closing with unread data would reset the connection and
+/// discard the refusal.
+async fn send_refusal(mut stream: Stream) -> io::Result<()> {
+    let mut frame = Vec::new();
+    Header::ConnectionLimit.encode_into(&mut frame);
+    stream.write_all(&frame).await?;
+    stream.flush().await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink())
+        .await
+        .map(drop)
 }
