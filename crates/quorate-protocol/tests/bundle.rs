@@ -119,3 +119,13 @@ fn a_corrupted_header_is_refused() {
         assert!(VerifiedHeader::decode(&corrupted, &roster, BANK, BINDING, &LAYOUT).is_err());
     }
 }
+
+/// The header covers the sealed seeds and the digests of the masked parts.
+#[test]
+fn the_header_matches_its_snapshot() {
+    let header = create_bundle().2.encode_header();
+    assert_eq!(
+        Digest::from_bytes(&header).to_string(),
+        "b9db7ad00fe84deb813b1c4e29a5387285a8bcfb9574683d690af62933a86ffa"
+    );
+}

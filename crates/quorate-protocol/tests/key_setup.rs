@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_math::{Field, SharingParameters, reconstruct_checked};
 use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_protocol::ids::{Digest, PartyId, PartySet};
 use quorate_protocol::key_setup::{KeySetup, Output};
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
@@ -111,4 +111,15 @@ fn a_value_is_refused_in_another_epoch_and_when_corrupted() {
         assert!(setup.install_epoch(1, &corrupted).is_err(), "index {index}");
     }
     assert_eq!(setup.get_latest_epoch(), None);
+}
+
+#[test]
+fn the_value_and_its_keys_match_their_snapshot() {
+    let cluster = Cluster::new(4, 1);
+    let value = cluster.collect_proposals(1).remove(0);
+    let content = (&value, cluster.reconstruct_secret(1, &value));
+    assert_eq!(
+        Digest::from_value("snapshot", &content).to_string(),
+        "d8a6cd586c6c299b688560dc7e18f809de2a9a99709b60f6e5816ca4c2653c9c"
+    );
 }
