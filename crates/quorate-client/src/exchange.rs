@@ -21,7 +21,8 @@ const SLOW_LINK_BYTES_PER_MILLISECOND: u64 = 2_000;
 pub(crate) struct Exchange<'a, E: Environment> {
     client: &'a Client<E>,
     channel: E::Channel,
-    body: RequestBody,
+    /// One request for all parties, or one for each.
+    bodies: Vec<RequestBody>,
     activity: &'static str,
     deadline: Timestamp,
     /// The parties that owe a final answer, with the time at which the request is repeated.
@@ -43,7 +44,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
         Self {
             client,
             channel: client.environment.open_channel(),
-            body,
+            bodies: vec![body],
             activity,
             deadline,
             resend_times: BTreeMap::new(),
@@ -66,15 +67,38 @@ impl<'a, E: Environment> Exchange<'a, E> {
         exchange
     }
 
+    /// Sends `bodies`, which are one request for all parties or one of the same kind for each.
+    pub(crate) fn start_upload(
+        client: &'a Client<E>,
+        activity: &'static str,
+        bodies: Vec<RequestBody>,
+        deadline: Timestamp,
+    ) -> Self {
+        let mut exchange = Self::new(client, activity, RequestBody::Withdraw, deadline);
+        exchange.bodies = bodies;
+        exchange.send_request(client.roster.get_parties());
+        exchange
+    }
+
     pub(crate) fn send_request(&mut self, parties: PartySet) {
-        let upload_bytes =
-            self.body.get_upload_size_bytes() * self.client.roster.get_parties().len();
+        let upload_bytes = self.get_upload_size_bytes() * self.client.roster.get_parties().len();
         let resend_at = self
             .client
             .compute_deadline(RESEND_INTERVAL + estimate_transfer_time(upload_bytes as u64));
         self.resend_times
             .extend(parties.iter().map(|party| (party, resend_at)));
-        self.channel.send_request(parties, &self.body);
+        for (parties, body) in select_bodies(&self.bodies, parties) {
+            self.channel.send_request(parties, body);
+        }
+    }
+
+    fn get_upload_size_bytes(&self) -> usize {
+        let sizes = self.bodies.iter().map(RequestBody::get_upload_size_bytes);
+        sizes.max().unwrap_or(0)
+    }
+
+    fn is_upload(&self) -> bool {
+        self.bodies.iter().any(RequestBody::is_upload)
     }
 
     /// Discards the answer of `party`, and asks it again after `delay`.
@@ -114,7 +138,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 None if wake_at == self.relay.next_attempt_at => {
                     let parties = self.resend_times.keys().copied().collect();
                     self.relay
-                        .relay_request(self.client, &mut self.channel, parties, &self.body);
+                        .relay_request(self.client, &mut self.channel, parties, &self.bodies);
                 }
                 None => {
                     let overdue = self
@@ -193,7 +217,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             }
             ChannelEvent::Response(party, ResponseBody::Busy) => {
                 let delay = BUSY_RETRY_DELAY
-                    + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
+                    + estimate_transfer_time(self.get_upload_size_bytes() as u64) / 10;
                 self.repeat_request(party, delay);
             }
             ChannelEvent::Response(party, ResponseBody::Refused(refusal)) => {
@@ -206,7 +230,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 self.refusals.insert(party, refusal);
                 // An upload needs a quorum. Any other request can take effect through one party,
                 // and a lagging party may refuse it wrongly, so only a quorum's refusal counts.
-                let required_count = if self.body.is_upload() {
+                let required_count = if self.is_upload() {
                     blocking_count
                 } else {
                     quorum_size
@@ -246,10 +270,23 @@ impl<'a, E: Environment> Exchange<'a, E> {
 
 impl<E: Environment> Drop for Exchange<'_, E> {
     fn drop(&mut self) {
-        if !self.body.is_upload() {
+        if !self.is_upload() {
             let parties = self.resend_times.keys().copied().collect();
             self.channel.send_request(parties, &RequestBody::Withdraw);
         }
+    }
+}
+
+/// Returns the distinct requests of `parties`, each with its receivers.
+pub(crate) fn select_bodies(
+    bodies: &[RequestBody],
+    parties: PartySet,
+) -> Vec<(PartySet, &RequestBody)> {
+    match bodies {
+        [body] => vec![(parties, body)],
+        _ => (parties.iter())
+            .map(|party| (PartySet::from_iter([party]), &bodies[party.to_index()]))
+            .collect(),
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorate_circuit::Program;
 use quorate_protocol::bundle::Bundle;
 use quorate_protocol::content::ContentId;
+use quorate_protocol::dealing::DealtBundle;
 use quorate_protocol::directory::limits::MAX_REVISION_COUNT;
 use quorate_protocol::directory::{
     BundleId, BundleStored, InputReceipt, InputRecord, InputSaved, JobId, JobInstance, Refusal,
@@ -92,7 +93,7 @@ impl<E: Environment> Client<E> {
         let seed = Zeroizing::new(self.environment.generate_seed());
         let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
         let build_bundle = self.environment.run_blocking(build);
-        let ((request, bundle, amounts_tag), status) =
+        let ((requests, bundle, amounts_tag), status) =
             tokio::try_join!(build_bundle, self.read_slot(&id, true, deadline))?;
         let mut input = StoredInput {
             job: job.instance.clone(),
@@ -112,7 +113,7 @@ impl<E: Environment> Client<E> {
             bank,
             bundle: &bundle,
         };
-        let receipts = Exchange::start(self, "storing the input", request, deadline)
+        let receipts = Exchange::start_upload(self, "storing the input", requests, deadline)
             .collect_quorum(|party, answer| match answer {
                 ResponseBody::BundleStored(signature) => {
                     verify_statement(&self.roster, party, &statement, &signature)
@@ -238,7 +239,8 @@ impl<E: Environment> Client<E> {
     }
 }
 
-/// Returns the upload request, the names of its blobs, and the tag of the amounts.
+/// Returns the upload requests, the names of the blobs that all parties store, and the tag of the
+/// amounts.
 fn build_upload(
     roster: &Roster,
     identity: &Identity,
@@ -246,38 +248,51 @@ fn build_upload(
     job: &Job,
     values: &[i64],
     seed: &[u8; 32],
-) -> Result<(RequestBody, BundleId, Digest), ClientError> {
+) -> Result<(Vec<RequestBody>, BundleId, Digest), ClientError> {
     let mut random = ChaCha20Rng::from_seed(*seed);
     let digest = job.instance.compute_digest();
     let cleartext = match &*job.program {
         Program::Report(parameters) => parameters.encode_input(values, &mut random)?,
     };
     let layout = job.program.get_input_layout(bank.to_index());
-    let bundle = Bundle::create(
-        roster,
-        identity,
-        bank,
-        digest,
-        &layout,
-        &cleartext,
-        &mut random,
-    )?;
-    let header = bundle.encode_header();
-    let parts = bundle.header.value.parts.iter().map(|part| ContentId {
-        digest: part.digest,
-        size_bytes: part.layout.get_size_bytes() as u64,
-    });
+    let (header, uploads, parts) = if roster.get_parameters().is_dealt {
+        let bundle = DealtBundle::create(
+            roster,
+            identity,
+            bank,
+            digest,
+            &layout,
+            &cleartext,
+            &mut random,
+        )?;
+        (bundle.header, bundle.corrections, Vec::new())
+    } else {
+        let bundle = Bundle::create(
+            roster,
+            identity,
+            bank,
+            digest,
+            &layout,
+            &cleartext,
+            &mut random,
+        )?;
+        let parts = bundle.header.value.parts.iter().map(|part| ContentId {
+            digest: part.digest,
+            size_bytes: part.layout.get_size_bytes() as u64,
+        });
+        (bundle.encode_header(), vec![bundle.parts], parts.collect())
+    };
     let bundle_id = BundleId {
         header: ContentId::from_bytes(&header),
-        parts: parts.collect(),
+        parts,
     };
-    let request = RequestBody::StoreBundle {
+    let requests = uploads.into_iter().map(|parts| RequestBody::StoreBundle {
         job: job.get_id(),
-        header,
-        parts: bundle.parts,
-    };
+        header: header.clone(),
+        parts,
+    });
     Ok((
-        request,
+        requests.collect(),
         bundle_id,
         compute_amounts_tag(identity, digest, values),
     ))

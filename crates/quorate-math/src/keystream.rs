@@ -49,6 +49,60 @@ impl AesKey {
     }
 }
 
+/// The pseudorandom bytes of one secret key. Read as a field element, each 8 bytes are within
+/// 2^-61 of uniform modulo 2^61-1.
+#[derive(Clone)]
+pub struct Keystream(AesKey);
+
+impl Keystream {
+    /// Expands `key`.
+    pub fn new(key: [u8; 16]) -> Self {
+        Self(AesKey::new(key))
+    }
+
+    /// XORs the bytes of `stream` from `offset_bytes` on into `output`.
+    pub fn add_bytes(&self, stream: u64, offset_bytes: usize, output: &mut [u8]) {
+        let whole_bytes = match offset_bytes % GROUP_BYTES {
+            0 => output.len() - output.len() % GROUP_BYTES,
+            _ => 0,
+        };
+        let (whole, tail) = output.split_at_mut(whole_bytes);
+        for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset_bytes, whole_bytes) {
+            let keys = std::slice::from_ref(&self.0);
+            get_kernels().add_keystreams(
+                &mut whole[chunk.output_range],
+                None,
+                keys,
+                chunk.position,
+            );
+        }
+        self.0
+            .add_keystream(stream, offset_bytes + whole_bytes, tail);
+    }
+
+    /// Overwrites `output` with the shares of a [`crate::Dealing`] from `offset_bytes` on.
+    /// Prime-field elements need not be canonical.
+    pub fn write_share(
+        &self,
+        stream: u64,
+        offset_bytes: usize,
+        correction: Option<&[u8]>,
+        output: &mut [u8],
+    ) {
+        match correction {
+            Some(correction) => output.copy_from_slice(&correction[offset_bytes..][..output.len()]),
+            None => output.fill(0),
+        }
+        self.add_bytes(stream, offset_bytes, output);
+    }
+}
+
+impl std::fmt::Debug for Keystream {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Keystream(<redacted>)")
+    }
+}
+
 /// Bytes aligned to a cache line.
 #[repr(align(64))]
 pub(crate) struct KeystreamBuffer<const SIZE_BYTES: usize>(pub(crate) [u8; SIZE_BYTES]);

@@ -1,10 +1,11 @@
-//! Fields, Shamir sharing, Reed-Solomon coding, PRSS and their SIMD kernels.
+//! Fields, Shamir sharing, Reed-Solomon coding, PRSS, dealing and their SIMD kernels.
 //!
 //! Scalars are `u64`, vectors are byte slices of little-endian elements with no alignment, and
 //! parties are zero-based indices. A shared bit is one GF(2^8) element. Vector functions panic
 //! when the lengths of their operands disagree, and never because of their contents.
 
 mod binary;
+mod dealing;
 mod field;
 mod kernel;
 mod keystream;
@@ -17,8 +18,10 @@ mod reed_solomon;
 mod shamir;
 mod vector;
 
+pub use dealing::{Dealing, SharingKind, extract_sharings};
 pub use field::{Field, MatrixShape};
 pub use kernel::{SimdLevel, get_simd_level};
+pub use keystream::Keystream;
 pub use layout::{
     add_packed_bits, add_unpacked_bits, gather_strided, pack_bits, transpose_elements, unpack_bits,
 };

@@ -30,13 +30,24 @@ pub enum ParameterError {
         /// The requested threshold.
         threshold: usize,
     },
+    /// Dealt randomness was requested with a threshold that only PRSS allows.
+    #[error("threshold {threshold} is too low for {party_count} parties: {DEALT_OVERLAP}")]
+    ThresholdTooLowForDealing {
+        /// The requested party count.
+        party_count: usize,
+        /// The requested threshold.
+        threshold: usize,
+    },
 }
+
+const DEALT_OVERLAP: &str =
+    "with dealt randomness two quorums of 2t+1 must share t+1 parties (n <= 3t+1)";
 
 fn describe_overlap(party_count: usize) -> &'static str {
     if party_count <= MAX_PRSS_PARTY_COUNT {
         "two quorums of 2t+1 must intersect (n <= 4t), or one job ID could run on two input sets"
     } else {
-        "with dealt randomness two quorums of 2t+1 must share t+1 parties (n <= 3t+1)"
+        DEALT_OVERLAP
     }
 }
 
@@ -49,19 +60,27 @@ pub struct SharingParameters {
     pub party_count: usize,
     /// The largest coalition that learns nothing, t.
     pub threshold: usize,
+    /// Whether the randomness is dealt, as it always is above 13 parties, or comes from PRSS.
+    pub is_dealt: bool,
 }
 
 #[derive(Deserialize)]
 struct UncheckedParameters {
     party_count: usize,
     threshold: usize,
+    #[serde(default)]
+    is_dealt: bool,
 }
 
 impl TryFrom<UncheckedParameters> for SharingParameters {
     type Error = ParameterError;
 
     fn try_from(unchecked: UncheckedParameters) -> Result<Self, ParameterError> {
-        Self::new(unchecked.party_count, unchecked.threshold)
+        let parameters = Self::new(unchecked.party_count, unchecked.threshold)?;
+        match unchecked.is_dealt {
+            true => parameters.with_dealt_randomness(),
+            false => Ok(parameters),
+        }
     }
 }
 
@@ -84,8 +103,31 @@ impl SharingParameters {
             Ok(Self {
                 party_count,
                 threshold,
+                is_dealt: party_count > MAX_PRSS_PARTY_COUNT,
             })
         }
+    }
+
+    /// Selects dealt randomness at any size, which requires `n <= 3t+1`.
+    ///
+    /// Up to 13 parties this is off by default, because PRSS sends nothing and is faster. It serves
+    /// tests and the comparison in `journal/dealt-randomness.md`.
+    pub fn with_dealt_randomness(self) -> Result<Self, ParameterError> {
+        let Self {
+            party_count,
+            threshold,
+            ..
+        } = self;
+        if party_count > 3 * threshold + 1 {
+            return Err(ParameterError::ThresholdTooLowForDealing {
+                party_count,
+                threshold,
+            });
+        }
+        Ok(Self {
+            is_dealt: true,
+            ..self
+        })
     }
 
     /// Uses the smallest allowed threshold, which tolerates the most unresponsive parties.

@@ -74,6 +74,15 @@ pub(crate) fn compute_interpolation_matrix(
         .iter()
         .map(|&party| field.get_evaluation_point(party))
         .collect();
+    interpolate_points(field, &points, targets)
+}
+
+/// Like [`compute_interpolation_matrix`], for values at any distinct `points`.
+pub(crate) fn interpolate_points(
+    field: Field,
+    points: &[u64],
+    targets: impl IntoIterator<Item = u64>,
+) -> Vec<u64> {
     // Leaves out a zero factor, so at one of `points` this is the product over the others.
     let multiply_differences = |target: u64| {
         let others = points.iter().filter(|&&point| point != target);
@@ -126,11 +135,14 @@ pub fn check_degree(
 ) -> Result<(), SharingError> {
     validate_shares(field, degree + 1, shares)?;
     let (parties, vectors): (Vec<_>, Vec<_>) = shares[..=degree].iter().copied().unzip();
-    for &(party, share) in &shares[degree + 1..] {
-        let coefficients =
-            compute_lagrange_coefficients(field, &parties, field.get_evaluation_point(party));
+    let others = &shares[degree + 1..];
+    let targets = others
+        .iter()
+        .map(|&(party, _)| field.get_evaluation_point(party));
+    let matrix = compute_interpolation_matrix(field, &parties, targets);
+    for (&(_, share), coefficients) in others.iter().zip(matrix.chunks_exact(degree + 1)) {
         let mut difference = vec![0; share.len()];
-        field.write_combination(&mut difference, &coefficients, &vectors);
+        field.write_combination(&mut difference, coefficients, &vectors);
         field.subtract_vector(&mut difference, share);
         if difference.iter().any(|&byte| byte != 0) {
             return Err(SharingError::Inconsistent(degree));

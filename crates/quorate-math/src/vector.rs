@@ -55,6 +55,11 @@ impl Field {
         self.apply_matrix(outputs, matrix, inputs, false);
     }
 
+    /// Like [`Self::write_combinations`], but adds to `outputs`.
+    pub fn add_combinations(self, outputs: &mut [&mut [u8]], matrix: &[u64], inputs: &[&[u8]]) {
+        self.apply_matrix(outputs, matrix, inputs, true);
+    }
+
     fn apply_matrix(
         self,
         outputs: &mut [&mut [u8]],

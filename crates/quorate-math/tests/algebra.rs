@@ -43,7 +43,7 @@ fn thresholds_follow_the_quorum_rules() {
                 SharingParameters::new(party_count, threshold).is_ok(),
                 is_allowed
             );
-            let encoded = postcard::to_stdvec(&(party_count, threshold)).unwrap();
+            let encoded = postcard::to_stdvec(&(party_count, threshold, false)).unwrap();
             assert_eq!(
                 postcard::from_bytes::<SharingParameters>(&encoded).is_ok(),
                 is_allowed

@@ -102,7 +102,7 @@ impl Bundle {
             return Err(BundleError::WrongLayout);
         }
         let parameters = roster.get_parameters();
-        if !parameters.supports_prss() {
+        if parameters.is_dealt {
             return Err(PrssError::TooManyParties(parameters.party_count).into());
         }
         let context = compute_seed_context(roster, bank, binding);

@@ -4,6 +4,7 @@ pub mod action;
 pub mod bundle;
 pub mod content;
 pub mod context;
+pub mod dealing;
 pub mod directory;
 pub mod engine;
 pub mod evaluation;

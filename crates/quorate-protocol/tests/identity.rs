@@ -35,7 +35,7 @@ fn key_derivation_and_fingerprint_match_their_snapshots() {
     );
     assert_eq!(
         generate_roster().0.get_fingerprint().to_string(),
-        "283304f6bdb6c62f009ff591ede38c69386a5e52f8511226a1366a2ff6e30ad2"
+        "ee2233882615624c7abca3f0cfe0c2a3acaa8f5cb2d28377f90e914a68d47b74"
     );
 }
 

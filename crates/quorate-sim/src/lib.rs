@@ -24,7 +24,7 @@ mod workload;
 
 pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
-pub use scenario::Scenario;
+pub use scenario::{FIRST_DEALT_SEED, Scenario};
 pub use schedule::ScheduledFault;
 pub use simulation::{RunError, Simulation};
 pub use workload::{JobScript, SubmissionScript};

@@ -27,7 +27,7 @@ struct Arguments {
 enum Command {
     /// Runs consecutive seeds in parallel, and prints those that fail.
     Run {
-        /// The first seed.
+        /// The first seed. Those from 1000000000 on use dealt randomness.
         #[arg(long, default_value_t = 0)]
         first_seed: u64,
         /// The number of seeds.

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use quorate_math::{Field, reconstruct_vector};
+use quorate_protocol::dealing::DealtHeader;
 use quorate_protocol::directory::{RequestBody, Response, ResponseBody};
-use quorate_protocol::engine::{self, Body, PieceKind};
+use quorate_protocol::engine::{self, Body, PieceKind, list_snapshot_names};
 use quorate_protocol::ids::{ClientId, Digest, PartyId};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
@@ -19,8 +21,8 @@ pub struct Observer {
     masked_values: BTreeSet<(String, [u8; 16])>,
     /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
     first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
-    /// The job of each uploaded header, until a party reports the input as saved.
-    unsaved_headers: BTreeMap<Digest, String>,
+    /// Each uploaded header and its job, until a party reports the input as saved.
+    unsaved_headers: BTreeMap<Digest, (String, Bytes)>,
     /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
     required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
     reported_plans: BTreeSet<Digest>,
@@ -52,9 +54,11 @@ impl Simulation {
                 .as_ref()
                 .is_some_and(|party| party.get_statistics().is_ready)
                 && image.condition == DiskCondition::Intact
-                && required_blobs
-                    .iter()
-                    .all(|name| image.blobs.contains_key(name))
+                && required_blobs.iter().all(|&&name| match name {
+                    BlobName::Checkpoint(plan) => (list_snapshot_names(plan).into_iter())
+                        .any(|slot| image.blobs.contains_key(&BlobName::Checkpoint(slot))),
+                    name => image.blobs.contains_key(&name),
+                })
         })
     }
 
@@ -88,9 +92,15 @@ impl Simulation {
             let digest = Digest::from_bytes(header);
             self.observer
                 .unsaved_headers
-                .insert(digest, job.to_string());
+                .insert(digest, (job.to_string(), header.clone()));
             for (index, part) in parts.iter().enumerate() {
-                self.observe_masked_value(format!("part {index} of bundle {digest:?}"), part);
+                // With dealt randomness each party gets another ciphertext.
+                let is_dealt = self.roster.get_parameters().is_dealt;
+                let copy = is_dealt.then(|| Digest::from_bytes(part));
+                self.observe_masked_value(
+                    format!("part {index} of bundle {digest:?} ({copy:?})"),
+                    part,
+                );
             }
         }
     }
@@ -98,7 +108,7 @@ impl Simulation {
     pub(crate) fn observe_response(&mut self, client: ClientId, response: &Response) {
         match (&response.body, self.roster.get_party(client.member)) {
             (ResponseBody::InputSaved(record, _), Some(bank)) => {
-                let Some(job) = self
+                let Some((job, header)) = self
                     .observer
                     .unsaved_headers
                     .remove(&record.bundle.header.digest)
@@ -111,8 +121,18 @@ impl Simulation {
                         .iter_content()
                         .map(|blob| BlobName::Content(blob.digest))
                 };
-                let holders = (self.machines.iter()).filter(|machine| {
-                    names().all(|name| machine.disk.written_blobs.contains(&name))
+                let parameters = self.roster.get_parameters();
+                let machines = self.roster.get_parties().iter().zip(&self.machines);
+                let holders = machines.filter(|(party, machine)| {
+                    let parts = (parameters.is_dealt)
+                        .then(|| DealtHeader::decode_parts(&header, parameters, *party));
+                    let corrections = parts
+                        .into_iter()
+                        .flatten()
+                        .flatten()
+                        .filter_map(|part| part.correction);
+                    (names().chain(corrections.map(BlobName::Content)))
+                        .all(|name| machine.disk.written_blobs.contains(&name))
                 });
                 let durable_count = holders.count();
                 if !self.observer.ended_jobs.contains(&job) {

@@ -35,6 +35,8 @@ const CLUSTER_SIZES: [(usize, usize); 16] = [
     (10, 3),
     (11, 3),
 ];
+/// The seeds from this one on use dealt randomness.
+pub const FIRST_DEALT_SEED: u64 = 1_000_000_000;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Everything that a run depends on.
@@ -77,8 +79,14 @@ impl Scenario {
     pub fn generate(seed: u64) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         let (party_count, threshold) = choose_item(random, &CLUSTER_SIZES);
-        let parameters =
-            SharingParameters::new(party_count, threshold).expect("the size is allowed");
+        let parameters = match seed >= FIRST_DEALT_SEED {
+            true => {
+                SharingParameters::new(party_count, threshold.max((party_count - 1).div_ceil(3)))
+                    .and_then(SharingParameters::with_dealt_randomness)
+            }
+            false => SharingParameters::new(party_count, threshold),
+        };
+        let parameters = parameters.expect("the size is allowed");
         let focus = match random.random_range(0..100) {
             0..15 if party_count > parameters.get_quorum_size() => Focus::Timing,
             15..25 => Focus::Corruption,

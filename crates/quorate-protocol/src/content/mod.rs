@@ -132,6 +132,12 @@ impl Content {
         (self.entries.get(&digest)).is_some_and(|entry| entry.is_durable)
     }
 
+    /// Returns whether the blob is on disk or being written.
+    pub fn is_stored(&self, digest: Digest) -> bool {
+        (self.entries.get(&digest))
+            .is_some_and(|entry| entry.is_durable || entry.unwritten_data.is_some())
+    }
+
     /// Returns the total size of the blobs whose writes have not ended.
     pub fn get_unwritten_bytes(&self) -> usize {
         self.unwritten_bytes
@@ -209,6 +215,26 @@ impl Content {
             entry.start_read(context, digest);
         } else {
             self.fetch_blob(context, digest, Duration::ZERO);
+        }
+    }
+
+    /// Emits [`Event::Loaded`] with a blob that no peer has, as soon as it is stored here.
+    pub fn load_private_blob(&mut self, context: &mut Context, digest: Digest) {
+        let entry = self.entries.entry(digest).or_default();
+        entry.pinned_until = entry.pinned_until.max(context.now);
+        if let Some(data) = &entry.unwritten_data {
+            return self.events.push_back(Event::Loaded(digest, data.clone()));
+        }
+        entry.load_priority = Some(u64::MAX);
+        if entry.is_durable {
+            entry.start_read(context, digest);
+        }
+    }
+
+    /// Keeps an unreferenced blob until the sweep horizon passes `pinned_until`.
+    pub fn pin_blob(&mut self, digest: Digest, pinned_until: Timestamp) {
+        if let Some(entry) = self.entries.get_mut(&digest) {
+            entry.pinned_until = entry.pinned_until.max(pinned_until);
         }
     }
 

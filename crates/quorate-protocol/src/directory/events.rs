@@ -1,5 +1,6 @@
 //! Passes the events of the registers and the content store to the jobs.
 
+use super::job_id::FIRST_ENGINE_INDEX;
 use super::{Directory, JobId};
 use crate::content;
 use crate::context::Context;
@@ -32,6 +33,9 @@ impl Directory {
                 self.decode_programs(context, digest, &data);
                 self.open_inputs(context, digest, &data);
                 self.send_content(context, digest, &data);
+                if let Some(inputs) = &mut self.dealt_inputs {
+                    inputs.handle_blob(context, &mut self.content, digest, &data);
+                }
             }
             content::Event::Stored(digest, result) => {
                 self.uploads.handle_stored(context, digest, &result);
@@ -47,6 +51,10 @@ impl Directory {
     ) {
         match event {
             RegisterEvent::Synced => self.mark_all_changed(),
+            RegisterEvent::Probable { key, .. } if key.index >= FIRST_ENGINE_INDEX => {}
+            RegisterEvent::Decided { key, value } if key.index >= FIRST_ENGINE_INDEX => {
+                self.pass_decision(context, engine, &key, &value);
+            }
             RegisterEvent::Probable { key, value } => {
                 self.record_value(context, &key, &value, false)
             }

@@ -8,16 +8,18 @@ use quorate_circuit::stage::InputId;
 use quorate_circuit::{Program, ProgramContext};
 
 use super::Directory;
-use super::job::HashedPlan;
-use super::job_id::JobId;
+use super::dealt_inputs::{PartId, Reader};
+use super::job::{HashedPlan, Job};
+use super::job_id::{FIRST_ENGINE_INDEX, JobId};
 use super::opener::BundleOpener;
-use super::plan::{JobFailure, Participation};
+use super::plan::{InputRecord, JobFailure, Participation};
 use super::slot::Certainty;
 use super::specification::SpecificationError;
 use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
 use crate::context::Context;
-use crate::engine::{Assignment, Engine, RunState};
+use crate::engine::{Assignment, Engine, RandomnessSource, RunState};
 use crate::ids::{Digest, PartyId};
+use crate::register::RegisterKey;
 
 /// The input parts that the engine waits for, by plan.
 pub(super) type InputLoads = BTreeMap<(Digest, InputId), InputLoad>;
@@ -57,17 +59,23 @@ impl Directory {
         if !is_started {
             self.stop_run(context, engine, id);
         }
-        let keys = key_epoch.and_then(|epoch| self.keys.find_keys(&self.registers, epoch));
+        let source = key_epoch.and_then(|epoch| match &self.dealt_inputs {
+            Some(inputs) => Ok(Some(RandomnessSource::Dealt(inputs.keys.clone()))),
+            None => Ok(self
+                .keys
+                .find_keys(&self.registers, epoch)?
+                .map(RandomnessSource::Prss)),
+        });
         let Some(job) = self.jobs.get_mut(id) else {
             return;
         };
-        match (keys, program) {
+        match (source, program) {
             (Err(failure), _) if is_final => {
                 tracing::info!(job = %id, %failure, "the job failed");
                 job.failure = Some(failure);
                 job.ended_at = Some(context.now);
             }
-            (Ok(Some(keys)), Some(program)) => {
+            (Ok(Some(randomness)), Some(program)) => {
                 let assignment = Assignment {
                     plan: plan.digest,
                     due_at: plan.value.get_due_time(),
@@ -77,7 +85,7 @@ impl Directory {
                         included_banks: plan.value.get_included_banks(),
                         fresh_banks: plan.value.find_banks(&[Participation::Fresh]),
                     },
-                    keys,
+                    randomness,
                     is_final,
                 };
                 self.started_plans.insert(plan.digest, id.clone());
@@ -85,10 +93,38 @@ impl Directory {
                 job.is_started_final = is_final;
                 let digest = assignment.plan;
                 engine.start_job(context, assignment);
+                for (key, value) in self.registers.iter_group(&id.to_group()) {
+                    self.pass_decision(context, engine, key, value);
+                }
                 // The result may be on disk already, or have arrived before the plan's decision.
                 self.end_job(context, engine, digest);
             }
             _ => {}
+        }
+    }
+
+    /// Passes the decision of a register that belongs to the engine on, once the plan is decided.
+    pub(super) fn pass_decision(
+        &self,
+        context: &mut Context,
+        engine: &mut Engine,
+        key: &RegisterKey,
+        value: &[u8],
+    ) {
+        if let Some(index) = key.index.checked_sub(FIRST_ENGINE_INDEX)
+            && let Some(job) = JobId::from_group(&key.group).and_then(|id| self.jobs.get(&id))
+            && let Some(plan) = job.plan.as_ref().filter(|_| job.is_started_final)
+        {
+            engine.handle_decision(context, plan.digest, index, value);
+        }
+    }
+
+    pub(super) fn propose_for_engine(&mut self, plan: Digest, index: u32, value: Bytes) {
+        if let Some(id) = self.started_plans.get(&plan) {
+            let key = RegisterKey::new(&id.to_group(), FIRST_ENGINE_INDEX | index);
+            if let Err(error) = self.registers.propose(key, value) {
+                tracing::warn!(job = %id, index, %error, "a proposal of the engine was refused");
+            }
         }
     }
 
@@ -102,6 +138,9 @@ impl Directory {
             self.started_plans.remove(&plan.digest);
             self.input_loads
                 .retain(|(digest, _), _| *digest != plan.digest);
+            if let Some(inputs) = &mut self.dealt_inputs {
+                inputs.remove_readers(plan.digest);
+            }
             engine.remove_job(context, plan.digest);
         }
     }
@@ -163,6 +202,20 @@ impl Directory {
         input: InputId,
         priority: u64,
     ) {
+        if let Some(header) = self
+            .find_record(plan, input)
+            .map(|(_, record)| record.bundle.header.digest)
+            && let Some(inputs) = &mut self.dealt_inputs
+        {
+            let (id, reader) = (
+                PartId {
+                    header,
+                    index: input.part,
+                },
+                Reader::Engine(plan, input),
+            );
+            return inputs.read_share(context, &mut self.content, id, reader, priority);
+        }
         let Some(load) = self.build_input_load(context.party, plan, input, priority) else {
             return;
         };
@@ -189,6 +242,12 @@ impl Directory {
         });
     }
 
+    fn find_record(&self, plan: Digest, input: InputId) -> Option<(&Job, &InputRecord)> {
+        let job = self.jobs.get(self.started_plans.get(&plan)?)?;
+        let inputs = &job.started_plan.as_ref()?.value.inputs;
+        Some((job, inputs.get(input.bank)?.as_ref()?))
+    }
+
     fn build_input_load(
         &self,
         party: PartyId,
@@ -196,14 +255,7 @@ impl Directory {
         input: InputId,
         priority: u64,
     ) -> Option<InputLoad> {
-        let job = self.jobs.get(self.started_plans.get(&plan)?)?;
-        let record = job
-            .started_plan
-            .as_ref()?
-            .value
-            .inputs
-            .get(input.bank)?
-            .as_ref()?;
+        let (job, record) = self.find_record(plan, input)?;
         let part = record.bundle.parts.get(input.part)?;
         let opener = BundleOpener {
             roster: self.roster.clone(),

@@ -180,6 +180,13 @@ impl Job {
         (successor.get_offset_from(record.occurrence?) <= max_age).then_some(record)
     }
 
+    /// Returns the referenced blobs of input bundles.
+    pub(super) fn iter_input_blobs(&self) -> impl Iterator<Item = Digest> {
+        let specification = self.instance.get_specification();
+        (self.referenced_blobs.iter().copied())
+            .filter(|digest| !specification.iter_content().any(|id| id.digest == *digest))
+    }
+
     pub(super) fn release_blobs(self, context: &mut Context, content: &mut Content) {
         for digest in self.referenced_blobs {
             content.remove_reference(context, digest);

@@ -14,6 +14,8 @@ const DEFINITION_INDEX: u32 = 0;
 const CLOSING_INDEX: u32 = 1;
 const FIRST_SLOT_INDEX: u32 = 2;
 const SLOTS_PER_REVISION: u32 = 128;
+/// The registers from this index on belong to the engine.
+pub(super) const FIRST_ENGINE_INDEX: u32 = 1 << 31;
 
 /// Identifies a job or a series (`report`), or one occurrence of a series (`report@17`).
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

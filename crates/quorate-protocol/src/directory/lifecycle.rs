@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::Directory;
 use super::job::Job;
-use super::job_id::{GROUP_PREFIX, JobId, JobRegister};
+use super::job_id::{FIRST_ENGINE_INDEX, GROUP_PREFIX, JobId, JobRegister};
 use super::plan::{Closing, SlotValue};
 use super::retention::Tombstone;
 use super::slot::Certainty;
@@ -166,6 +166,7 @@ impl Directory {
         self.jobs.insert(id.clone(), job);
         self.open_jobs.insert(id.clone());
         let decisions: Vec<_> = (self.registers.iter_group(&id.to_group()))
+            .take_while(|(key, _)| key.index < FIRST_ENGINE_INDEX)
             .map(|(key, value)| (key.clone(), value.clone()))
             .collect();
         for (key, value) in decisions {
@@ -207,7 +208,7 @@ impl Directory {
 
     /// Proposes the value that ends each open register of the job.
     fn propose_closing(&mut self, context: &Context, id: &JobId) {
-        if let Some(key_epoch) = self.keys.get_latest_epoch().filter(|_| self.is_ready()) {
+        if let Some(key_epoch) = self.find_key_epoch().filter(|_| self.is_ready()) {
             self.propose_default(
                 context,
                 id,

@@ -3,6 +3,7 @@
 //! All durable state is in write-once registers and content blobs. Everything else is derived
 //! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
+mod dealt_inputs;
 mod events;
 mod execution;
 mod job;
@@ -20,6 +21,7 @@ mod release;
 mod request;
 mod retention;
 mod serving;
+mod share_repair;
 mod slot;
 mod specification;
 mod statement;
@@ -38,6 +40,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
+use self::dealt_inputs::DealtInputs;
 use self::execution::InputLoads;
 use self::job::Job;
 pub use self::job_id::{JobId, JobIdError};
@@ -52,6 +55,7 @@ pub use self::request::{
     ResultShare, SlotStatus,
 };
 use self::retention::Retention;
+pub use self::share_repair::RepairMessage;
 pub use self::specification::{
     Definition, JobInstance, Recipient, Series, Specification, SpecificationError,
 };
@@ -64,9 +68,10 @@ pub use self::task::TaskOutput;
 use self::upload::Uploads;
 use crate::content::{self, Content};
 use crate::context::Context;
+use crate::dealing::PairwiseKeys;
 use crate::engine::{Engine, EngineEvent};
 use crate::identity::Identity;
-use crate::ids::{ClientId, Digest, PartyId};
+use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::key_setup;
 use crate::register::{self, Registers};
 use crate::roster::Roster;
@@ -83,6 +88,8 @@ pub enum Message {
     Expired(BTreeSet<Vec<u8>>),
     /// A client's request or its response.
     Relay(RelayMessage),
+    /// Recovery of explicit input shares.
+    Repair(RepairMessage),
 }
 
 /// The settings of a directory. All parties of a cluster should use the same ones.
@@ -126,6 +133,8 @@ pub struct Directory {
     /// The jobs that wait for each program blob.
     program_loads: BTreeMap<Digest, Vec<JobId>>,
     input_loads: InputLoads,
+    /// Present with dealt randomness, where it replaces `keys` and `input_loads`.
+    dealt_inputs: Option<DealtInputs>,
     requests: PendingRequests,
     relayed_origins: RelayedOrigins,
     uploads: Uploads,
@@ -161,6 +170,8 @@ impl Directory {
             started_plans: BTreeMap::new(),
             program_loads: BTreeMap::new(),
             input_loads: InputLoads::new(),
+            dealt_inputs: (roster.get_parameters().is_dealt)
+                .then(|| DealtInputs::new(PairwiseKeys::new(&roster, &identity, context.party))),
             requests: PendingRequests::default(),
             relayed_origins: RelayedOrigins::new(),
             uploads: Uploads::default(),
@@ -178,9 +189,14 @@ impl Directory {
         directory
     }
 
-    /// Returns whether the party has synchronized its registers and holds PRSS keys.
+    /// Returns whether the party has synchronized its registers and holds any PRSS keys it needs.
     pub fn is_ready(&self) -> bool {
-        self.registers.is_synced() && self.keys.get_latest_epoch().is_some()
+        self.registers.is_synced() && self.find_key_epoch().is_some()
+    }
+
+    /// Returns the key epoch of new plans. With dealt randomness it has no meaning.
+    fn find_key_epoch(&self) -> Option<u64> {
+        (self.dealt_inputs.as_ref()).map_or_else(|| self.keys.get_latest_epoch(), |_| Some(0))
     }
 
     /// Handles a directory message from `peer`.
@@ -195,6 +211,7 @@ impl Directory {
             Message::Content(message) => self.content.handle_message(context, peer, message),
             Message::KeySetup(message) => self.keys.handle_message(peer, message),
             Message::Relay(message) => self.handle_relay_message(context, peer, message),
+            Message::Repair(message) => self.handle_repair_message(context, peer, message),
             Message::Expired(groups) => {
                 self.retention
                     .record_announcement(context.now, peer, groups)
@@ -246,7 +263,8 @@ impl Directory {
     pub fn handle_tick(&mut self, context: &mut Context, engine: &mut Engine) {
         self.registers.handle_tick(context);
         self.content.handle_tick(context);
-        if self.registers.is_synced() {
+        self.advance_dealt_inputs(context);
+        if self.registers.is_synced() && self.dealt_inputs.is_none() {
             self.keys
                 .handle_tick(context, self.config.key_rotation_period);
         }
@@ -315,6 +333,12 @@ impl Directory {
                 self.renew_relayed_origin(context.now, requester.origin);
                 self.accept_request(context, engine, requester, body);
             }
+            Computed::RepairPiece(receiver, message) => {
+                share_repair::send_message(context, PartySet::from_iter([receiver]), message);
+            }
+            Computed::Correction(helpers, correction) => {
+                self.store_correction(context, helpers, correction)
+            }
             Computed::Response(requester, body) => requester.send_response(context, body),
         }
         self.process_events(context, engine);
@@ -340,6 +364,9 @@ impl Directory {
                 field,
                 shares,
             } => self.release_share(context, plan, token as usize, attempt, field, shares),
+            EngineEvent::Proposal { plan, index, value } => {
+                self.propose_for_engine(plan, index, value)
+            }
             EngineEvent::Ended { plan } => self.end_job(context, engine, plan),
         }
         self.process_events(context, engine);

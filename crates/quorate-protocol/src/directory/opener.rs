@@ -7,6 +7,7 @@ use quorate_circuit::Program;
 
 use super::plan::BundleId;
 use crate::bundle::{BundleError, OpenedBundle, VerifiedHeader};
+use crate::dealing::DealtHeader;
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId};
@@ -25,11 +26,26 @@ pub(super) struct BundleOpener {
 
 impl BundleOpener {
     /// Verifies that this party can open `header`, and that it names exactly the parts of `bundle`.
+    /// Returns what all parties store, which excludes explicit shares.
     pub(super) fn verify_bundle(
         &self,
         header: &[u8],
-        bundle: &BundleId,
-    ) -> Result<(), BundleError> {
+        mut bundle: BundleId,
+    ) -> Result<BundleId, BundleError> {
+        if self.roster.get_parameters().is_dealt {
+            let layout = self.program.get_input_layout(self.bank.to_index());
+            let (parties, corrections) =
+                ((self.bank, self.party), std::mem::take(&mut bundle.parts));
+            DealtHeader::verify_upload(
+                header,
+                &self.roster,
+                parties,
+                self.job,
+                &layout,
+                &corrections,
+            )?;
+            return Ok(bundle);
+        }
         let opened = self.open_header(header)?;
         let expected = (opened.get_parts().iter())
             .map(|part| (part.digest, part.layout.get_size_bytes() as u64));
@@ -39,7 +55,7 @@ impl BundleOpener {
             .map(|part| (part.digest, part.size_bytes));
         expected
             .eq(actual)
-            .then_some(())
+            .then_some(bundle)
             .ok_or(BundleError::WrongLayout)
     }
 

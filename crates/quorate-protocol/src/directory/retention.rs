@@ -11,7 +11,7 @@ use super::plan::Closing;
 use super::{Directory, Message};
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::engine::Engine;
+use crate::engine::{Engine, list_snapshot_names};
 use crate::ids::{Digest, PartyId, encode_value};
 use crate::message;
 use crate::storage::{BlobName, StoredState};
@@ -91,7 +91,9 @@ impl Directory {
         }
         self.retention.next_scan_at = now + SCAN_INTERVAL;
         let cutoff = Timestamp::default() + (now - (Timestamp::default() + grace_period));
-        self.sweep_blobs(context, cutoff);
+        if !(self.dealt_inputs.as_ref()).is_some_and(|inputs| inputs.is_loading(&self.content)) {
+            self.sweep_blobs(context, cutoff);
+        }
         self.remove_orphaned_checkpoints(context, engine);
         let mut deletions = self.find_expired_jobs(now);
         let key_groups = self
@@ -131,7 +133,9 @@ impl Directory {
     fn remove_orphaned_checkpoints(&mut self, context: &mut Context, engine: &mut Engine) {
         let mut plans = std::mem::take(&mut self.retention.stored_plans);
         for plan in self.jobs.values().filter_map(|job| job.plan.as_ref()) {
-            plans.remove(&plan.digest);
+            for name in list_snapshot_names(plan.digest) {
+                plans.remove(&name);
+            }
         }
         for plan in plans {
             engine.remove_job(context, plan);

@@ -1,17 +1,19 @@
 //! The directory's work outside the event loop.
 
+use bytes::Bytes;
 use quorate_circuit::Program;
 use quorate_circuit::stage::InputId;
 
 use super::job_id::JobId;
 use super::pending::Requester;
 use super::request::{RequestBody, ResponseBody};
+use super::share_repair::RepairMessage;
 use super::specification::SpecificationError;
 use super::upload::VerifiedUpload;
 use crate::bundle::BundleError;
 use crate::context::Context;
 use crate::evaluation::InputShares;
-use crate::ids::Digest;
+use crate::ids::{Digest, PartyId, PartySet};
 use crate::{action, content};
 
 /// The priority of short tasks that a client waits for.
@@ -25,6 +27,8 @@ pub(super) enum Computed {
     Upload(VerifiedUpload),
     Program(JobId, Result<Program, SpecificationError>),
     Input(Digest, InputId, Result<InputShares, BundleError>),
+    RepairPiece(PartyId, RepairMessage),
+    Correction(PartySet, Option<(Digest, Bytes)>),
     Response(Requester, ResponseBody),
     RelayedRequest(Requester, RequestBody),
 }

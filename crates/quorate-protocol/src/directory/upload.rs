@@ -159,7 +159,12 @@ impl Directory {
         let Some(job) = self.jobs.get_mut(id).filter(|_| is_known) else {
             return Ok(Some(ResponseBody::Busy));
         };
-        if job.plan.is_some() || job.failure.is_some() {
+        // No peer can supply explicit shares cheaply, so those of a planned input are still taken.
+        let is_planned = || {
+            let header = Digest::from_bytes(&blobs[0]);
+            self.dealt_inputs.is_some() && job.iter_input_blobs().any(|digest| digest == header)
+        };
+        if (job.plan.is_some() && !is_planned()) || job.failure.is_some() {
             return Err(Refusal::JobClosed(id.clone()));
         }
         let Some(program) = job.program.clone() else {
@@ -167,11 +172,12 @@ impl Directory {
         };
         // The end of the header is its signature, which identifies a repeated upload.
         let header_id = Digest::from_bytes(&blobs[0][blobs[0].len().saturating_sub(64)..]);
-        let headers = &mut job.uploaded_headers[bank.to_index()];
-        if headers.len() >= MAX_UPLOAD_COUNT && !headers.contains(&header_id) {
-            return Err(Refusal::TooManyUploads);
+        if let Some(headers) = job.uploaded_headers.get_mut(bank.to_index()) {
+            if headers.len() >= MAX_UPLOAD_COUNT && !headers.contains(&header_id) {
+                return Err(Refusal::TooManyUploads);
+            }
+            headers.insert(header_id);
         }
-        headers.insert(header_id);
         let opener = BundleOpener {
             roster: self.roster.clone(),
             identity: self.identity.clone(),
@@ -191,8 +197,8 @@ impl Directory {
                     header: ids[0],
                     parts: ids[1..].to_vec(),
                 };
-                opener
-                    .verify_bundle(&blobs[0], &bundle)
+                let bundle = opener
+                    .verify_bundle(&blobs[0], bundle)
                     .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
                 let statement = BundleStored {
                     job: opener.job,

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorate_circuit::stage::InputId;
 use quorate_circuit::{Program, ProgramContext};
 use quorate_math::Field;
 use quorate_math::PrssKeys;
 use serde::{Deserialize, Serialize};
 
+use crate::dealing::PairwiseKeys;
 use crate::ids::{Digest, PartySet};
 use crate::time::Timestamp;
 
@@ -22,11 +24,20 @@ pub struct Assignment {
     pub program: Arc<Program>,
     /// Whose inputs it is computed on.
     pub program_context: ProgramContext,
-    /// The PRSS keys of the plan's key epoch.
-    pub keys: Arc<PrssKeys>,
+    /// Where its masks come from.
+    pub randomness: RandomnessSource,
     /// Whether the plan is decided. Until it is, only masked values are opened, and nothing is
     /// certified or stored.
     pub is_final: bool,
+}
+
+/// The keys from which a job's randomness is derived.
+#[derive(Clone)]
+pub enum RandomnessSource {
+    /// The PRSS keys of the plan's key epoch.
+    Prss(Arc<PrssKeys>),
+    /// The keys with which the parties deal to each other.
+    Dealt(Arc<PairwiseKeys>),
 }
 
 /// What the engine tells the directory.
@@ -52,6 +63,15 @@ pub enum EngineEvent {
         field: Field,
         /// This party's degree-t shares of the requested view.
         shares: Vec<u8>,
+    },
+    /// Proposes a value for one of the job's registers. `Engine::handle_decision` takes the outcome.
+    Proposal {
+        /// The job.
+        plan: Digest,
+        /// The register, below 2^31.
+        index: u32,
+        /// The value.
+        value: Bytes,
     },
     /// The result is durable at this party, or the job has failed. The event repeats if the party
     /// adopts the result of an earlier attempt.
@@ -108,4 +128,14 @@ pub struct EngineStatistics {
     pub stopped_attempt_count: u64,
     /// Bytes of opened values and snapshots that this party sent to lagging peers.
     pub catch_up_sent_bytes: u64,
+    /// The size of the dealt randomness that is ready and belongs to unfinished stages.
+    pub randomness_stock_bytes: usize,
+    /// The time that admitted jobs have waited for dealt randomness, summed over jobs.
+    pub randomness_wait_ms: u64,
+    /// Bytes of dealt randomness that this party sent.
+    pub dealt_sent_bytes: u64,
+    /// Times that a job moved to fresh dealt randomness since the party started.
+    pub epoch_change_count: u64,
+    /// Bytes of its own shares of checkpoints that this party recovered from peers.
+    pub recovered_share_bytes: u64,
 }

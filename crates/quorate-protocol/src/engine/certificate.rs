@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use quorate_math::{Field, SharingParameters};
+use quorate_math::{Field, SharingParameters, check_degree};
 use serde::{Deserialize, Serialize};
 
 use super::error::AttemptError;
-use crate::evaluation::{CheckShare, verify_check};
+use crate::evaluation::{CheckShare, StateShare, verify_check};
 use crate::identity::{Identity, Signature};
 use crate::ids::{Digest, MemberId, PartyId};
 use crate::roster::Roster;
@@ -29,6 +29,8 @@ pub struct CheckClaim {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckVote {
     share: CheckShare,
+    /// Present with dealt randomness.
+    state_share: Option<StateShare>,
     signature: Signature,
 }
 
@@ -40,9 +42,17 @@ impl CheckVote {
         attempt: u32,
         claim: CheckClaim,
         share: CheckShare,
+        state_share: Option<StateShare>,
     ) -> Self {
-        let signature = identity.sign_value(SIGNATURE_CONTEXT, &(plan, attempt, claim, &share));
-        Self { share, signature }
+        let signature = identity.sign_value(
+            SIGNATURE_CONTEXT,
+            &(plan, attempt, claim, &share, state_share),
+        );
+        Self {
+            share,
+            state_share,
+            signature,
+        }
     }
 }
 
@@ -68,13 +78,37 @@ impl Certificate {
                 layer: self.claim.layer,
                 cause: error.to_string(),
             }
-        })
+        })?;
+        if parameters.is_dealt && !self.has_consistent_states(parameters, None) {
+            return Err(AttemptError::WrongMasks);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the state shares of the votes, with `own` in place of its party's, lie on one
+    /// polynomial of degree t.
+    pub fn has_consistent_states(
+        &self,
+        parameters: SharingParameters,
+        own: Option<(PartyId, StateShare)>,
+    ) -> bool {
+        let votes = self
+            .votes
+            .iter()
+            .filter_map(|(&party, vote)| Some((party, vote.state_share?)));
+        let shares: BTreeMap<_, _> = votes.chain(own).collect();
+        let shares: Vec<_> = shares
+            .iter()
+            .map(|(party, share)| (party.to_index(), &share[..]))
+            .collect();
+        shares.len() >= parameters.get_quorum_size()
+            && check_degree(self.claim.field, parameters.threshold, &shares).is_ok()
     }
 
     /// Verifies a certificate that was assembled elsewhere.
     pub fn is_valid(&self, plan: Digest, attempt: u32, roster: &Roster) -> bool {
         let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
-            let value = (plan, attempt, self.claim, &vote.share);
+            let value = (plan, attempt, self.claim, &vote.share, vote.state_share);
             let signer = MemberId(party.0.into());
             roster.get_parties().contains(party)
                 && roster

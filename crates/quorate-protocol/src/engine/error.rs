@@ -1,7 +1,7 @@
 //! Why an attempt stops.
 
 /// An inconsistency that ends an attempt. Nothing is released, and the next attempt starts from the
-/// inputs with fresh randomness.
+/// inputs with fresh randomness, unless it is only a new epoch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AttemptError {
     /// Two parties opened different values before this layer.
@@ -21,6 +21,12 @@ pub enum AttemptError {
     /// The program cannot continue from the checkpoint.
     #[error("the program cannot be evaluated: {0}")]
     Evaluation(String),
+    /// This party's dealt masks of a checkpoint contradict its certificate.
+    #[error("the shares of a checkpoint do not match its certificate")]
+    WrongMasks,
+    /// Fewer than 2t+1 responsive parties can get the dealt randomness of the attempt.
+    #[error("too few parties have the dealt randomness")]
+    RandomnessLost,
     /// A peer has started a later attempt.
     #[error("another party detected corrupted shares")]
     StoppedByPeer,

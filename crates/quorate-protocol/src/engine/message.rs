@@ -5,6 +5,7 @@ use quorate_math::Field;
 use serde::{Deserialize, Serialize};
 
 use super::certificate::{Certificate, CheckClaim, CheckVote};
+use super::job::DealtBody;
 use super::progress::Progress;
 use crate::ids::{Digest, PartySet};
 
@@ -51,6 +52,8 @@ pub enum Body {
     RequestCertificate(u32),
     /// Asks for the receiver's latest certified snapshot.
     RequestSnapshot,
+    /// Dealt randomness, and the recovery of shares.
+    Dealt(DealtBody),
 }
 
 /// Identifies an opening. Pieces are combined only if their headers are equal.

@@ -25,11 +25,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_circuit::stage::InputId;
 
-pub use self::api::{Assignment, EngineEvent, EngineStatistics, RunState, RunStatus};
+pub use self::api::{
+    Assignment, EngineEvent, EngineStatistics, RandomnessSource, RunState, RunStatus,
+};
 use self::catch_up::CatchUpBudget;
 pub use self::config::EngineConfig;
 use self::early::EarlyMessages;
 use self::health::PeerHealth;
+pub use self::job::{DealtBody, list_snapshot_names};
 use self::job::{Job, Summary, get_summary_key};
 pub use self::message::{Body, LayerHeader, Message, PieceKind};
 use self::progress::Progress;
@@ -38,6 +41,7 @@ use self::task::SnapshotSource;
 pub use self::task::TaskOutput;
 use crate::action::Action;
 use crate::context::Context;
+use crate::dealing::RecoveryRequests;
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet};
@@ -72,7 +76,10 @@ impl Engine {
             let BlobName::Checkpoint(plan) = *name else {
                 return None;
             };
-            let record = stored.records.get(&get_summary_key(plan));
+            let names = list_snapshot_names(plan);
+            let record = names
+                .into_iter()
+                .find_map(|name| stored.records.get(&get_summary_key(name)));
             Some((
                 plan,
                 record.and_then(|record| postcard::from_bytes(record).ok()),
@@ -87,6 +94,7 @@ impl Engine {
                 events: VecDeque::new(),
                 health: PeerHealth::new(party_count, parameters.threshold),
                 catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
+                mask_recovery: RecoveryRequests::new(parameters, 4 * config.catch_up_window_bytes),
                 statistics: EngineStatistics::default(),
                 execution_count: 0,
                 config,
@@ -113,7 +121,8 @@ impl Engine {
             return;
         }
         let mut job = Job::new(context, &mut self.shared, assignment);
-        match self.stored_jobs.remove(&plan) {
+        let [first, second] = list_snapshot_names(plan).map(|name| self.stored_jobs.remove(&name));
+        match first.or(second) {
             Some(Some(summary)) => job.restore_summary(summary),
             Some(None) => job.read_snapshot(context),
             None => {}
@@ -134,13 +143,33 @@ impl Engine {
             job.stop_run(context, &mut self.shared);
             self.active_jobs.remove(&plan);
         }
-        self.stored_jobs.remove(&plan);
-        context
-            .outbox
-            .write_records(vec![(get_summary_key(plan), None)]);
-        context
-            .outbox
-            .push_action(Action::DeleteBlob(BlobName::Checkpoint(plan)));
+        self.shared
+            .mask_recovery
+            .cancel_requests(|(other, _)| *other == plan);
+        let slot_count = 1 + usize::from(self.shared.parameters.is_dealt);
+        for name in list_snapshot_names(plan).into_iter().take(slot_count) {
+            self.stored_jobs.remove(&name);
+            context
+                .outbox
+                .write_records(vec![(get_summary_key(name), None)]);
+            context
+                .outbox
+                .push_action(Action::DeleteBlob(BlobName::Checkpoint(name)));
+        }
+    }
+
+    /// Applies the decision of a register that an [`EngineEvent::Proposal`] may have been for. After
+    /// [`Self::start_job`] with a decided plan, every decision must be passed, in any order.
+    pub fn handle_decision(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        index: u32,
+        value: &[u8],
+    ) {
+        self.update_job(context, plan, |job, context, shared| {
+            job.handle_decision(context, shared, index, value)
+        });
     }
 
     /// Answers an [`EngineEvent::InputNeeded`].
@@ -178,6 +207,9 @@ impl Engine {
             .filter(|plan| self.jobs[plan].is_running());
         EngineStatistics {
             running_job_count: running_jobs.count(),
+            randomness_stock_bytes: (self.active_jobs.iter())
+                .map(|plan| self.jobs[plan].get_stock_sizes_bytes().0)
+                .sum(),
             ..self.shared.statistics.clone()
         }
     }
@@ -227,12 +259,14 @@ impl Engine {
     }
 
     /// Applies the content of a checkpoint blob, which is `None` if it is missing or corrupted.
-    pub fn handle_read(&mut self, context: &mut Context, plan: Digest, data: Option<Bytes>) {
+    pub fn handle_read(&mut self, context: &mut Context, name: Digest, data: Option<Bytes>) {
+        let slot = usize::from(!self.jobs.contains_key(&name));
+        let plan = list_snapshot_names(name)[slot];
         self.update_job(context, plan, |job, context, shared| {
             job.verify_snapshot(
                 context,
                 shared,
-                SnapshotSource::Disk,
+                SnapshotSource::Disk(slot),
                 data.unwrap_or_default(),
             );
         });

@@ -54,12 +54,37 @@ pub struct Progress {
     pub is_member: bool,
     /// How often the party took over the job's state from a checkpoint.
     pub handoff_count: u32,
+    /// With dealt randomness, the other snapshot on the party's disk.
+    pub retained: Option<Mark>,
+    /// With dealt randomness, whether the party can continue in `attempt`.
+    pub readiness: Readiness,
+}
+
+/// Whether a party has, or can get, the dealt shares that its attempt needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    /// It has them or is collecting them.
+    #[default]
+    Ready,
+    /// It is reading its disk.
+    Loading,
+    /// The parties that could supply them are unresponsive.
+    Blocked,
 }
 
 impl Progress {
     /// Returns the mark of the party's result, if it has one.
     pub fn get_result(&self) -> Option<Mark> {
         self.certified.filter(|mark| mark.is_result)
+    }
+
+    /// Returns each snapshot that the party has in memory or on disk, once.
+    pub fn list_held_marks(self) -> impl Iterator<Item = Mark> {
+        let on_disk = [self.stored, self.retained].into_iter();
+        (on_disk
+            .filter(move |&mark| mark != self.certified)
+            .chain([self.certified]))
+        .flatten()
     }
 
     /// Returns whether the party retains the opened value of `layer` in `attempt`.

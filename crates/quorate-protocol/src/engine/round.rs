@@ -6,15 +6,21 @@ use bytes::Bytes;
 use quorate_circuit::stage::{Stage, Step};
 use quorate_math::{Field, SharingParameters};
 
-use super::Assignment;
 use super::error::AttemptError;
 use super::message::LayerHeader;
 use super::opening::OwnShares;
 use super::progress::Mark;
 use super::snapshot::Snapshot;
 use super::task::Evaluated;
-use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
+use super::{Assignment, RandomnessSource};
+use crate::dealing::Demand;
+use crate::evaluation::{
+    Checkpoint, JobRandomness, SegmentLayout, StageEvaluator, compute_release,
+};
 use crate::ids::Digest;
+
+/// The most stages whose demands are predicted at a time.
+const MAX_PREDICTED_STAGE_COUNT: usize = 64;
 
 /// Applies opened values, and computes the shares of the next layer or the next checkpoint.
 pub struct RoundTask {
@@ -91,9 +97,14 @@ impl RoundTask {
             layer,
             is_result: next_stage.is_none(),
         };
+        let masks = evaluator.select_masks(&checkpoint);
         Ok(Evaluated::Checkpoint {
             evaluator,
-            snapshot: Arc::new(Snapshot { mark, checkpoint }),
+            snapshot: Arc::new(Snapshot {
+                mark,
+                checkpoint,
+                masks,
+            }),
             next_stage,
         })
     }
@@ -110,6 +121,39 @@ pub fn build_stage(
     })
 }
 
+/// Returns the stage with index `stage_index`, which precedes `checkpoint`.
+pub fn build_earlier_stage(
+    assignment: &Assignment,
+    checkpoint: &Checkpoint,
+    stage_index: u32,
+) -> Option<Stage> {
+    let revealed = checkpoint.revealed.get(..stage_index as usize)?;
+    match assignment
+        .program
+        .build_step(&assignment.program_context, revealed)
+    {
+        Ok(Step::Stage(stage)) => Some(stage),
+        _ => None,
+    }
+}
+
+/// Returns the demands of the stage after `checkpoint`, and of the following stages up to the next
+/// reveal, on which later stages may depend.
+pub fn predict_demands(assignment: &Assignment, checkpoint: &Checkpoint) -> Vec<Demand> {
+    let (program, mut revealed) = (&assignment.program, checkpoint.revealed.clone());
+    let mut demands = Vec::new();
+    while demands.len() < MAX_PREDICTED_STAGE_COUNT
+        && let Ok(Step::Stage(stage)) = program.build_step(&assignment.program_context, &revealed)
+    {
+        demands.push(SegmentLayout::new(&stage).demand);
+        if stage.openings.iter().any(|opening| opening.is_revealed) {
+            break;
+        }
+        revealed.push(Bytes::new());
+    }
+    demands
+}
+
 /// Returns this party's degree-t shares of one view of `result`.
 pub fn compute_result_shares(
     assignment: &Assignment,
@@ -121,7 +165,13 @@ pub fn compute_result_shares(
             "the checkpoint is not a result",
         ));
     };
-    let randomness = JobRandomness::new(&assignment.keys, assignment.plan, result.mark.attempt);
+    let (plan, attempt) = (assignment.plan, result.mark.attempt);
+    let randomness = match &assignment.randomness {
+        RandomnessSource::Prss(keys) => JobRandomness::new(keys, plan, attempt),
+        RandomnessSource::Dealt(_) => {
+            JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
+        }
+    };
     let shares = compute_release(&release, view, &randomness, &result.checkpoint);
     Ok((
         release.field,

@@ -18,6 +18,7 @@ impl Engine {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.early_messages.expire_messages(context.now);
         self.shared.catch_up.expire_requests(context.now);
+        self.shared.mask_recovery.expire_requests(context);
         if self.active_jobs.is_empty() {
             return;
         }

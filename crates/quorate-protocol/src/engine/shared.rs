@@ -7,8 +7,11 @@ use quorate_math::SharingParameters;
 
 use super::catch_up::CatchUpBudget;
 use super::health::PeerHealth;
+use super::job::MaskChunk;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
+use crate::dealing::RecoveryRequests;
 use crate::identity::Identity;
+use crate::ids::Digest;
 use crate::roster::Roster;
 
 /// What a job needs from the engine.
@@ -21,6 +24,7 @@ pub struct Shared {
     pub events: VecDeque<EngineEvent>,
     pub health: PeerHealth,
     pub catch_up: CatchUpBudget,
+    pub mask_recovery: RecoveryRequests<(Digest, MaskChunk)>,
     pub statistics: EngineStatistics,
     /// Number of executions ever started, which makes their IDs unique.
     pub execution_count: u64,

@@ -3,25 +3,33 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_circuit::machine::Buffer;
 use serde::{Deserialize, Serialize};
 
+use super::RandomnessSource;
 use super::certificate::Certificate;
 use super::progress::Mark;
-use crate::evaluation::Checkpoint;
+use crate::evaluation::{Checkpoint, MaskShares};
 use crate::ids::{Digest, encode_value};
 use crate::roster::Roster;
 
 /// The first byte of an encoded snapshot, on disk and on the wire.
 const FORMAT_VERSION: u8 = 1;
 
+/// With dealt randomness, masks up to this size are always written to disk.
+const SMALL_MASKS_BYTES: usize = 1 << 20;
+
 /// Everything that a party needs, besides its keys and the inputs, to continue a job. All secret
-/// values in it are masked.
+/// values in its encoding are masked.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Snapshot {
     /// The position in the job.
     pub mark: Mark,
     /// The masked live state.
     pub checkpoint: Checkpoint,
+    /// With dealt randomness, this party's shares of the masks.
+    #[serde(skip)]
+    pub masks: MaskShares,
 }
 
 impl Snapshot {
@@ -34,7 +42,36 @@ impl Snapshot {
                 is_result: false,
             },
             checkpoint: Checkpoint::default(),
+            masks: MaskShares::default(),
         }
+    }
+
+    /// Returns the snapshot as the base of `attempt`, which may be later than the one that made it.
+    pub fn move_to_attempt(&self, attempt: u32) -> Arc<Self> {
+        Arc::new(Self {
+            mark: Mark {
+                attempt,
+                ..self.mark
+            },
+            ..self.clone()
+        })
+    }
+
+    /// Returns whether a snapshot with dealt masks is written. A large one is skipped unless its
+    /// stage made a third of it, so that the writes of a job are proportional to its work. All
+    /// parties skip the same ones.
+    fn is_worth_writing(&self) -> bool {
+        let last_stage_index = self.checkpoint.revealed.len() as u32 - 1;
+        let sum_sizes = |first_stage_index| {
+            let masks = self
+                .masks
+                .0
+                .iter()
+                .filter(|(label, _)| label.stage_index >= first_stage_index);
+            masks.map(|(_, share)| share.len()).sum::<usize>()
+        };
+        self.mark.is_result
+            || sum_sizes(0) <= SMALL_MASKS_BYTES.max(3 * sum_sizes(last_stage_index))
     }
 
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
@@ -48,37 +85,98 @@ impl Snapshot {
 
 /// A snapshot with proof that all layers before it passed the integrity check, so that one copy
 /// from any source is enough.
+#[derive(Clone)]
 pub struct CertifiedSnapshot {
     /// The snapshot.
     pub snapshot: Arc<Snapshot>,
     /// The proof.
     pub certificate: Certificate,
-    /// The encoding of both.
+    /// The encoding of both, which peers get.
     pub encoded: Bytes,
+    /// What is written to disk, if anything: `encoded`, followed by any dealt masks.
+    pub disk_form: Option<Bytes>,
 }
 
 impl CertifiedSnapshot {
-    /// Encodes `snapshot` with the `certificate` of its digest.
-    pub fn new(snapshot: Arc<Snapshot>, certificate: Certificate) -> Self {
-        let encoded = encode_value(&(FORMAT_VERSION, &certificate, &snapshot)).into();
-        Self {
+    /// Encodes `snapshot` with the `certificate` of its digest. Returns `None` if this party's dealt
+    /// masks contradict the certificate.
+    pub fn new(
+        snapshot: Arc<Snapshot>,
+        certificate: Certificate,
+        randomness: &RandomnessSource,
+    ) -> Option<Self> {
+        let encoded: Bytes = encode_value(&(FORMAT_VERSION, &certificate, &snapshot)).into();
+        let masks = snapshot.masks.clone();
+        let public = Self {
             snapshot,
             certificate,
+            disk_form: Some(encoded.clone()),
             encoded,
-        }
+        };
+        public.with_masks(randomness, masks)
     }
 
-    /// Decodes a snapshot of `plan`. Returns `None` unless it matches a valid certificate.
-    pub fn decode_verified(encoded: Bytes, plan: Digest, roster: &Roster) -> Option<Self> {
-        let content = encoded.strip_prefix(&[FORMAT_VERSION])?;
-        let (certificate, snapshot): (Certificate, Snapshot) =
-            postcard::from_bytes(content).ok()?;
+    /// Decodes a snapshot of `plan` from a peer. Returns `None` unless it matches a valid
+    /// certificate.
+    pub fn decode_verified(data: Bytes, plan: Digest, roster: &Roster) -> Option<Self> {
+        let content = data.strip_prefix(&[FORMAT_VERSION])?;
+        let ((certificate, snapshot), rest): ((Certificate, Snapshot), _) =
+            postcard::take_from_bytes(content).ok()?;
         let is_valid = certificate.claim.digest == snapshot.get_digest(plan)
             && certificate.is_valid(plan, snapshot.mark.attempt, roster);
         is_valid.then(|| Self {
             snapshot: Arc::new(snapshot),
             certificate,
-            encoded,
+            encoded: data.slice(..data.len() - rest.len()),
+            disk_form: Some(data.clone()),
         })
+    }
+
+    /// Adds the masks that follow `encoded` on this party's disk.
+    pub fn with_stored_masks(self, randomness: &RandomnessSource) -> Option<Self> {
+        let masks = match randomness {
+            RandomnessSource::Prss(_) => MaskShares::default(),
+            RandomnessSource::Dealt(_) => {
+                postcard::from_bytes(&self.disk_form.as_ref()?[self.encoded.len()..]).ok()?
+            }
+        };
+        self.with_masks(randomness, masks)
+    }
+
+    /// Adds this party's dealt `masks`, if they are complete and agree with the certificate.
+    pub fn with_masks(mut self, randomness: &RandomnessSource, masks: MaskShares) -> Option<Self> {
+        let RandomnessSource::Dealt(keys) = randomness else {
+            return Some(self);
+        };
+        let (claim, snapshot) = (self.certificate.claim, &self.snapshot);
+        let sizes = masks.0.iter().map(|(&label, share)| (label, share.len()));
+        if !sizes.eq(MaskShares::list_masks(
+            &snapshot.checkpoint,
+            snapshot.mark.attempt,
+        )) {
+            return None;
+        }
+        let own = (
+            keys.party,
+            masks.compute_state_share(claim.field, claim.digest)?,
+        );
+        if !self
+            .certificate
+            .has_consistent_states(keys.parameters, Some(own))
+        {
+            return None;
+        }
+        self.snapshot = Arc::new(Snapshot {
+            masks,
+            ..(**snapshot).clone()
+        });
+        self.disk_form = self.snapshot.is_worth_writing().then(|| {
+            let masks = Buffer::from(encode_value(&self.snapshot.masks));
+            Bytes::from_owner(Buffer::from([&self.encoded[..], &masks].concat()))
+        });
+        if let Some(disk_form) = &self.disk_form {
+            self.encoded = disk_form.slice(..self.encoded.len());
+        }
+        Some(self)
     }
 }

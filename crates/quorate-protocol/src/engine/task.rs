@@ -8,6 +8,7 @@ use quorate_math::Field;
 
 use super::certificate::{CheckClaim, CheckVote};
 use super::error::AttemptError;
+use super::job::DealtOutput;
 use super::message::{LayerHeader, PieceKind};
 use super::opening::OwnShares;
 use super::snapshot::{CertifiedSnapshot, Snapshot};
@@ -33,12 +34,16 @@ pub enum JobOutput {
         outcome: Result<Evaluated, AttemptError>,
     },
     /// This party's share of a check.
-    Vote { claim: CheckClaim, vote: CheckVote },
+    Vote {
+        claim: CheckClaim,
+        vote: CheckVote,
+    },
     /// A snapshot with its certificate, or `None` if the data of `source` was invalid.
     Snapshot {
         source: SnapshotSource,
         snapshot: Option<CertifiedSnapshot>,
     },
+    Dealt(DealtOutput),
     Release {
         token: u64,
         attempt: u32,
@@ -49,7 +54,8 @@ pub enum JobOutput {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SnapshotSource {
     OwnExecution,
-    Disk,
+    /// The index of the slot.
+    Disk(usize),
     Peer(PartyId),
 }
 

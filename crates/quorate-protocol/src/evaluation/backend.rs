@@ -55,7 +55,7 @@ impl SecretSource for CheckpointShares<'_> {
             });
         masked.write_elements(0, output);
         field.subtract_vector(output, &mask);
-        if self.retained.contains(&id) {
+        if !self.randomness.is_dealt() && self.retained.contains(&id) {
             self.randomness.mask_cache.insert_mask(key, mask);
         }
     }
@@ -90,7 +90,9 @@ impl StageBackend {
             is_bits,
             output,
         );
-        if self.stage.outputs.iter().any(|&(_, opening)| opening == id) {
+        if !self.randomness.is_dealt()
+            && self.stage.outputs.iter().any(|&(_, opening)| opening == id)
+        {
             let key = MaskKey {
                 label,
                 is_bits,
@@ -124,7 +126,15 @@ impl SecretSource for StageBackend {
                 };
                 shares.write_secret(secret, output);
             }
-            Secret::Mask(id) => self.write_mask(id, output),
+            Secret::Mask(id) => {
+                self.write_mask(id, output);
+                // No other identity shows that a dealer's bits of such a mask are bits.
+                if self.randomness.is_dealt()
+                    && self.stage.openings[id.0 as usize].encoding == Encoding::BytesToBits
+                {
+                    self.check.absorb_bits(id, output);
+                }
+            }
         }
     }
 }

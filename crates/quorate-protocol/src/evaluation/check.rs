@@ -13,6 +13,7 @@
 //! and an opened value is not, `B` is not zero.
 
 use quorate_circuit::machine::{CheckTerm, Subject};
+use quorate_circuit::stage::OpeningId;
 use quorate_math::{Field, LinearHash, SharingError, check_degree, reconstruct_checked};
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +113,13 @@ impl CheckAccumulator {
             CheckTerm::Operand(index) => (&mut self.operands, 3 << 62 | index as u64),
         };
         hash.absorb(stream, offset, elements);
+    }
+
+    /// Adds the identity `r * r + r = 0` in GF(2^8) for the mask of `opening`.
+    pub fn absorb_bits(&mut self, opening: OpeningId, mask: &[u8]) {
+        let stream = 1 << 61 | u64::from(opening.0);
+        self.linear.absorb(stream, 0, mask);
+        self.products.absorb_product(stream, 0, mask, mask);
     }
 
     pub fn finish_share(&self, randomness: &JobRandomness, stage_index: u32) -> CheckShare {

@@ -11,6 +11,7 @@ use quorate_circuit::stage::{InputId, Operation, Release, Stage};
 use super::backend::{CheckpointShares, StageBackend};
 use super::check::{CheckAccumulator, CheckShare};
 use super::checkpoint::{Checkpoint, MaskedVariable};
+use super::dealt::MaskShares;
 use super::input::InputShares;
 use super::label::{Label, StageIdentity};
 use super::randomness::JobRandomness;
@@ -100,6 +101,11 @@ impl StageEvaluator {
         }
         checkpoint.revealed.push(self.machine.get_revealed());
         checkpoint
+    }
+
+    /// Returns this party's dealt shares of the masks of [`Self::get_checkpoint`].
+    pub fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
+        self.backend.randomness.select_masks(checkpoint)
     }
 
     /// Completes the check of the stage. Panics unless every round is opened.

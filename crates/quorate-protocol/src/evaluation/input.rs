@@ -1,4 +1,5 @@
-//! One party's shares of one input part: the public masked part plus a pseudorandom sharing.
+//! One party's shares of one input part: explicit shares, or the public masked part plus a
+//! pseudorandom sharing.
 
 use std::sync::Arc;
 
@@ -11,8 +12,8 @@ use quorate_math::{PrssDealer, PrssKeys};
 #[derive(Debug)]
 pub struct InputShares {
     masked: WireVector,
-    keys: Arc<PrssKeys>,
-    stream: u64,
+    /// The keys and the stream of the mask. Without them, `masked` holds the shares.
+    mask: Option<(Arc<PrssKeys>, u64)>,
 }
 
 /// Returns the packed input `part` minus the secrets that `dealer` shares in `stream`.
@@ -32,12 +33,19 @@ impl InputShares {
     pub fn new(kind: InputKind, masked: Bytes, keys: Arc<PrssKeys>, stream: u64) -> Self {
         Self {
             masked: WireVector::from_input(kind, masked),
-            keys,
-            stream,
+            mask: Some((keys, stream)),
         }
     }
 
-    /// Returns the public masked part.
+    /// Wraps explicit `shares`, which are not packed.
+    pub fn from_explicit(shares: WireVector) -> Self {
+        Self {
+            masked: shares,
+            mask: None,
+        }
+    }
+
+    /// Returns the public masked part, or the explicit shares.
     pub fn get_masked(&self) -> &WireVector {
         &self.masked
     }
@@ -47,13 +55,14 @@ impl InputShares {
     /// Panics if the range exceeds the part.
     pub fn write_shares(&self, offset: usize, output: &mut [u8]) {
         let masked = &self.masked;
+        let Some((keys, stream)) = &self.mask else {
+            return masked.write_elements(offset, output);
+        };
         if masked.is_packed {
-            self.keys
-                .fill_unmasked_bits(self.stream, offset, &masked.data, output);
+            keys.fill_unmasked_bits(*stream, offset, &masked.data, output);
         } else {
             masked.write_elements(offset, output);
-            self.keys
-                .add_random_elements(masked.field, self.stream, offset, output);
+            keys.add_random_elements(masked.field, *stream, offset, output);
         }
     }
 }

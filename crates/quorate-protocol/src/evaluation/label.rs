@@ -8,8 +8,10 @@ use crate::ids::Digest;
 
 /// Names the randomness of one opening. The key epoch and the plan are in the keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Label {
+pub struct Label {
+    /// The attempt that made the opening.
     pub attempt: u32,
+    /// The zero-based index of its stage.
     pub stage_index: u32,
     /// The opening, which determines the layer; zero for the check.
     pub opening_index: u32,
@@ -29,7 +31,7 @@ impl Label {
     pub const MAX_STAGE_COUNT: usize = 1 << 30;
 
     /// Returns the number of the keystream under the keys of this label's attempt.
-    pub fn to_stream(self, purpose: Purpose) -> u64 {
+    pub(super) fn to_stream(self, purpose: Purpose) -> u64 {
         (purpose as u64) << 62 | u64::from(self.stage_index) << 32 | u64::from(self.opening_index)
     }
 }

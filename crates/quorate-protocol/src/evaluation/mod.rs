@@ -5,6 +5,7 @@
 mod backend;
 mod check;
 mod checkpoint;
+mod dealt;
 mod evaluator;
 mod input;
 mod label;
@@ -13,6 +14,8 @@ mod randomness;
 
 pub use check::{CheckError, CheckShare, verify_check};
 pub use checkpoint::{Checkpoint, MaskedVariable};
+pub use dealt::{MaskShares, SegmentLayout, StateShare};
 pub use evaluator::{EvaluationError, StageEvaluator, compute_release};
 pub use input::{InputShares, mask_input};
+pub use label::Label;
 pub use randomness::JobRandomness;

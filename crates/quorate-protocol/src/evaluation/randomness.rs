@@ -1,36 +1,80 @@
 //! The source of the random sharings of one attempt of one job.
 
 use std::borrow::Cow;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use quorate_math::{Field, PrssKeys};
 
+use super::checkpoint::Checkpoint;
+use super::dealt::{DealtShares, MaskShares, SegmentLayout};
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
 use super::mask_cache::MaskCache;
+use crate::dealing::Segment;
 use crate::ids::{Digest, encode_value};
 
-/// One party's shares of all randomness of one attempt, addressed by label.
-///
-/// The evaluator gets randomness only through this type, so another source replaces only this.
+/// One party's shares of the randomness of one attempt, addressed by label. The evaluator gets
+/// randomness only through this type.
 pub struct JobRandomness {
     plan: Digest,
     attempt: u32,
-    plan_keys: PrssKeys,
-    attempt_keys: PrssKeys,
+    source: Source,
     pub(super) mask_cache: MaskCache,
     /// Filled in debug builds only.
     registry: Mutex<LabelRegistry>,
+}
+
+enum Source {
+    Prss {
+        plan_keys: PrssKeys,
+        attempt_keys: PrssKeys,
+    },
+    Dealt(DealtShares),
 }
 
 impl JobRandomness {
     /// Derives the randomness of `attempt` of `plan` from the `keys` of the plan's key epoch.
     pub fn new(keys: &PrssKeys, plan: Digest, attempt: u32) -> Self {
         let plan_keys = keys.derive(&encode_value(&("quorate job randomness v1", plan)));
+        let attempt_keys = derive_attempt_keys(&plan_keys, attempt);
+        Self::with_source(
+            plan,
+            attempt,
+            Source::Prss {
+                plan_keys,
+                attempt_keys,
+            },
+        )
+    }
+
+    /// Wraps the dealt `masks` of a checkpoint, and the `segment` of the stage after it, which a
+    /// release does not need.
+    pub fn with_dealt_shares(
+        plan: Digest,
+        attempt: u32,
+        masks: MaskShares,
+        segment: Option<(SegmentLayout, Arc<Segment>)>,
+    ) -> Self {
+        Self::with_source(plan, attempt, Source::Dealt(DealtShares { masks, segment }))
+    }
+
+    /// Returns whether masks are held, so that caching them gains nothing.
+    pub(super) fn is_dealt(&self) -> bool {
+        matches!(self.source, Source::Dealt(_))
+    }
+
+    /// Returns the masks of `checkpoint` that this party cannot derive again.
+    pub(super) fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
+        match &self.source {
+            Source::Prss { .. } => MaskShares::default(),
+            Source::Dealt(shares) => shares.select_masks(checkpoint, self.attempt),
+        }
+    }
+
+    fn with_source(plan: Digest, attempt: u32, source: Source) -> Self {
         Self {
             plan,
             attempt,
-            attempt_keys: derive_attempt_keys(&plan_keys, attempt),
-            plan_keys,
+            source,
             mask_cache: MaskCache::default(),
             registry: Mutex::default(),
         }
@@ -58,10 +102,11 @@ impl JobRandomness {
         is_bits: bool,
         output: &mut [u8],
     ) {
-        let (keys, stream) = (self.get_keys(label), label.to_stream(purpose));
-        match is_bits {
-            true => keys.fill_random_bits(stream, 0, output),
-            false => keys.fill_random_elements(field, stream, 0, output),
+        let stream = label.to_stream(purpose);
+        match self.find_sharing(label, purpose) {
+            Sharing::Keys(keys) if is_bits => keys.fill_random_bits(stream, 0, output),
+            Sharing::Keys(keys) => keys.fill_random_elements(field, stream, 0, output),
+            Sharing::Shares(shares) => output.copy_from_slice(shares),
         }
     }
 
@@ -73,8 +118,10 @@ impl JobRandomness {
         field: Field,
         output: &mut [u8],
     ) {
-        self.get_keys(label)
-            .add_zero_shares(field, label.to_stream(purpose), 0, output);
+        match self.find_sharing(label, purpose) {
+            Sharing::Keys(keys) => keys.add_zero_shares(field, label.to_stream(purpose), 0, output),
+            Sharing::Shares(shares) => field.add_vector(output, shares),
+        }
     }
 
     /// Panics if a label of the stage has been used for another computation.
@@ -100,12 +147,22 @@ impl JobRandomness {
     }
 
     /// A checkpoint may hold variables that an earlier attempt masked.
-    fn get_keys(&self, label: Label) -> Cow<'_, PrssKeys> {
-        match label.attempt == self.attempt {
-            true => Cow::Borrowed(&self.attempt_keys),
-            false => Cow::Owned(derive_attempt_keys(&self.plan_keys, label.attempt)),
+    fn find_sharing(&self, label: Label, purpose: Purpose) -> Sharing<'_> {
+        match &self.source {
+            Source::Prss { attempt_keys, .. } if label.attempt == self.attempt => {
+                Sharing::Keys(Cow::Borrowed(attempt_keys))
+            }
+            Source::Prss { plan_keys, .. } => {
+                Sharing::Keys(Cow::Owned(derive_attempt_keys(plan_keys, label.attempt)))
+            }
+            Source::Dealt(shares) => Sharing::Shares(shares.get_shares(label, purpose)),
         }
     }
+}
+
+enum Sharing<'a> {
+    Keys(Cow<'a, PrssKeys>),
+    Shares(&'a [u8]),
 }
 
 fn derive_attempt_keys(plan_keys: &PrssKeys, attempt: u32) -> PrssKeys {

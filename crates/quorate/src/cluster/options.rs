@@ -21,6 +21,10 @@ pub struct ClusterOptions {
     /// Largest coalition that learns nothing [default: the smallest allowed]
     #[arg(long, value_name = "T")]
     pub threshold: Option<usize>,
+    /// Deal the randomness even with 13 parties or fewer, where that is slower; for comparisons
+    #[arg(long = "dealt")]
+    #[serde(default)]
+    pub is_dealt: bool,
     /// Number of parties that hold a job's live state [default: all]
     #[arg(long, value_name = "M")]
     pub committee_size: Option<usize>,
@@ -60,6 +64,11 @@ impl ClusterOptions {
             }
         }
         verify_option("--parties", self.party_count, existing.party_count)?;
+        verify_option(
+            "--dealt",
+            self.is_dealt.then_some(true),
+            Some(existing.is_dealt),
+        )?;
         verify_option("--threshold", self.threshold, existing.threshold)?;
         verify_option(
             "--committee-size",
@@ -82,11 +91,16 @@ impl ClusterOptions {
             Some(threshold) => SharingParameters::new(party_count, threshold),
             None => SharingParameters::with_default_threshold(party_count),
         }
+        .and_then(|parameters| match self.is_dealt {
+            true => parameters.with_dealt_randomness(),
+            false => Ok(parameters),
+        })
         .map_err(|error| ClusterError::Usage(error.to_string()))?;
         validate_committee_size(self.committee_size, parameters).map_err(ClusterError::Usage)?;
         let resolved = Self {
             party_count: Some(party_count),
             threshold: Some(parameters.threshold),
+            is_dealt: parameters.is_dealt,
             committee_size: self.committee_size.or(Some(party_count)),
             seed: self.seed.or(Some(0)),
             ..*self

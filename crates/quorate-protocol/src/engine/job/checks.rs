@@ -78,6 +78,7 @@ impl Job {
             digest: snapshot.get_digest(plan),
             field,
         };
+        let masks = snapshot.masks.clone();
         run.checks.own_stages.insert(
             claim.layer,
             OwnStage {
@@ -89,8 +90,15 @@ impl Job {
         );
         if claim.layer > run.checks.get_certified_layer() {
             self.spawn_task(context, move || {
-                let vote =
-                    CheckVote::new(&identity, plan, attempt, claim, evaluator.finish_check());
+                let state_share = masks.compute_state_share(field, claim.digest);
+                let vote = CheckVote::new(
+                    &identity,
+                    plan,
+                    attempt,
+                    claim,
+                    evaluator.finish_check(),
+                    state_share,
+                );
                 JobOutput::Vote { claim, vote }
             });
         }
@@ -185,9 +193,10 @@ impl Job {
                     layer: stage.claim.layer,
                 });
             }
+            let randomness = self.assignment.randomness.clone();
             self.spawn_task(context, move || JobOutput::Snapshot {
                 source: SnapshotSource::OwnExecution,
-                snapshot: Some(CertifiedSnapshot::new(stage.snapshot, certificate)),
+                snapshot: CertifiedSnapshot::new(stage.snapshot, certificate, &randomness),
             });
         }
         Ok(())

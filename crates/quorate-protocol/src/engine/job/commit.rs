@@ -8,6 +8,7 @@ use quorate_math::Field;
 use serde::{Deserialize, Serialize};
 
 use super::Job;
+use super::dealt::Slots;
 use super::execution::Execution;
 use crate::action::Action;
 use crate::context::Context;
@@ -15,10 +16,10 @@ use crate::engine::EngineEvent;
 use crate::engine::catch_up::CatchUpItem;
 use crate::engine::error::AttemptError;
 use crate::engine::message::Body;
-use crate::engine::progress::Mark;
+use crate::engine::progress::{Mark, Progress};
 use crate::engine::round::compute_result_shares;
 use crate::engine::shared::Shared;
-use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
+use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::{JobOutput, SnapshotSource};
 use crate::ids::{Digest, PartyId, PartySet, encode_value};
 use crate::storage::{BlobName, RecordKey, WriteError, WriteId};
@@ -60,12 +61,48 @@ pub struct Commit {
     waiting_peers: PartySet,
     /// The view and the token of each requested release.
     waiting_releases: Vec<(usize, u64)>,
+    /// Present with dealt randomness. Then `stored` is the snapshot that was last in use, and a
+    /// greater mark does not stand in for a smaller one.
+    pub(super) slots: Option<Slots>,
 }
 
 impl Commit {
+    pub fn new(is_dealt: bool) -> Self {
+        Self {
+            slots: is_dealt.then(Slots::default),
+            ..Self::default()
+        }
+    }
+
+    pub fn get_cache(&self) -> Option<&Arc<CertifiedSnapshot>> {
+        self.cache.as_ref()
+    }
+
+    /// Returns the snapshot in memory, and keeps it there for a while.
+    pub fn use_cache(&mut self, now: Timestamp) -> Option<Arc<CertifiedSnapshot>> {
+        self.last_used_at = now;
+        self.cache.clone()
+    }
+
+    pub fn get_retained(&self) -> Option<Mark> {
+        self.slots.as_ref()?.get_other_mark(self.stored)
+    }
+
+    /// Returns whether the snapshot at `mark` needs no write.
+    pub fn is_on_disk(&self, mark: Mark) -> bool {
+        self.slots
+            .as_ref()
+            .map_or(self.stored >= Some(mark), |slots| slots.contains(mark))
+    }
+
+    pub fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
+        (self.slots.as_mut()).map_or_else(Vec::new, |slots| std::mem::take(&mut slots.loaded))
+    }
+
     pub fn get_certified(&self) -> Option<Mark> {
         let cached = self.cache.as_ref().map(|certified| certified.snapshot.mark);
-        cached.or(self.stored.filter(|mark| mark.is_result))
+        let is_final = self.slots.is_none() || self.is_result_committed();
+        cached.or(self.stored.filter(|mark| mark.is_result && is_final))
     }
 
     pub fn get_stored(&self) -> Option<Mark> {
@@ -90,7 +127,11 @@ impl Commit {
 
     /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.
     pub fn is_result_committed(&self) -> bool {
-        self.stored.is_some_and(|mark| mark.is_result) && self.committed >= self.stored
+        let is_committed = match self.slots {
+            Some(_) => self.committed == self.stored,
+            None => self.committed >= self.stored,
+        };
+        self.stored.is_some_and(|mark| mark.is_result) && is_committed
     }
 
     /// Returns whether the result is committed and no longer in use.
@@ -118,10 +159,16 @@ impl Job {
 
     /// Reads the snapshot on this party's disk.
     pub fn read_snapshot(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.commit.is_reading, true) {
+        if std::mem::replace(&mut self.commit.is_reading, true) {
+            return;
+        }
+        let plan = self.assignment.plan;
+        let names = (self.commit.slots.as_mut())
+            .map_or(vec![plan], |slots| slots.start_read(plan).to_vec());
+        for name in names {
             context
                 .outbox
-                .push_action(Action::ReadBlob(BlobName::Checkpoint(self.assignment.plan)));
+                .push_action(Action::ReadBlob(BlobName::Checkpoint(name)));
         }
     }
 
@@ -148,7 +195,12 @@ impl Job {
             return;
         };
         match outcome {
-            Ok(()) => self.set_stored(context, shared, mark),
+            Ok(()) => {
+                if let Some(slots) = &mut self.commit.slots {
+                    slots.finish_write(mark);
+                }
+                self.set_stored(context, shared, mark);
+            }
             Err(error) => {
                 tracing::warn!(plan = ?self.assignment.plan, %error, "checkpoint not written");
                 self.commit.next_write_at = context.now + WRITE_RETRY_DELAY;
@@ -165,10 +217,32 @@ impl Job {
         encoded: Bytes,
     ) {
         let (plan, roster) = (self.assignment.plan, shared.roster.clone());
-        self.spawn_task(context, move || JobOutput::Snapshot {
-            source,
-            snapshot: CertifiedSnapshot::decode_verified(encoded, plan, &roster),
+        let randomness = self.assignment.randomness.clone();
+        self.spawn_task(context, move || {
+            let snapshot = match CertifiedSnapshot::decode_verified(encoded, plan, &roster) {
+                Some(snapshot) if matches!(source, SnapshotSource::Disk(_)) => {
+                    snapshot.with_stored_masks(&randomness)
+                }
+                snapshot => snapshot,
+            };
+            JobOutput::Snapshot { source, snapshot }
         });
+    }
+
+    /// Applies the `marks` that were found in the slots.
+    pub(super) fn finish_slot_read(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        marks: [Option<Mark>; 2],
+    ) {
+        self.commit.is_reading = false;
+        if self.commit.stored.is_none() || !marks.contains(&self.commit.stored) {
+            if self.commit.cache.is_none() && self.run.is_none() {
+                self.forget_stored_result(context, shared);
+            }
+            self.commit.stored = marks.into_iter().flatten().max();
+        }
     }
 
     pub(super) fn handle_snapshot(
@@ -187,7 +261,7 @@ impl Job {
                     .catch_up
                     .finish_request(context.now, (plan, CatchUpItem::Snapshot), sender);
             }
-            SnapshotSource::Disk => {
+            SnapshotSource::Disk(_) => {
                 self.commit.is_reading = false;
                 if self.commit.cache.is_none() && self.commit.stored != mark {
                     self.forget_stored_result(context, shared);
@@ -202,7 +276,7 @@ impl Job {
         let is_reload = self.commit.cache.is_none() && self.commit.stored == Some(mark);
         if is_current && (Some(mark) > self.commit.get_certified() || is_reload) {
             self.adopt_snapshot(context, shared, source, certified);
-            if source == SnapshotSource::Disk
+            if matches!(source, SnapshotSource::Disk(_))
                 && self.commit.write.is_none()
                 && self.commit.stored < Some(mark)
             {
@@ -249,13 +323,21 @@ impl Job {
             return;
         };
         let mark = certified.snapshot.mark;
-        let is_stored = commit.stored >= Some(mark);
-        if !is_stored && commit.write.is_none() && context.now >= commit.next_write_at {
-            let id = context.outbox.write_blob(
-                BlobName::Checkpoint(self.assignment.plan),
-                certified.encoded.clone(),
-            );
+        let (plan, is_stored) = (self.assignment.plan, commit.is_on_disk(mark));
+        let is_disk_free = commit.write.is_none() && !(commit.is_reading && commit.slots.is_some());
+        if !is_stored
+            && is_disk_free
+            && context.now >= commit.next_write_at
+            && let Some(data) = certified.disk_form.clone()
+        {
+            let name = commit
+                .slots
+                .as_mut()
+                .map_or(plan, |slots| slots.start_write(plan, commit.committed));
+            let id = context.outbox.write_blob(BlobName::Checkpoint(name), data);
             commit.write = Some((id, mark, context.now));
+        } else if is_stored && is_disk_free && commit.slots.is_some() {
+            self.use_stored_slot(context, shared, mark);
         }
         for receiver in std::mem::take(&mut self.commit.waiting_peers).iter() {
             self.send_catch_up(
@@ -299,9 +381,50 @@ impl Job {
             .iterate_peers(context.peers)
             .filter(|(_, progress)| progress.is_result_committed);
         let reported_mark = reported.filter_map(|(_, progress)| progress.stored).max();
-        self.commit.committed = self.commit.committed.max(quorum_mark).max(reported_mark);
+        self.commit.committed = match self.commit.slots {
+            Some(_) => self.find_committed_slot(context, shared, quorum_mark),
+            None => self.commit.committed.max(quorum_mark).max(reported_mark),
+        };
         if !was_committed {
             self.write_summary(context);
+        }
+    }
+
+    /// Returns the committed snapshot with dealt randomness, which 2t+1 parties must have as such.
+    fn find_committed_slot(
+        &self,
+        context: &Context,
+        shared: &Shared,
+        quorum_mark: Option<Mark>,
+    ) -> Option<Mark> {
+        let is_committed = |&mark: &Mark| {
+            let is_reported =
+                |peer: &Progress| peer.is_result_committed && peer.stored == Some(mark);
+            let holders = self.find_peers(context.peers, |peer| {
+                [peer.stored, peer.retained].contains(&Some(mark))
+            });
+            self.commit.committed == Some(mark)
+                || holders.len() + usize::from(self.commit.is_on_disk(mark))
+                    >= shared.parameters.get_quorum_size()
+                || !self.find_peers(holders, is_reported).is_empty()
+        };
+        let own_mark = self.commit.stored.filter(is_committed);
+        let greatest_mark = own_mark
+            .max(quorum_mark.filter(is_committed))
+            .max(self.commit.committed);
+        own_mark.filter(|mark| mark.is_result).or(greatest_mark)
+    }
+
+    /// Makes the slot with `mark` the one in use, and frees the other if `mark` is committed.
+    fn use_stored_slot(&mut self, context: &mut Context, shared: &mut Shared, mark: Mark) {
+        if self.commit.stored != Some(mark) || (mark.is_result && self.commit.finished_at.is_none())
+        {
+            self.set_stored(context, shared, mark);
+        }
+        if self.commit.is_result_committed()
+            && let Some(slots) = &mut self.commit.slots
+        {
+            slots.delete_other(context, self.assignment.plan, mark);
         }
     }
 
@@ -317,7 +440,7 @@ impl Job {
         }
     }
 
-    fn adopt_snapshot(
+    pub(super) fn adopt_snapshot(
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
@@ -344,7 +467,8 @@ impl Job {
                 |item| matches!(item, CatchUpItem::Value(layer) if layer < mark.layer),
             );
             if run.execution.get_base_layer() < mark.layer {
-                run.execution = Execution::new(shared, certified.snapshot.clone());
+                run.execution =
+                    Execution::new(shared, certified.snapshot.move_to_attempt(self.attempt));
                 run.recovery.expect_gap(context.now);
                 if matches!(source, SnapshotSource::Peer(_)) {
                     tracing::info!(?plan, layer = mark.layer, "took over from a checkpoint");
@@ -396,7 +520,7 @@ impl Job {
             context
                 .outbox
                 .write_records(vec![(get_summary_key(self.assignment.plan), None)]);
-            self.start_run(shared, Arc::new(Snapshot::with_no_layers(self.attempt)));
+            self.start_empty_run(shared);
         }
     }
 }

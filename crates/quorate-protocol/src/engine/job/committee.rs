@@ -135,9 +135,12 @@ impl Job {
         healthy_parties: PartySet,
         is_first: bool,
     ) {
-        let has_peer_result = !self
-            .find_peers(context.responsive_peers, |peer| peer.get_result().is_some())
-            .is_empty();
+        let has_peer_result = match self.dealt {
+            Some(_) => self.get_handoff_target().is_some_and(|mark| mark.is_result),
+            None => !(self
+                .find_peers(context.responsive_peers, |peer| peer.get_result().is_some()))
+            .is_empty(),
+        };
         if self.run.is_none() || has_peer_result || context.now < self.committee.listen_until {
             return;
         }

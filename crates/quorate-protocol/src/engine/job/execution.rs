@@ -15,7 +15,7 @@ use crate::engine::round::{RoundTask, build_stage};
 use crate::engine::shared::Shared;
 use crate::engine::snapshot::Snapshot;
 use crate::engine::task::{Evaluated, JobOutput};
-use crate::evaluation::{InputShares, StageEvaluator};
+use crate::evaluation::{InputShares, JobRandomness, StageEvaluator};
 
 /// The evaluation of the stage that follows `base`.
 pub struct Execution {
@@ -25,6 +25,8 @@ pub struct Execution {
     stage: Option<Arc<Stage>>,
     memory_bytes: usize,
     stage_size_bytes: usize,
+    /// With dealt randomness, that of the stage once it has arrived.
+    pub randomness: Option<Arc<JobRandomness>>,
     phase: Phase,
 }
 
@@ -53,8 +55,22 @@ impl Execution {
             stage: None,
             memory_bytes: 0,
             stage_size_bytes: 0,
+            randomness: None,
             phase: Phase::Idle,
         }
+    }
+
+    pub fn get_base(&self) -> &Arc<Snapshot> {
+        &self.base
+    }
+
+    pub fn get_stage(&self) -> Option<&Stage> {
+        self.stage.as_deref()
+    }
+
+    /// Returns whether the stage is admitted and waits for its inputs or its randomness.
+    pub fn is_loading(&self) -> bool {
+        matches!(self.phase, Phase::Loading(_))
     }
 
     pub fn get_base_layer(&self) -> u32 {
@@ -93,9 +109,9 @@ impl Job {
     pub fn get_memory_demand_bytes(&self, context: &Context) -> Option<usize> {
         let execution = &self.run.as_ref()?.execution;
         let is_ready = self.committee.is_member() && !self.commit.is_reading();
-        let is_superseded =
-            !execution.is_evaluating() && !self.find_snapshot_sources(context).is_empty();
-        (is_ready && !is_superseded && execution.memory_bytes > 0).then_some(execution.memory_bytes)
+        let is_superseded = !execution.is_evaluating() && self.is_acquiring_snapshot(context);
+        (is_ready && !is_superseded && execution.memory_bytes > 0)
+            .then(|| execution.memory_bytes + self.get_reserved_bytes())
     }
 
     /// Returns whether a preemption would discard work.
@@ -133,8 +149,8 @@ impl Job {
         context: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), AttemptError> {
-        let priority = self.get_rank();
-        let Some(run) = &mut self.run else {
+        let (priority, lacks_base) = (self.get_rank(), self.lacks_base());
+        let Some(run) = self.run.as_mut().filter(|_| !lacks_base) else {
             return Ok(());
         };
         let execution = &mut run.execution;
@@ -169,13 +185,16 @@ impl Job {
                 Phase::Loading(inputs.into_iter().map(|input| (input, None)).collect());
         }
         match std::mem::replace(&mut execution.phase, Phase::Computing) {
-            Phase::Loading(inputs) if inputs.values().all(Option::is_some) => {
+            Phase::Loading(inputs)
+                if inputs.values().all(Option::is_some)
+                    && let Some(randomness) =
+                        run.randomness.clone().or(execution.randomness.clone()) =>
+            {
                 let inputs = inputs
                     .into_iter()
                     .filter_map(|(input, shares)| Some((input, shares?)))
                     .collect();
-                let (randomness, checkpoint) =
-                    (run.randomness.clone(), execution.base.checkpoint.clone());
+                let checkpoint = execution.base.checkpoint.clone();
                 let task_stage = stage.clone();
                 self.spawn_round(context, shared, stage, None, move || {
                     let evaluator = StageEvaluator::new(task_stage, randomness, checkpoint, inputs);

@@ -83,7 +83,8 @@ impl Job {
             .iter()
             .flat_map(|run| run.layers.openings.values())
             .map(Opening::get_size_bytes)
-            .sum()
+            .sum::<usize>()
+            + self.get_stock_sizes_bytes().1
     }
 
     /// Returns whether the job waits for `layer` now, so that its pieces are worth memory.

@@ -3,6 +3,7 @@
 mod checks;
 mod commit;
 mod committee;
+mod dealt;
 mod execution;
 mod layers;
 mod recovery;
@@ -15,6 +16,8 @@ use self::checks::Checks;
 use self::commit::Commit;
 pub use self::commit::{Summary, get_summary_key};
 use self::committee::Committee;
+use self::dealt::{Dealt, EPOCHS_PER_RETRY};
+pub use self::dealt::{DealtBody, DealtOutput, MaskChunk, list_snapshot_names};
 use self::execution::Execution;
 use self::layers::Layers;
 use self::recovery::Recovery;
@@ -24,7 +27,7 @@ use super::progress::Progress;
 use super::shared::Shared;
 use super::snapshot::Snapshot;
 use super::task::{JobOutput, SnapshotSource, TaskOutput};
-use super::{Assignment, EngineEvent, RunState, RunStatus};
+use super::{Assignment, EngineEvent, RandomnessSource, RunState, RunStatus};
 use crate::action::{self, Delivery};
 use crate::context::Context;
 use crate::evaluation::JobRandomness;
@@ -52,10 +55,12 @@ pub struct Job {
     committee: Committee,
     /// The last progress of each peer.
     peers: Vec<Option<Progress>>,
+    dealt: Option<Box<Dealt>>,
 }
 
 struct Run {
-    randomness: Arc<JobRandomness>,
+    /// With PRSS, the randomness of all stages.
+    randomness: Option<Arc<JobRandomness>>,
     execution: Execution,
     layers: Layers,
     checks: Checks,
@@ -65,19 +70,30 @@ struct Run {
 impl Job {
     /// Creates a job that starts from its inputs.
     pub fn new(context: &Context, shared: &mut Shared, assignment: Assignment) -> Self {
+        let dealt = match &assignment.randomness {
+            RandomnessSource::Prss(_) => None,
+            RandomnessSource::Dealt(keys) => Some(Box::new(Dealt::new(keys.clone()))),
+        };
+        // A job that yields keeps its dealt shares in memory, so such jobs run in strict order.
+        let layer_rank_ms = if dealt.is_some() {
+            0
+        } else {
+            shared.config.layer_rank_ms
+        };
         let mut job = Self {
             is_admitted: false,
             announced: None,
-            layer_rank_us: u64::from(shared.config.layer_rank_ms) * 1000,
+            layer_rank_us: u64::from(layer_rank_ms) * 1000,
             attempt: 0,
             run: None,
             failure: None,
-            commit: Commit::default(),
+            commit: Commit::new(dealt.is_some()),
             committee: Committee::new(context, shared, &assignment),
             peers: vec![None; shared.parameters.party_count],
+            dealt,
             assignment,
         };
-        job.start_run(shared, Arc::new(Snapshot::with_no_layers(0)));
+        job.start_empty_run(shared);
         job
     }
 
@@ -117,6 +133,8 @@ impl Job {
             is_result_committed: self.commit.is_result_committed(),
             is_member: self.committee.is_member(),
             handoff_count: self.committee.get_own_handoff_count(),
+            retained: self.commit.get_retained(),
+            readiness: self.get_readiness(),
         }
     }
 
@@ -135,7 +153,9 @@ impl Job {
         };
         RunStatus {
             state,
-            layer: self.get_front_layer(context.peers),
+            layer: self
+                .get_front_layer(context.peers)
+                .max(self.find_held_layer()),
             committed_layer: self.commit.get_committed_layer(),
             committee: self.committee.get_serving_members(),
             handoff_counts: self.committee.get_handoff_counts(),
@@ -146,7 +166,7 @@ impl Job {
     /// Returns whether the job needs neither ticks nor periodic announcements.
     pub fn is_idle(&self, context: &Context) -> bool {
         let has_failed = self.failure.is_some() && !self.commit.has_pending_write();
-        (has_failed || self.commit.is_settled()) && self.find_snapshot_sources(context).is_empty()
+        (has_failed || self.commit.is_settled()) && !self.is_acquiring_snapshot(context)
     }
 
     /// Applies the progress of `sender`. Returns whether the sender needs this party's progress,
@@ -164,7 +184,8 @@ impl Job {
         self.follow_attempt(context, shared, progress.attempt);
         self.cancel_delivered_pieces(context, sender, previous, progress);
         self.update_committed_layer(context, shared);
-        let is_unsettled = !progress.is_result_committed && progress.attempt < MAX_ATTEMPT_COUNT;
+        let is_unsettled = !progress.is_result_committed
+            && self.count_retries(progress.attempt) < MAX_ATTEMPT_COUNT;
         self.is_idle(context) && (is_unsettled || progress.certified < self.commit.get_certified())
     }
 
@@ -189,6 +210,15 @@ impl Job {
                 );
             }
             Body::RequestSnapshot => return self.serve_snapshot(sender),
+            Body::Dealt(body) => {
+                return self.handle_dealt_message(
+                    context,
+                    shared,
+                    (sender, attempt),
+                    body,
+                    payload,
+                );
+            }
             _ if attempt != self.attempt => return,
             Body::Piece(header, kind) => {
                 self.add_piece(context, shared, sender, header, kind, payload)
@@ -219,6 +249,12 @@ impl Job {
         output: JobOutput,
     ) {
         let outcome = match output {
+            JobOutput::Dealt(output) => {
+                return self.handle_dealt_output(context, shared, attempt, output);
+            }
+            JobOutput::Snapshot { source, snapshot } if self.dealt.is_some() => {
+                return self.handle_dealt_snapshot(context, shared, (source, attempt), snapshot);
+            }
             JobOutput::Snapshot { source, snapshot } => {
                 return self.handle_snapshot(context, shared, source, snapshot);
             }
@@ -246,6 +282,7 @@ impl Job {
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) {
         let outcome = self
             .advance_checks(context, shared)
+            .and_then(|()| self.advance_dealt(context, shared))
             .and_then(|()| self.advance_execution(context, shared));
         self.handle_outcome(context, shared, outcome);
         self.advance_commit(context, shared);
@@ -261,6 +298,7 @@ impl Job {
     ) {
         self.update_committee(context, shared, healthy_parties, is_first);
         self.detect_slow_disk(context, shared);
+        self.run_dealt_timers(context, shared, is_first);
         self.request_missing_data(context, shared);
         self.advance(context, shared);
     }
@@ -273,20 +311,33 @@ impl Job {
     /// Releases the job's share of the queues and budgets.
     pub fn stop_run(&mut self, context: &mut Context, shared: &mut Shared) {
         self.run = None;
+        if let Some(dealt) = &mut self.dealt {
+            dealt.stop_attempt();
+        }
         self.cancel_pieces(context, context.peers, 0..u64::MAX);
         shared
             .catch_up
             .cancel_requests(self.assignment.plan, |_| true);
     }
 
+    /// Starts the current attempt from the inputs, or without a base if it is a later epoch.
+    fn start_empty_run(&mut self, shared: &mut Shared) {
+        self.start_run(shared, Arc::new(Snapshot::with_no_layers(self.attempt)));
+    }
+
     fn start_run(&mut self, shared: &mut Shared, base: Arc<Snapshot>) {
         self.attempt = base.mark.attempt;
+        if let Some(dealt) = &mut self.dealt {
+            dealt.start_attempt(self.attempt, base.mark.layer);
+        }
+        let randomness = match &self.assignment.randomness {
+            RandomnessSource::Prss(keys) => {
+                Some(JobRandomness::new(keys, self.assignment.plan, self.attempt))
+            }
+            RandomnessSource::Dealt(_) => None,
+        };
         self.run = Some(Box::new(Run {
-            randomness: Arc::new(JobRandomness::new(
-                &self.assignment.keys,
-                self.assignment.plan,
-                self.attempt,
-            )),
+            randomness: randomness.map(Arc::new),
             layers: Layers::new(base.mark.layer),
             execution: Execution::new(shared, base),
             checks: Checks::default(),
@@ -307,8 +358,22 @@ impl Job {
         outcome: Result<(), AttemptError>,
     ) {
         if let Err(cause) = outcome {
-            self.start_attempt(context, shared, self.attempt + 1, cause);
+            let attempt = (self.count_retries(self.attempt) + 1) * self.get_attempts_per_retry();
+            self.start_attempt(context, shared, attempt, cause);
         }
+    }
+
+    fn get_attempts_per_retry(&self) -> u32 {
+        if self.dealt.is_some() {
+            EPOCHS_PER_RETRY
+        } else {
+            1
+        }
+    }
+
+    /// Returns how often corrupted data was found before `attempt`.
+    fn count_retries(&self, attempt: u32) -> u32 {
+        attempt / self.get_attempts_per_retry()
     }
 
     fn start_attempt(
@@ -322,14 +387,19 @@ impl Job {
             return;
         }
         let plan = self.assignment.plan;
-        tracing::warn!(?plan, attempt = self.attempt, %cause, "attempt stopped");
-        shared.statistics.stopped_attempt_count += 1;
+        if self.count_retries(attempt) == self.count_retries(self.attempt) {
+            tracing::info!(?plan, attempt, "epoch started");
+            shared.statistics.epoch_change_count += 1;
+        } else {
+            tracing::warn!(?plan, attempt = self.attempt, %cause, "attempt stopped");
+            shared.statistics.stopped_attempt_count += 1;
+            self.commit.discard_checkpoint();
+        }
         self.stop_run(context, shared);
-        self.commit.discard_checkpoint();
-        if attempt < MAX_ATTEMPT_COUNT {
+        if self.count_retries(attempt) < MAX_ATTEMPT_COUNT {
             self.start_run(shared, Arc::new(Snapshot::with_no_layers(attempt)));
         } else {
-            self.attempt = MAX_ATTEMPT_COUNT;
+            self.attempt = MAX_ATTEMPT_COUNT * self.get_attempts_per_retry();
             self.failure = Some(cause);
             shared.events.push_back(EngineEvent::Ended { plan });
         }

@@ -6,7 +6,7 @@ use super::Job;
 use crate::context::Context;
 use crate::engine::catch_up::CatchUpItem;
 use crate::engine::message::Body;
-use crate::engine::progress::Progress;
+use crate::engine::progress::{Mark, Progress};
 use crate::engine::shared::Shared;
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -71,6 +71,7 @@ impl Wait {
 impl Job {
     /// Repeats what `peer` may have lost, and prepares for what this party may have lost.
     pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
+        self.request_lost_corrections(context, peer);
         let Some(run) = &mut self.run else { return };
         run.recovery.expect_gap(context.now);
         if let Some(layer) = run.checks.get_pending_layer() {
@@ -83,8 +84,16 @@ impl Job {
         );
     }
 
+    /// Returns whether the party continues from a snapshot that it does not hold yet.
+    pub(super) fn is_acquiring_snapshot(&self, context: &Context) -> bool {
+        self.get_handoff_target().is_some() || !self.find_snapshot_sources(context).is_empty()
+    }
+
     /// Returns the peers whose snapshot is the fastest way forward.
-    pub(super) fn find_snapshot_sources(&self, context: &Context) -> PartySet {
+    fn find_snapshot_sources(&self, context: &Context) -> PartySet {
+        if self.dealt.is_some() {
+            return self.find_target_sources(context);
+        }
         let marks = self
             .iterate_peers(context.responsive_peers)
             .filter_map(|(_, peer)| peer.certified);
@@ -94,7 +103,15 @@ impl Job {
         else {
             return PartySet::default();
         };
-        let is_needed = match &self.run {
+        let is_needed = self.is_snapshot_needed(mark);
+        self.find_peers(context.responsive_peers, |peer| {
+            is_needed && peer.certified == Some(mark)
+        })
+    }
+
+    /// Returns whether taking the snapshot at `mark` is faster than computing it.
+    pub(super) fn is_snapshot_needed(&self, mark: Mark) -> bool {
+        match &self.run {
             Some(run) if mark.attempt == self.attempt => {
                 let base_layer = run.execution.get_base_layer();
                 let can_replay =
@@ -108,10 +125,7 @@ impl Job {
                 is_behind && (mark.is_result || self.committee.is_member())
             }
             _ => mark.is_result,
-        };
-        self.find_peers(context.responsive_peers, |peer| {
-            is_needed && peer.certified == Some(mark)
-        })
+        }
     }
 
     pub(super) fn request_missing_data(&mut self, context: &mut Context, shared: &mut Shared) {
@@ -119,7 +133,8 @@ impl Job {
             return;
         }
         let sources = self.find_snapshot_sources(context);
-        let mut first_layer = 0;
+        let mut first_layer = (self.get_handoff_target())
+            .map_or(0, |mark| if mark.is_result { u32::MAX } else { mark.layer });
         if sources.is_empty() {
             shared
                 .catch_up
@@ -141,7 +156,7 @@ impl Job {
                 .max()
                 .unwrap_or(0);
         }
-        if self.committee.is_member() {
+        if self.committee.is_member() && !self.lacks_base() {
             self.request_values(context, shared, first_layer);
             self.request_certificate(context, shared);
         }

@@ -1,0 +1,184 @@
+//! Seed-compressed Shamir sharings from one dealer, and extraction from those of 2t+1 dealers.
+//!
+//! The dealer has one keystream in common with each party. The parties that follow the dealer in
+//! cyclic order are *seeded*: their keystream is their share, which fixes the polynomial. Every
+//! other party gets a *correction*, its share XOR its keystream, so a correction is a ciphertext.
+
+use zeroize::Zeroizing;
+
+use crate::keystream::Keystream;
+use crate::shamir::{compute_interpolation_matrix, interpolate_points};
+use crate::{Field, SharingParameters};
+
+/// With 100 vectors of this size, the operands of one kernel call stay in the L2 cache.
+const TILE_BYTES: usize = 4096;
+
+/// The polynomials of a dealing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SharingKind {
+    /// Degree t, with a uniform secret.
+    Random,
+    /// Degree t, with a secret that the dealer chooses.
+    Chosen,
+    /// Degree 2t, with the secret zero.
+    Zero,
+}
+
+/// One dealer's sharings of one kind.
+#[derive(Clone, Copy, Debug)]
+pub struct Dealing {
+    /// The field of the shares.
+    pub field: Field,
+    /// n and t.
+    pub parameters: SharingParameters,
+    /// The polynomials.
+    pub kind: SharingKind,
+    /// The index of the dealer.
+    pub dealer: usize,
+    /// The stream of each keystream that the dealing uses. It must serve nothing else.
+    pub stream: u64,
+}
+
+impl Dealing {
+    /// Returns whether `party` needs a correction. The dealer does.
+    pub fn has_correction(&self, party: usize) -> bool {
+        let party_count = self.parameters.party_count;
+        (party + party_count - self.dealer - 1) % party_count >= self.get_seeded_count()
+    }
+
+    /// Overwrites each output with the correction of its party, for which
+    /// [`Self::has_correction`] must hold. The outputs have one size.
+    ///
+    /// `keystreams` has one entry per party. For [`SharingKind::Chosen`], `write_secrets`
+    /// overwrites its second argument with the secrets from the byte offset in its first.
+    pub fn write_corrections(
+        &self,
+        keystreams: &[Keystream],
+        mut write_secrets: impl FnMut(usize, &mut [u8]),
+        outputs: &mut [(usize, &mut [u8])],
+    ) {
+        let field = self.field;
+        let seeded_parties: Vec<_> = (1..=self.get_seeded_count())
+            .map(|distance| (self.dealer + distance) % self.parameters.party_count)
+            .collect();
+        let mut points: Vec<_> = seeded_parties
+            .iter()
+            .map(|&party| field.get_evaluation_point(party))
+            .collect();
+        points.extend((self.kind != SharingKind::Random).then_some(0));
+        let targets = outputs
+            .iter()
+            .map(|&(party, _)| field.get_evaluation_point(party));
+        let matrix = interpolate_points(field, &points, targets);
+
+        let size_bytes = outputs.first().map_or(0, |(_, output)| output.len());
+        let tile_bytes = TILE_BYTES.min(size_bytes).max(1);
+        let mut buffer = Zeroizing::new(vec![0; points.len() * tile_bytes]);
+        for start in (0..size_bytes).step_by(tile_bytes) {
+            let range = start..size_bytes.min(start + tile_bytes);
+            let mut inputs = Vec::with_capacity(points.len());
+            for (index, tile) in buffer.chunks_exact_mut(tile_bytes).enumerate() {
+                let tile = &mut tile[..range.len()];
+                match seeded_parties.get(index) {
+                    Some(&party) => keystreams[party].write_share(self.stream, start, None, tile),
+                    None if self.kind == SharingKind::Chosen => write_secrets(start, tile),
+                    None => {}
+                }
+                inputs.push(&*tile);
+            }
+            let mut tiles: Vec<_> = outputs
+                .iter_mut()
+                .map(|(_, output)| &mut output[range.clone()])
+                .collect();
+            field.write_combinations(&mut tiles, &matrix, &inputs);
+            for (party, output) in outputs.iter_mut() {
+                keystreams[*party].add_bytes(self.stream, start, &mut output[range.clone()]);
+            }
+        }
+    }
+
+    fn get_seeded_count(&self) -> usize {
+        let threshold = self.parameters.threshold;
+        match self.kind {
+            SharingKind::Random => threshold + 1,
+            SharingKind::Chosen => threshold,
+            SharingKind::Zero => 2 * threshold,
+        }
+    }
+}
+
+/// Overwrites `output` with one party's shares of t+1 vectors that any t dealers know nothing about.
+///
+/// `dealings` has the keystream and the correction from each of 2t+1 dealers. Each has a (t+1)th
+/// of the size of `output`, which must be a multiple of 8 bytes. The map is the systematic
+/// generator matrix of a Reed-Solomon code, any t+1 columns of which are invertible.
+///
+/// With `is_bits`, each 8 sharings of bits count as one element of GF(2^8). Every output is then
+/// a plain sum of dealt sharings, so it is a sharing of a bit.
+pub fn extract_sharings(
+    field: Field,
+    is_bits: bool,
+    stream: u64,
+    dealings: &[(&Keystream, Option<&[u8]>)],
+    output: &mut [u8],
+) {
+    let output_count = dealings.len().div_ceil(2);
+    let size_bytes = output.len() / output_count;
+    assert_eq!(output.len() % (8 * output_count), 0, "output size");
+    if size_bytes == 0 {
+        return;
+    }
+    let (systematic, parity) = dealings.split_at(output_count);
+    let matrix = &build_parity_matrix(field, output_count, parity.len());
+    let tile_bytes = TILE_BYTES.min(size_bytes);
+    let mut buffer = Zeroizing::new(vec![0; parity.len() * tile_bytes]);
+    for start in (0..size_bytes).step_by(tile_bytes) {
+        let range = start..size_bytes.min(start + tile_bytes);
+        let write_tile = |&(keystream, correction): &(&Keystream, _), tile: &mut [u8]| {
+            keystream.write_share(stream, start, correction, tile);
+            if is_bits {
+                transpose_bit_blocks(tile);
+            }
+        };
+        let mut inputs = Vec::with_capacity(parity.len());
+        for (dealing, tile) in parity.iter().zip(buffer.chunks_exact_mut(tile_bytes)) {
+            write_tile(dealing, &mut tile[..range.len()]);
+            inputs.push(&tile[..range.len()]);
+        }
+        let mut tiles = Vec::with_capacity(output_count);
+        for (dealing, row) in systematic.iter().zip(output.chunks_exact_mut(size_bytes)) {
+            write_tile(dealing, &mut row[range.clone()]);
+            tiles.push(&mut row[range.clone()]);
+        }
+        field.add_combinations(&mut tiles, matrix, &inputs);
+        if is_bits {
+            tiles.into_iter().for_each(transpose_bit_blocks);
+        }
+    }
+}
+
+/// Returns the row-major parity part of the generator matrix.
+fn build_parity_matrix(field: Field, row_count: usize, column_count: usize) -> Vec<u64> {
+    let rows: Vec<_> = (0..row_count).collect();
+    let targets = (0..column_count).map(|column| field.get_evaluation_point(row_count + column));
+    let transposed = &compute_interpolation_matrix(field, &rows, targets);
+    rows.into_iter()
+        .flat_map(|row| (0..column_count).map(move |column| transposed[column * row_count + row]))
+        .collect()
+}
+
+/// Transposes each 8 bytes as an 8 x 8 bit matrix (Hacker's Delight, section 7-3).
+fn transpose_bit_blocks(bytes: &mut [u8]) {
+    for block in bytes.as_chunks_mut().0 {
+        let mut word = u64::from_le_bytes(*block);
+        for (shift, mask) in [
+            (7, 0x00aa_00aa_00aa_00aa),
+            (14, 0x0000_cccc_0000_cccc),
+            (28, 0x0000_0000_f0f0_f0f0),
+        ] {
+            let swapped = (word ^ word >> shift) & mask;
+            word ^= swapped ^ swapped << shift;
+        }
+        *block = word.to_le_bytes();
+    }
+}

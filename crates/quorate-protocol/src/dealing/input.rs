@@ -1,0 +1,257 @@
+//! A bank's input as explicit shares.
+//!
+//! The bank is the dealer of its input. The t parties after it derive their shares from the header
+//! alone. Every other party gets one correction per part, which only that party can decrypt.
+
+use bytes::Bytes;
+use quorate_circuit::machine::{Buffer, WireVector};
+use quorate_circuit::{InputKind, InputPart};
+use quorate_math::{Dealing, Field, Keystream, SharingKind, SharingParameters, unpack_bits};
+use rand::{CryptoRng, Rng};
+use serde::{Deserialize, Serialize};
+
+use super::PairwiseKeys;
+use crate::bundle::BundleError;
+use crate::content::ContentId;
+use crate::identity::Identity;
+use crate::ids::{Digest, PartyId, PartySet, encode_value};
+use crate::roster::Roster;
+use crate::signed::{Signable, Signed};
+
+/// An input as the bank's client uploads it.
+pub struct DealtBundle {
+    /// The encoded and signed [`DealtHeader`].
+    pub header: Bytes,
+    /// For each party, the correction of each part, or nothing if it needs none.
+    pub corrections: Vec<Vec<Bytes>>,
+}
+
+/// What all parties store of an input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DealtHeader {
+    /// The digest of the specification or series policy under which the input may be used.
+    binding: Digest,
+    nonce: [u8; 16],
+    layout: Vec<InputPart>,
+    /// The digests of [`DealtBundle::corrections`].
+    corrections: Vec<Vec<Digest>>,
+}
+
+impl Signable for DealtHeader {
+    const CONTEXT: &'static str = "quorate v1 dealt bundle header";
+}
+
+/// What one party knows about its share of one part.
+#[derive(Clone, Copy, Debug)]
+pub struct DealtPart {
+    bank: PartyId,
+    label: Digest,
+    stream: u64,
+    layout: InputPart,
+    /// The blob that the party needs besides the header.
+    pub correction: Option<Digest>,
+}
+
+impl DealtBundle {
+    /// Shares `values`, which has the packed cleartext of each part of `layout`.
+    pub fn create(
+        roster: &Roster,
+        identity: &Identity,
+        bank: PartyId,
+        binding: Digest,
+        layout: &[InputPart],
+        values: &[impl AsRef<[u8]>],
+        random: &mut impl CryptoRng,
+    ) -> Result<Self, BundleError> {
+        let sizes = values.iter().map(|part| part.as_ref().len());
+        if !sizes.eq(layout.iter().map(InputPart::get_size_bytes)) {
+            return Err(BundleError::WrongLayout);
+        }
+        let (parameters, nonce) = (roster.get_parameters(), random.random());
+        let keystreams = PairwiseKeys::new(roster, identity, bank)
+            .derive_keystreams(compute_label(bank, binding, nonce));
+        let mut corrections = vec![Vec::new(); parameters.party_count];
+        for (index, (part, values)) in layout.iter().zip(values).enumerate() {
+            let dealing = build_dealing(parameters, bank, part.kind, index as u64);
+            let mut buffers: Vec<_> = (0..parameters.party_count)
+                .filter(|&party| dealing.has_correction(party))
+                .map(|party| (party, vec![0; get_share_size_bytes(part)]))
+                .collect();
+            let mut outputs: Vec<_> = (buffers.iter_mut())
+                .map(|(party, buffer)| (*party, &mut buffer[..]))
+                .collect();
+            let write_secrets = |offset: usize, tile: &mut [u8]| match part.kind {
+                InputKind::Bits => {
+                    unpack_bits(tile, &values.as_ref()[offset / 8..][..tile.len() / 8])
+                }
+                InputKind::Integers => {
+                    tile.copy_from_slice(&values.as_ref()[offset..][..tile.len()])
+                }
+            };
+            dealing.write_corrections(&keystreams, write_secrets, &mut outputs);
+            for (party, buffer) in buffers {
+                corrections[party].push(Bytes::from(buffer));
+            }
+        }
+        let hash_parts =
+            |parts: &Vec<Bytes>| parts.iter().map(|part| Digest::from_bytes(part)).collect();
+        let header = DealtHeader {
+            binding,
+            nonce,
+            layout: layout.to_vec(),
+            corrections: corrections.iter().map(hash_parts).collect(),
+        };
+        Ok(Self {
+            header: encode_value(&Signed::new(identity, bank.into(), header)).into(),
+            corrections,
+        })
+    }
+
+    /// Returns the size of the corrections of one party for an input with `layout`.
+    pub fn get_upload_size_bytes(layout: &[InputPart]) -> usize {
+        layout.iter().map(get_share_size_bytes).sum()
+    }
+}
+
+impl DealtHeader {
+    /// Verifies that `bank` signed an input with this `binding` and `layout`, and that
+    /// `corrections` are those of `party`.
+    pub fn verify_upload(
+        encoded: &[u8],
+        roster: &Roster,
+        (bank, party): (PartyId, PartyId),
+        binding: Digest,
+        layout: &[InputPart],
+        corrections: &[ContentId],
+    ) -> Result<(), BundleError> {
+        let signed: Signed<Self> =
+            postcard::from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
+        if signed.signer != bank.into() {
+            return Err(BundleError::WrongSigner(bank));
+        }
+        let header = signed.verify(roster)?;
+        if header.binding != binding {
+            return Err(BundleError::WrongBinding);
+        }
+        let expected = header.list_parts(roster.get_parameters(), bank, party)?;
+        let expected = (expected.iter())
+            .filter_map(|part| Some((part.correction?, part.get_size_bytes() as u64)));
+        let actual = corrections
+            .iter()
+            .map(|blob| (blob.digest, blob.size_bytes));
+        (header.layout == layout && expected.eq(actual))
+            .then_some(())
+            .ok_or(BundleError::WrongLayout)
+    }
+
+    /// Returns the parts of `party` in a header that 2t+1 parties have verified.
+    pub fn decode_parts(
+        encoded: &[u8],
+        parameters: SharingParameters,
+        party: PartyId,
+    ) -> Result<Vec<DealtPart>, BundleError> {
+        let signed: Signed<Self> =
+            postcard::from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
+        (signed.value).list_parts(parameters, PartyId(signed.signer.0 as u8), party)
+    }
+
+    fn list_parts(
+        &self,
+        parameters: SharingParameters,
+        bank: PartyId,
+        party: PartyId,
+    ) -> Result<Vec<DealtPart>, BundleError> {
+        let dealing = build_dealing(parameters, bank, InputKind::Bits, 0);
+        let expected_counts = (PartySet::with_all(parameters.party_count).iter())
+            .map(|party| self.layout.len() * usize::from(dealing.has_correction(party.to_index())));
+        if !self.corrections.iter().map(Vec::len).eq(expected_counts) {
+            return Err(BundleError::WrongLayout);
+        }
+        let label = compute_label(bank, self.binding, self.nonce);
+        let parts = self
+            .layout
+            .iter()
+            .enumerate()
+            .map(|(index, &layout)| DealtPart {
+                bank,
+                label,
+                stream: index as u64,
+                layout,
+                correction: self.corrections[party.to_index()].get(index).copied(),
+            });
+        Ok(parts.collect())
+    }
+}
+
+impl DealtPart {
+    /// Returns the field of the share.
+    pub fn get_field(&self) -> Field {
+        get_field(self.layout.kind)
+    }
+
+    /// Returns the size of the share.
+    pub fn get_size_bytes(&self) -> usize {
+        get_share_size_bytes(&self.layout)
+    }
+
+    /// Returns this party's share. `correction` is the content of [`Self::correction`].
+    pub fn decrypt_share(&self, keys: &PairwiseKeys, correction: Option<&[u8]>) -> WireVector {
+        let (field, size_bytes) = (self.get_field(), self.get_size_bytes());
+        let mut share = Buffer::new(size_bytes);
+        self.derive_keystream(keys)
+            .write_share(self.stream, 0, correction, &mut share);
+        if correction.is_none() && field == Field::Prime {
+            // Reduces each element to its canonical form.
+            field.add_scalar(&mut share, 0);
+        }
+        WireVector {
+            field,
+            is_packed: false,
+            length: size_bytes / field.get_element_size_bytes(),
+            data: Bytes::from_owner(share),
+        }
+    }
+
+    /// Returns the correction that decrypts to `share`, if it is the one that the bank signed.
+    pub fn restore_correction(&self, keys: &PairwiseKeys, share: &[u8]) -> Option<Bytes> {
+        let mut correction = share.to_vec();
+        self.derive_keystream(keys)
+            .add_bytes(self.stream, 0, &mut correction);
+        (self.correction == Some(Digest::from_bytes(&correction))).then(|| correction.into())
+    }
+
+    fn derive_keystream(&self, keys: &PairwiseKeys) -> Keystream {
+        keys.derive_keystream(self.bank, self.label)
+    }
+}
+
+fn get_field(kind: InputKind) -> Field {
+    WireVector::from_input(kind, Bytes::new()).field
+}
+
+/// A bit takes one byte, the padding bits included.
+fn get_share_size_bytes(part: &InputPart) -> usize {
+    match part.kind {
+        InputKind::Bits => 8 * part.get_size_bytes(),
+        InputKind::Integers => part.get_size_bytes(),
+    }
+}
+
+fn build_dealing(
+    parameters: SharingParameters,
+    bank: PartyId,
+    kind: InputKind,
+    stream: u64,
+) -> Dealing {
+    Dealing {
+        field: get_field(kind),
+        parameters,
+        kind: SharingKind::Chosen,
+        dealer: bank.to_index(),
+        stream,
+    }
+}
+
+fn compute_label(bank: PartyId, binding: Digest, nonce: [u8; 16]) -> Digest {
+    Digest::from_value("quorate v1 dealt input", &(bank, binding, nonce))
+}

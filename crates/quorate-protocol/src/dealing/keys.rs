@@ -1,0 +1,47 @@
+//! The secret that each two banks have in common, from their long-term sealing keys.
+
+use quorate_math::{Keystream, SharingParameters};
+use zeroize::Zeroizing;
+
+use crate::identity::Identity;
+use crate::ids::{Digest, PartyId};
+use crate::roster::Roster;
+
+/// One bank's secret with each party, itself included.
+pub struct PairwiseKeys {
+    /// The bank that holds the keys.
+    pub party: PartyId,
+    /// n and t.
+    pub parameters: SharingParameters,
+    secrets: Vec<Zeroizing<[u8; 32]>>,
+}
+
+impl PairwiseKeys {
+    /// Derives the keys of `party`, which has `identity`.
+    pub fn new(roster: &Roster, identity: &Identity, party: PartyId) -> Self {
+        let parameters = roster.get_parameters();
+        let banks = roster.get_members().iter().take(parameters.party_count);
+        Self {
+            party,
+            parameters,
+            secrets: banks
+                .map(|bank| identity.derive_pairwise_secret(&bank.keys))
+                .collect(),
+        }
+    }
+
+    /// Returns the keystream that this party and `peer` derive for `label`.
+    pub(super) fn derive_keystream(&self, peer: PartyId, label: Digest) -> Keystream {
+        let hash = Zeroizing::new(
+            *blake3::keyed_hash(&self.secrets[peer.to_index()], &label.0).as_bytes(),
+        );
+        Keystream::new(hash.as_chunks().0[0])
+    }
+
+    /// Returns the keystream for `label` with each party.
+    pub(super) fn derive_keystreams(&self, label: Digest) -> Vec<Keystream> {
+        (0..self.secrets.len())
+            .map(|index| self.derive_keystream(PartyId(index as u8), label))
+            .collect()
+    }
+}

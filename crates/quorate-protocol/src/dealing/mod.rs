@@ -1,0 +1,12 @@
+//! What replaces PRSS above 13 parties: segments of dealt randomness, inputs as explicit shares,
+//! and the recovery of a missing share. `docs/dealing.md` describes the protocol.
+
+mod input;
+mod keys;
+mod recovery;
+mod segment;
+
+pub use input::{DealtBundle, DealtHeader, DealtPart};
+pub use keys::PairwiseKeys;
+pub use recovery::{RecoveryRequests, ShareRecovery};
+pub use segment::{Demand, Segment, SegmentId};
