@@ -1,6 +1,9 @@
 //! Bit flips in the data that a party with faulty memory reads and sends.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use bytes::Bytes;
+use quorate_protocol::action::{Task, TaskOutput};
 use quorate_protocol::directory::{self, Response, ResponseBody, ResultShare};
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::PartyId;
@@ -59,6 +62,19 @@ pub fn corrupt_response(
         flip_bit(&mut share, BLOB_PROBABILITY, random);
         result.share = Sealed::seal(&recipient.get_public_keys(), context, &share, random)
             .expect("the key is valid");
+    }
+}
+
+/// Runs a task of a party with faulty memory. If an input differs from an earlier read of it, a debug
+/// build refuses to use its label again, and the task has no output. Any other panic fails the run.
+pub fn run_corrupted_task(task: Task) -> Option<TaskOutput> {
+    let panic = match catch_unwind(AssertUnwindSafe(task.run)) {
+        Ok(output) => return Some(output),
+        Err(panic) => panic,
+    };
+    match panic.downcast_ref::<String>() {
+        Some(message) if message.ends_with("is used for two purposes") => None,
+        _ => resume_unwind(panic),
     }
 }
 

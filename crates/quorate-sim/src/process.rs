@@ -13,7 +13,7 @@ use quorate_protocol::storage::{BlobName, WriteError, WriteId};
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use rand::Rng;
 
-use crate::corruption::{corrupt_message, corrupt_read, corrupt_response};
+use crate::corruption::{corrupt_message, corrupt_read, corrupt_response, run_corrupted_task};
 use crate::disk::{Disk, DiskImage, DiskOperation};
 use crate::event::{Event, START_TIMESTAMP};
 use crate::network::{Endpoint, Signal};
@@ -203,7 +203,14 @@ impl Simulation {
             Action::DeleteBlob(name) => self.access_disk(party, DiskOperation::DeleteBlob(name)),
             Action::MarkDiskIntact => self.access_disk(party, DiskOperation::MarkIntact),
             Action::Compute(task) => {
-                self.schedule_completion(party, ProcessEvent::Computed((task.run)()))
+                let output = if is_corrupting {
+                    run_corrupted_task(task)
+                } else {
+                    Some((task.run)())
+                };
+                if let Some(output) = output {
+                    self.schedule_completion(party, ProcessEvent::Computed(output));
+                }
             }
         }
     }

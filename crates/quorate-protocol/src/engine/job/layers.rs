@@ -87,13 +87,14 @@ impl Job {
             + self.get_stock_sizes_bytes().1
     }
 
-    /// Returns whether the job waits for `layer` now, so that its pieces are worth memory.
+    /// Returns whether the job needs `layer` now or next, so that its pieces are worth memory.
+    /// Faster members send the next layer before this party has opened the current one.
     pub fn is_waiting_for(&self, layer: u32) -> bool {
         self.is_admitted
             && self
                 .run
                 .as_ref()
-                .is_some_and(|run| run.layers.opened_count == layer)
+                .is_some_and(|run| layer.wrapping_sub(run.layers.opened_count) <= 1)
     }
 
     /// Adds a piece of `sender`, which may be this party, and starts the work that it allows.
