@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 const SLOW_LINK_MBIT: f64 = 10.0;
 const KILL_DELAY: Duration = Duration::from_secs(2);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
+const ROLLING_INTERVAL: Duration = Duration::from_millis(500);
 const FREEZE_DURATION: Duration = Duration::from_secs(2);
 const FREEZE_STEP: Duration = Duration::from_millis(100);
 const FREEZE_PROBABILITY: f64 = 0.01;
@@ -33,6 +34,8 @@ pub enum Faults {
         slow_and_killed: Option<[PartyId; 2]>,
         random: Box<ChaCha8Rng>,
     },
+    /// Every party in turn is killed and restarted, each when the one before it is ready.
+    RollingRestart,
 }
 
 /// Returns the parties in random order, without the last bank, whose client makes the jobs due.
@@ -65,6 +68,7 @@ impl Faults {
     ) -> anyhow::Result<()> {
         match self {
             Self::None => return Ok(()),
+            Self::RollingRestart => restart_in_turn(cluster, is_finished)?,
             Self::Outages(delay, outages) => {
                 if !delay.is_zero() {
                     std::thread::sleep(delay);
@@ -97,6 +101,22 @@ pub fn start_outages(cluster: &LocalCluster, outages: &[(PartyId, Outage)]) -> a
         }
     }
     Ok(cluster.kill_parties(killed_parties)?)
+}
+
+fn restart_in_turn(cluster: &LocalCluster, is_finished: &dyn Fn() -> bool) -> anyhow::Result<()> {
+    for party in cluster.get_parties().iter() {
+        std::thread::sleep(ROLLING_INTERVAL);
+        anyhow::ensure!(
+            !is_finished(),
+            "the jobs finished before {party} was restarted; use more --jobs"
+        );
+        cluster.kill_party(party)?;
+        cluster.start_party(party)?;
+        while !is_ready(cluster, party) && !is_finished() {
+            std::thread::sleep(FREEZE_STEP);
+        }
+    }
+    Ok(())
 }
 
 fn change_party_links(

@@ -75,13 +75,17 @@ impl BenchJob {
     ) -> anyhow::Result<()> {
         let bank_count = self.bank_indices.len() - usize::from(!is_last_included);
         try_join_all(self.bank_indices[..bank_count].iter().map(|&bank_index| {
-            let client = &testbed.banks[bank_index];
-            client.submit_input(
-                &self.job,
-                self.workload.get_values(bank_index),
-                false,
-                client.compute_deadline(CALL_TIMEOUT),
-            )
+            testbed.run_with_bank(bank_index, move |client| async move {
+                let values = self.workload.get_values(bank_index);
+                client
+                    .submit_input(
+                        &self.job,
+                        values,
+                        false,
+                        client.compute_deadline(CALL_TIMEOUT),
+                    )
+                    .await
+            })
         }))
         .await?;
         Ok(())
@@ -90,18 +94,19 @@ impl BenchJob {
     /// Uploads the last bank's input without putting it into the plan.
     pub async fn store_last_input(&self, testbed: &Testbed) -> anyhow::Result<StoredInput> {
         let bank_index = self.get_last_bank_index();
-        let (client, values) = (
-            &testbed.banks[bank_index],
-            self.workload.get_values(bank_index),
-        );
-        Ok(client
-            .store_input(
-                &self.job,
-                values,
-                false,
-                client.compute_deadline(CALL_TIMEOUT),
-            )
-            .await?)
+        let values = self.workload.get_values(bank_index);
+        testbed
+            .run_with_bank(bank_index, |client| async move {
+                client
+                    .store_input(
+                        &self.job,
+                        values,
+                        false,
+                        client.compute_deadline(CALL_TIMEOUT),
+                    )
+                    .await
+            })
+            .await
     }
 
     /// Makes the job due with `last_input`, while the risk desk waits for the result.
@@ -110,14 +115,13 @@ impl BenchJob {
         testbed: &Testbed,
         last_input: StoredInput,
     ) -> anyhow::Result<FinishedJob> {
-        let client = &testbed.banks[self.get_last_bank_index()];
         let stored_at = Instant::now();
-        let commit = async {
+        let commit = testbed.run_with_bank(self.get_last_bank_index(), |client| async move {
             client
                 .commit_input(last_input, client.compute_deadline(CALL_TIMEOUT))
                 .await?;
             Ok(Instant::now())
-        };
+        });
         let (due_at, finished) =
             tokio::try_join!(commit, self.wait_for_result(testbed, stored_at))?;
         Ok(FinishedJob { due_at, ..finished })

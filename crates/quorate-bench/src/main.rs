@@ -3,6 +3,7 @@
 mod chaos;
 mod faults;
 mod floors;
+mod hundred;
 mod jobs;
 mod measurement;
 mod options;
@@ -24,9 +25,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[tokio::main]
 async fn main() -> anyhow::Result<ExitCode> {
-    let options = Options::parse();
+    let mut options = Options::parse();
+    options.parties = options
+        .parties
+        .or(options.scenario.get_default_party_count());
     let summary = match options.scenario {
         Scenario::Chaos => chaos::run_chaos(&options).await?,
+        Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,
     };
     println!(

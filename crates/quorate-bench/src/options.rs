@@ -16,9 +16,18 @@ pub struct Options {
     /// Number of repetitions, each on a new cluster with new latencies [default: by scenario]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub rounds: Option<u64>,
-    /// Number of parties [default: 11]
+    /// Number of parties [default: 11, or by scenario]
     #[arg(long, value_name = "N")]
     pub parties: Option<usize>,
+    /// Largest coalition that learns nothing [default: the smallest allowed]
+    #[arg(long, value_name = "T")]
+    pub threshold: Option<usize>,
+    /// Deals the randomness even with 13 parties or fewer
+    #[arg(long)]
+    pub dealt: bool,
+    /// The rounds of `hundred`
+    #[arg(long, value_delimiter = ',', default_value = "healthy,down,stalls")]
+    pub variants: Vec<crate::hundred::Variant>,
     /// Number of counterparties
     #[arg(long, value_name = "N", default_value_t = 40_000)]
     pub counterparties: usize,
@@ -60,6 +69,20 @@ pub enum Scenario {
     Resume,
     /// 300 jobs of 500 to 400,000 counterparties, in bursts
     Mixed,
+    /// One job at 100 parties: without faults, with 33 down, and with random 2 s freezes
+    Hundred,
+    /// The burst at 31 parties, while every party in turn is killed and restarted
+    RollingRestart,
     /// Random faults under load, with the history checked against the promises
     Chaos,
+}
+
+impl Scenario {
+    pub fn get_default_party_count(self) -> Option<usize> {
+        match self {
+            Self::Hundred => Some(100),
+            Self::RollingRestart => Some(31),
+            _ => None,
+        }
+    }
 }

@@ -17,6 +17,13 @@ use crate::workload::Workload;
 
 const SENT_BYTES: &str = "quorate_sent_bytes_total";
 const MEGA: f64 = 1e6;
+/// The name, the metric and the unit of each figure that only dealt randomness has.
+const DEALT_FIGURES: [(&str, &str, f64); 4] = [
+    ("dealt_sent_mb", "quorate_dealt_sent_bytes", MEGA),
+    ("randomness_wait_seconds", "quorate_randomness_wait_ms", 1e3),
+    ("recovered_share_mb", "quorate_recovered_share_bytes", MEGA),
+    ("epoch_change_count", "quorate_epoch_change_count", 1.0),
+];
 
 /// Jobs that lack only the commit of their last input.
 pub struct PreparedJobs {
@@ -33,7 +40,7 @@ impl PreparedJobs {
     ) -> anyhow::Result<Self> {
         let jobs = try_join_all(workloads.into_iter().enumerate().map(
             |(index, workload)| async move {
-                let bank_indices = (0..testbed.banks.len()).collect();
+                let bank_indices = (0..testbed.cluster.get_parties().len()).collect();
                 let job = BenchJob::create_job(
                     testbed,
                     &format!("{name}-{index}"),
@@ -184,6 +191,20 @@ pub fn measure_usage(
         "peak_memory_mb",
         scale(after.get_values(PEAK_MEMORY_BYTES), MEGA),
     );
+    let peak_memory_bytes: f64 = after.get_values(PEAK_MEMORY_BYTES).iter().sum();
+    measurement.add_to_maximum("summed_peak_memory_mb", [peak_memory_bytes / MEGA]);
+    for (name, metric, unit) in DEALT_FIGURES {
+        if after
+            .get_values("quorate_dealt_sent_bytes")
+            .iter()
+            .any(|&value| value > 0.0)
+        {
+            measurement.add_to_mean(
+                name,
+                scale(after.get_increases(before, metric), unit * job_count),
+            );
+        }
+    }
     measurement.add_to_maximum(
         "file_descriptor_count",
         after.get_values(FILE_DESCRIPTOR_COUNT),

@@ -20,7 +20,7 @@ use crate::workload::{ReportWorkload, Workload};
 
 const BURST_JOB_COUNT: usize = 30;
 /// The limit of promise P3, relative to the time without faults.
-const MAX_SLOWDOWN: f64 = 3.0;
+pub const MAX_SLOWDOWN: f64 = 3.0;
 const LATE_BANK_DEADLINE: Duration = Duration::from_secs(5);
 const HANDOFF_KILL_DELAY: Duration = Duration::from_secs(2);
 const MIXED_JOB_COUNT: usize = 300;
@@ -39,7 +39,11 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Summary> {
     });
     let has_reference = matches!(
         scenario,
-        Scenario::BurstFaults | Scenario::FourDown | Scenario::HandoffStorm | Scenario::LateBank
+        Scenario::BurstFaults
+            | Scenario::FourDown
+            | Scenario::HandoffStorm
+            | Scenario::LateBank
+            | Scenario::RollingRestart
     );
     let (mut measurement, mut reference) = (Measurement::default(), Measurement::default());
     for index in 0..round_count {
@@ -78,7 +82,11 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Summary> {
 }
 
 /// Runs one round on a new cluster. The same `seed` gives the same links and data.
-async fn run_round(options: &Options, seed: u64, has_faults: bool) -> anyhow::Result<Measurement> {
+pub async fn run_round(
+    options: &Options,
+    seed: u64,
+    has_faults: bool,
+) -> anyhow::Result<Measurement> {
     let mut options = options.clone();
     if options.scenario == Scenario::HandoffStorm {
         let parameters =
@@ -162,6 +170,10 @@ impl Round<'_> {
                 HANDOFF_KILL_DELAY,
                 draw_outages(&victims[..slack.min(2)], &[Outage::Kill], &mut self.random),
             ),
+            Scenario::Hundred => {
+                self.options.variants[0].draw_faults(&self.testbed.cluster, slack, &mut self.random)
+            }
+            Scenario::RollingRestart => Faults::RollingRestart,
             _ => Faults::None,
         }
     }
@@ -245,7 +257,7 @@ impl Round<'_> {
     async fn prepare_jobs(&mut self) -> anyhow::Result<PreparedJobs> {
         let is_single = matches!(
             self.options.scenario,
-            Scenario::Single | Scenario::FourDown | Scenario::LateBank
+            Scenario::Single | Scenario::FourDown | Scenario::LateBank | Scenario::Hundred
         );
         let job_count = self
             .options
@@ -259,7 +271,7 @@ impl Round<'_> {
 
     fn generate_workload(&mut self, counterparty_count: usize) -> Box<dyn Workload> {
         let dataset = Dataset::generate(
-            self.testbed.banks.len(),
+            self.testbed.cluster.get_parties().len(),
             counterparty_count,
             self.random.random(),
         );

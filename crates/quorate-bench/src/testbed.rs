@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use quorate::cluster::{ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
-use quorate_client::NetworkClient;
+use quorate_client::{ClientError, NetworkClient};
 use quorate_node::NodeConfig;
+use quorate_protocol::ids::MemberId;
+use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
 use crate::options::Options;
@@ -13,10 +15,15 @@ use crate::options::Options;
 /// The bandwidth of each party, in each direction, unless a scenario has no cap.
 pub const BANDWIDTH_MBIT: f64 = 1000.0;
 
+/// The most clients of banks that are connected at a time, which bounds the file descriptors.
+const MAX_BANK_CLIENT_COUNT: usize = 32;
+
 /// A running cluster and its clients.
 pub struct Testbed {
     pub cluster: TemporaryCluster,
-    pub banks: Vec<NetworkClient>,
+    /// The clients that stay connected: all of them, or in a large cluster only the last.
+    banks: Vec<Option<NetworkClient>>,
+    connection_permits: Semaphore,
     pub desk: NetworkClient,
 }
 
@@ -29,6 +36,8 @@ impl Testbed {
     ) -> anyhow::Result<Self> {
         let cluster_options = ClusterOptions {
             party_count: options.parties,
+            threshold: options.threshold,
+            is_dealt: options.dealt,
             committee_size: options.committee_size,
             latency_ms: Some(LatencyRange::WIDE_AREA),
             bandwidth_mbit,
@@ -44,19 +53,47 @@ impl Testbed {
             outcome?;
         }
         block_in_place(|| cluster.start_cluster(DEFAULT_START_TIMEOUT))?;
-        let bank_paths = cluster
-            .get_parties()
-            .iter()
-            .map(|party| cluster.get_client_config_path(party));
+        let party_count = cluster.get_parties().len();
+        let banks = cluster.get_parties().iter().map(|party| {
+            let is_kept =
+                party_count <= MAX_BANK_CLIENT_COUNT || party.to_index() + 1 == party_count;
+            is_kept
+                .then(|| NetworkClient::connect_from_file(&cluster.get_client_config_path(party)))
+                .transpose()
+        });
         Ok(Self {
-            banks: bank_paths
-                .map(|path| NetworkClient::connect_from_file(&path))
-                .collect::<Result<_, _>>()?,
+            banks: banks.collect::<Result<_, _>>()?,
+            connection_permits: Semaphore::new(MAX_BANK_CLIENT_COUNT / 2),
             desk: NetworkClient::connect_from_file(
                 &cluster.get_client_config_path(cluster.get_risk_desk()),
             )?,
             cluster,
         })
+    }
+
+    /// Returns the client of a bank that stays connected.
+    pub fn get_bank(&self, bank_index: usize) -> anyhow::Result<&NetworkClient> {
+        (self.banks[bank_index].as_ref())
+            .with_context(|| format!("the scenario allows at most {MAX_BANK_CLIENT_COUNT} parties"))
+    }
+
+    /// Calls `action` with the client of a bank, which connects for the call if it must.
+    pub async fn run_with_bank<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        bank_index: usize,
+        action: impl FnOnce(NetworkClient) -> F,
+    ) -> anyhow::Result<T> {
+        if let Some(client) = &self.banks[bank_index] {
+            return Ok(action(client.clone()).await?);
+        }
+        let _permit = self.connection_permits.acquire().await?;
+        let path = self
+            .cluster
+            .get_client_config_path(MemberId(bank_index as u16));
+        let client = NetworkClient::connect_from_file(&path)?;
+        let outcome = action(client.clone()).await;
+        client.close().await;
+        Ok(outcome?)
     }
 
     /// Returns how many parties may be unresponsive.

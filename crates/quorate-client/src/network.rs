@@ -24,6 +24,8 @@ use crate::policy::Policy;
 
 /// How long [`NetworkClient::close`] waits for uploads. Parties fetch the rest from each other.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same with dealt randomness, where a missing share costs t+1 times its size to repair.
+const DEALT_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The content of `client.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +74,13 @@ impl NetworkClient {
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.
     pub async fn close(self) {
         let drained = self.environment.endpoint.wait_until_drained();
-        if tokio::time::timeout(DRAIN_TIMEOUT, drained).await.is_err() {
+        let is_dealt = self.roster.get_parameters().is_dealt;
+        let timeout = if is_dealt {
+            DEALT_DRAIN_TIMEOUT
+        } else {
+            DRAIN_TIMEOUT
+        };
+        if tokio::time::timeout(timeout, drained).await.is_err() {
             tracing::debug!("some parties have not received every upload");
         }
     }

@@ -71,10 +71,21 @@ impl<E: Environment> Client<E> {
         is_replacement: bool,
         deadline: Timestamp,
     ) -> Result<InputReceipt, ClientError> {
-        let input = self
-            .store_input(job, values, is_replacement, deadline)
+        let (input, upload) = self
+            .upload_input(job, values, is_replacement, deadline)
             .await?;
-        self.commit_input(input, deadline).await
+        // Explicit shares are expensive to repair, so slower parties get theirs during the commit.
+        let continue_upload = async {
+            if let Some(mut upload) = upload.filter(|_| self.roster.get_parameters().is_dealt) {
+                while upload.receive_answer().await.is_ok() {}
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            receipt = self.commit_input(input, deadline) => receipt,
+            receipt = continue_upload => receipt,
+        }
     }
 
     /// The first half of [`Self::submit_input`]: uploads the bundle without changing the job.
@@ -85,6 +96,20 @@ impl<E: Environment> Client<E> {
         is_replacement: bool,
         deadline: Timestamp,
     ) -> Result<StoredInput, ClientError> {
+        Ok(self
+            .upload_input(job, values, is_replacement, deadline)
+            .await?
+            .0)
+    }
+
+    /// Returns the stored input, and the exchange with the parties that have not answered yet.
+    async fn upload_input(
+        &self,
+        job: &Job,
+        values: Vec<i64>,
+        is_replacement: bool,
+        deadline: Timestamp,
+    ) -> Result<(StoredInput, Option<Exchange<'_, E>>), ClientError> {
         let values = Zeroizing::new(values);
         let id = job.get_id();
         let bank = self.roster.get_party(self.member).ok_or(Refusal::NotBank)?;
@@ -106,14 +131,15 @@ impl<E: Environment> Client<E> {
         };
         input.choose_revision(status)?;
         if input.is_repeated {
-            return Ok(input);
+            return Ok((input, None));
         }
         let statement = BundleStored {
             job: job.instance.compute_digest(),
             bank,
             bundle: &bundle,
         };
-        let receipts = Exchange::start_upload(self, "storing the input", requests, deadline)
+        let mut upload = Exchange::start_upload(self, "storing the input", requests, deadline);
+        let receipts = upload
             .collect_quorum(|party, answer| match answer {
                 ResponseBody::BundleStored(signature) => {
                     verify_statement(&self.roster, party, &statement, &signature)
@@ -129,7 +155,7 @@ impl<E: Environment> Client<E> {
             Err(ClientError::Refused(Refusal::JobClosed(_))) => {}
             Err(error) => return Err(error),
         }
-        Ok(input)
+        Ok((input, Some(upload)))
     }
 
     /// The second half of [`Self::submit_input`]: proposes the stored bundle for the bank's slot.

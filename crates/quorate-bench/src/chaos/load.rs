@@ -242,7 +242,7 @@ async fn repeat_requests(
         Err(error) if job.is_expiry(run, &error) => {}
         Err(error) => return Err(error).context("creating the job"),
     }
-    fetch_result(run, &run.testbed.banks[bank.to_index()], job).await?;
+    fetch_result(run, run.testbed.get_bank(bank.to_index())?, job).await?;
     fetch_result(run, &client, job).await
 }
 

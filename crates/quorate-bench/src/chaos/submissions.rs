@@ -47,7 +47,7 @@ impl Submitter {
 
     async fn perform_behaviour(&self) -> anyhow::Result<()> {
         let random = &mut ChaCha8Rng::seed_from_u64(self.seed);
-        let client = &self.run.testbed.banks[self.bank.to_index()];
+        let client = self.run.testbed.get_bank(self.bank.to_index())?;
         let [first, second] = [self.seed, self.seed.wrapping_add(1)].map(InputSeed);
         let submit = |input, is_replacement| self.submit_input(client, input, is_replacement);
         sleep(draw_duration(MAX_SUBMISSION_DELAY, random)).await;
