@@ -4,6 +4,7 @@
 
 mod cluster;
 mod creation;
+mod limits;
 mod recovery;
 mod results;
 mod series;

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_protocol::ids::{ClientId, Digest, MemberId, PartyId};
-use quorate_transport::{ClientEndpoint, ClientEvent, PartyEvent, TransportConfig};
+use quorate_transport::{
+    ClientEndpoint, ClientEvent, MAX_CLIENT_CONNECTIONS_PER_MEMBER, PartyEvent, TransportConfig,
+};
+use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::harness::{Cluster, Party, create_key, wait_for_event};
@@ -122,4 +125,24 @@ async fn other_keys_and_rosters_are_refused() {
     );
 
     assert!(party.events.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn a_connection_past_the_limit_is_refused_and_other_members_still_connect() {
+    // The default soft limit of 1,024 descriptors is too low for both ends of all connections.
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).unwrap();
+    let cluster = Cluster::new(1);
+    let mut party = cluster.start_party(0);
+    let mut clients = Vec::new();
+    for member in std::iter::repeat_n(1, MAX_CLIENT_CONNECTIONS_PER_MEMBER).chain([0]) {
+        let (client, mut events) = ClientEndpoint::start(cluster.build_config(member)).unwrap();
+        wait_for_connection(&mut events).await;
+        client.send_request(PartyId(0), vec!["request".into()]);
+        receive_request(&mut party).await;
+        clients.push(client);
+    }
+    let reason = wait_for_refusal(cluster.build_config(1)).await;
+    assert!(reason.contains("limit of client connections"), "{reason}");
 }

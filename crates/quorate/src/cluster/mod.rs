@@ -24,6 +24,7 @@ pub use error::ClusterError;
 use error::WithPath;
 pub use monitoring::Metrics;
 pub use options::{ClusterOptions, LatencyRange};
+pub use ports::allocate_addresses;
 pub use start::DEFAULT_START_TIMEOUT;
 pub use temporary::TemporaryCluster;
 

@@ -15,7 +15,7 @@ const FIRST_PORT: u16 = 10_000;
 const PORT_COUNT: u16 = 22_000;
 
 /// Returns `count` loopback addresses that nothing listens on.
-pub(super) fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError> {
+pub fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError> {
     // Without the cursor, a random start still makes a collision unlikely.
     let cursor_file = lock_cursor_file().ok();
     let mut cursor: [u8; 2] = rand::random();

@@ -6,6 +6,9 @@ use std::time::Duration;
 use quorate_client::NetworkClient;
 use quorate_protocol::time::Timestamp;
 
+/// Bounds the wait for blocking tasks, such as a name lookup.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The client's configuration and the command's timeout.
 #[derive(clap::Args)]
 pub struct ConnectionOptions {
@@ -23,8 +26,8 @@ impl ConnectionOptions {
         &self,
         operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(2)
+        // Without worker threads, none can be in a handshake at exit; see `stop_runtime`.
+        let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
         let result = runtime.block_on(async {
@@ -37,4 +40,10 @@ impl ConnectionOptions {
         runtime.shutdown_background();
         result
     }
+}
+
+/// Joins the worker threads of `runtime`. The TLS library destroys its random generator at exit, and
+/// aborts the process if another thread still uses it.
+pub fn stop_runtime(runtime: tokio::runtime::Runtime) {
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
 }

@@ -16,6 +16,7 @@ use quorate_protocol::directory::JobId;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
+use super::connection::stop_runtime;
 use super::output::{print_progress, print_result};
 
 const JOB_NAME: &str = "demo";
@@ -52,7 +53,7 @@ impl DemoCommand {
             }
             bail!("interrupted")
         });
-        runtime.shutdown_background();
+        stop_runtime(runtime);
         result
     }
 

@@ -7,6 +7,7 @@ use quorate_client::NetworkClient;
 use quorate_http::{Server, ServerConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::connection::stop_runtime;
 use super::output::print_result;
 
 const WORKER_THREAD_COUNT: usize = 4;
@@ -40,7 +41,7 @@ impl ServeCommand {
             .build()?;
         let result = runtime.block_on(self.serve_requests());
         // A name lookup that is still running must not delay the exit.
-        runtime.shutdown_background();
+        stop_runtime(runtime);
         result
     }
 

@@ -5,10 +5,13 @@
 
 mod command;
 mod commands;
+mod consortium;
+mod deployment;
 mod disks;
 mod faults;
 mod harness;
 mod http;
 mod http_server;
 mod lifecycle;
+mod options;
 mod results;
