@@ -1,19 +1,19 @@
 //! Runs one report in cleartext and prints what each stage opens.
 //!
 //! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
-//! default), rounding unit, and 1 for a ranks view.
+//! default), rounding unit, 1 for a ranks view, and 1 for the radix select.
 
 use std::time::Instant;
 
 use quorate_circuit::cleartext::CleartextEvaluator;
-use quorate_circuit::report::ReportParameters;
+use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::{InputId, Step};
 use quorate_circuit::{CostEstimate, Program, ProgramContext};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let mut arguments = [40_000, 200, 11, 3, 0, 1, 0];
+    let mut arguments = [40_000, 200, 11, 3, 0, 1, 0, 0];
     for (argument, text) in arguments.iter_mut().zip(std::env::args().skip(1)) {
         *argument = text.parse()?;
     }
@@ -25,11 +25,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         stage_count,
         unit,
         ranks,
+        radix_select,
     ] = arguments;
     let parameters = ReportParameters {
         shuffle_stage_count: (stage_count > 0).then_some(stage_count as u8),
         rounding_unit_hundredths: unit as u64,
         has_ranks_view: ranks == 1,
+        algorithm: if radix_select == 1 { TopKAlgorithm::RadixSelect } else { TopKAlgorithm::Shuffle },
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());

@@ -1,11 +1,14 @@
 //! Vectorized programs, their compiler and a cleartext evaluator.
 
 pub mod cleartext;
+pub mod custom;
 pub mod machine;
 pub mod stage;
 
 mod compiler;
 pub mod gadgets;
+mod integer;
+mod planner;
 mod program;
 pub mod report;
 #[cfg(test)]

@@ -1,9 +1,11 @@
 //! Programs: what a job computes, as a deterministic sequence of stages.
 
 use bytes::Bytes;
+use quorate_math::MAX_PARTY_COUNT;
 use serde::{Deserialize, Serialize};
 
-use crate::report::{self, ReportParameters};
+use crate::custom::CustomProgram;
+use crate::report::{self, ReportParameters, TopKAlgorithm};
 use crate::stage::{Stage, Step};
 
 /// What a job computes.
@@ -14,6 +16,8 @@ use crate::stage::{Stage, Step};
 pub enum Program {
     /// The concentration report.
     Report(ReportParameters),
+    /// A user's own program.
+    Custom(CustomProgram),
 }
 
 /// The facts of a plan that the stages depend on. Banks are zero-based indices.
@@ -26,6 +30,25 @@ pub struct ProgramContext {
     /// The included banks whose inputs no other plan uses, in ascending order. Only these banks
     /// supply permutations.
     pub fresh_banks: Vec<usize>,
+}
+
+impl ProgramContext {
+    /// Checks the number and the order of the banks.
+    pub(crate) fn validate(&self) -> Result<(), ProgramError> {
+        let Self { included_banks, fresh_banks, .. } = self;
+        let is_ascending = |banks: &[usize]| banks.is_sorted_by(|left, right| left < right);
+        if included_banks.is_empty() || included_banks.len() > MAX_PARTY_COUNT
+            || !is_ascending(included_banks)
+            || !is_ascending(fresh_banks)
+            || !fresh_banks.iter().all(|bank| included_banks.contains(bank))
+        {
+            return Err(ProgramError::InvalidContext(format!(
+                "included_banks is {included_banks:?} and fresh_banks is {fresh_banks:?}, expected \
+                 1 to {MAX_PARTY_COUNT} banks and a subset of them, in ascending order"
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// The element type of an input part.
@@ -82,6 +105,16 @@ pub enum ProgramError {
     /// A parameter of the program is outside its limits.
     #[error("invalid program: {0}")]
     InvalidParameters(String),
+    /// An operation of a user's program is malformed, could overflow or exceeds a limit.
+    #[error("invalid program: operation {index} ({name}): {cause}")]
+    InvalidOperation {
+        /// Zero-based index of the operation.
+        index: usize,
+        /// The kind of operation.
+        name: &'static str,
+        /// What is wrong.
+        cause: String,
+    },
     /// The banks of the plan cannot run the program.
     #[error("invalid plan: {0}")]
     InvalidContext(String),
@@ -104,13 +137,24 @@ impl Program {
     pub fn validate(&self) -> Result<(), ProgramError> {
         match self {
             Self::Report(parameters) => parameters.validate(),
+            Self::Custom(_) => Ok(()),
         }
     }
 
     /// Returns the parts of the input of `bank`. The program must have passed [`Self::validate`].
-    pub fn get_input_layout(&self, _bank: usize) -> Vec<InputPart> {
+    pub fn get_input_layout(&self, bank: usize) -> Vec<InputPart> {
         match self {
             Self::Report(parameters) => parameters.get_input_layout(),
+            Self::Custom(program) => program.get_input_layout(bank),
+        }
+    }
+
+    /// Returns whether no stage reveals anything, so that all stages are known before the first
+    /// one runs. [`Self::build_step`] then reads only the length of `revealed`.
+    pub fn has_static_stages(&self) -> bool {
+        match self {
+            Self::Report(parameters) => parameters.algorithm == TopKAlgorithm::RadixSelect,
+            Self::Custom(_) => true,
         }
     }
 
@@ -126,6 +170,7 @@ impl Program {
         self.validate()?;
         match self {
             Self::Report(parameters) => report::build_step(parameters, context, revealed),
+            Self::Custom(program) => Ok(program.get_plan(context)?.build_step(context, revealed.len())),
         }
     }
 
@@ -134,6 +179,7 @@ impl Program {
         self.validate()?;
         match self {
             Self::Report(parameters) => report::estimate_cost(parameters, context),
+            Self::Custom(program) => Ok(program.get_plan(context)?.compute_cost(context)),
         }
     }
 }

@@ -104,6 +104,29 @@ pub enum Operation {
         /// Number of elements between two summands.
         inner: usize,
     },
+    /// A function of each element of a public node of the prime field.
+    Map {
+        /// The node that is read.
+        source: NodeId,
+        /// The function.
+        function: PublicFunction,
+    },
+}
+
+/// A non-linear function of an integer modulo `p = 2^61-1`.
+#[derive(Clone, Debug, Hash)]
+pub enum PublicFunction {
+    /// The power `(p - 3) / 4`.
+    InverseSquareRoot,
+    /// The integer without this many low bits.
+    ShiftRight(u32),
+    /// The entry of a table that consecutive bits of the integer select.
+    Lookup {
+        /// Index of the lowest of the bits.
+        shift: u32,
+        /// The entries. Their number is a power of two.
+        table: Arc<[u64]>,
+    },
 }
 
 /// One part of one bank's input bundle.

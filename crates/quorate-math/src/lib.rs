@@ -16,6 +16,7 @@ mod prime;
 mod prss;
 mod reed_solomon;
 mod shamir;
+mod square_root;
 mod vector;
 
 pub use dealing::{Dealing, SharingKind, extract_sharings};
@@ -33,6 +34,7 @@ pub use prss::{
     list_zero_subsets,
 };
 pub use reed_solomon::ReedSolomon;
+pub use square_root::write_inverse_square_roots;
 pub use shamir::{
     SharingError, check_degree, compute_lagrange_coefficients, reconstruct_checked,
     reconstruct_vector, share_vector,

@@ -9,7 +9,7 @@ use quorate_math::{Field, MatrixShape};
 use super::graph::{Expression, Graph, Vertex, get_expansion};
 use super::{fusion, lowering::Lowering, pruning};
 use crate::stage::{
-    Encoding, Indices, InputId, NodeId, Operation, Release, Stage, Term, VariableId,
+    Encoding, Indices, InputId, NodeId, Operation, PublicFunction, Release, Stage, Term, VariableId,
 };
 
 /// Records vector operations and compiles them.
@@ -135,11 +135,7 @@ impl Builder {
         axes: &[(usize, usize)],
     ) -> NodeId {
         let length = axes.iter().map(|&(count, _)| count).product();
-        let mut inner_axes = axes.iter().rev().filter(|&&(count, _)| count != 1);
-        let contiguous_length = inner_axes.try_fold(1, |run, &(count, stride)| {
-            (stride == run).then_some(run * count)
-        });
-        if offset == 0 && contiguous_length == Some(self.get_length(source)) {
+        if offset == 0 && count_contiguous_elements(axes) == Some(self.get_length(source)) {
             return source;
         }
         self.gather_elements(
@@ -188,11 +184,30 @@ impl Builder {
         self.push_opening(value, Encoding::BytesToBits, false)
     }
 
+    /// Returns secret integers that are 0 or 1, uniformly and independently, in the prime field.
+    /// Each costs one opened element in the first round.
+    pub fn sample_bits(&mut self, length: usize) -> NodeId {
+        self.push_expression(Expression::RandomBits, length)
+    }
+
+    /// Returns `value + mask` as a public vector of the prime field.
+    ///
+    /// `mask` must be uniform, made of bits that this stage samples, and hide no other value.
+    pub fn publish_masked(&mut self, value: NodeId, mask: NodeId) -> NodeId {
+        let terms = vec![Term::Scaled(1, value), Term::Scaled(1, mask)];
+        self.push_expression(Expression::Publish(terms), self.get_length(value))
+    }
+
+    /// Returns `function` of each element of the public `source`.
+    pub fn map_public(&mut self, source: NodeId, function: PublicFunction) -> NodeId {
+        self.push_operation(Operation::Map { source, function }, self.get_length(source))
+    }
+
     /// Keeps `value` in the next checkpoint.
     pub fn store_variable(&mut self, variable: VariableId, value: NodeId) {
         let opening = match self.graph.get_vertex(value).expression {
             Expression::Open { .. } => value,
-            Expression::Operation(_) => self.push_opening(value, self.get_encoding(value), false),
+            _ => self.push_opening(value, self.get_encoding(value), false),
         };
         self.outputs.push((variable, opening));
     }
@@ -234,6 +249,7 @@ impl Builder {
                 .zero_assertions
                 .iter()
                 .map(|&value| lowering.get_node(value))
+                .chain(lowering.zero_assertions.iter().copied())
                 .collect(),
             retained: self.retained,
             nodes: lowering.nodes,
@@ -290,9 +306,11 @@ impl Builder {
     }
 
     fn push_operation(&mut self, operation: Operation, length: usize) -> NodeId {
-        let vertex = self
-            .graph
-            .analyze_expression(Expression::Operation(operation), length);
+        self.push_expression(Expression::Operation(operation), length)
+    }
+
+    fn push_expression(&mut self, expression: Expression, length: usize) -> NodeId {
+        let vertex = self.graph.analyze_expression(expression, length);
         self.graph.push_vertex(vertex)
     }
 
@@ -304,14 +322,12 @@ impl Builder {
             _ => vec![Term::Scaled(1, value)],
         };
         let length = source.length * get_expansion(encoding);
-        let vertex = self.graph.analyze_expression(
-            Expression::Open {
-                terms,
-                encoding,
-                is_revealed,
-            },
-            length,
-        );
-        self.graph.push_vertex(vertex)
+        self.push_expression(Expression::Open { terms, encoding, is_revealed }, length)
     }
+}
+
+/// Returns the length of the strided view with these `axes`, if its elements are consecutive.
+pub(crate) fn count_contiguous_elements(axes: &[(usize, usize)]) -> Option<usize> {
+    let mut inner_axes = axes.iter().rev().filter(|&&(count, _)| count != 1);
+    inner_axes.try_fold(1, |run, &(count, stride)| (stride == run).then_some(run * count))
 }

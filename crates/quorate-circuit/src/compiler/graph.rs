@@ -15,6 +15,10 @@ pub(super) enum Expression {
         encoding: Encoding,
         is_revealed: bool,
     },
+    /// A sum that has a uniformly random summand, and so becomes public without a further mask.
+    Publish(Vec<Term>),
+    /// Secret random integers that are 0 or 1.
+    RandomBits,
 }
 
 #[derive(Clone, Debug)]
@@ -57,22 +61,23 @@ pub(super) fn get_expansion(encoding: Encoding) -> usize {
 impl Expression {
     pub fn get_terms(&self) -> Option<&[Term]> {
         match self {
-            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } => Some(terms),
-            Self::Operation(_) => None,
+            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } | Self::Publish(terms) => Some(terms),
+            Self::Operation(_) | Self::RandomBits => None,
         }
     }
 
     pub fn get_terms_mut(&mut self) -> Option<&mut Vec<Term>> {
         match self {
-            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } => Some(terms),
-            Self::Operation(_) => None,
+            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } | Self::Publish(terms) => Some(terms),
+            Self::Operation(_) | Self::RandomBits => None,
         }
     }
 
     pub fn visit_operands(&mut self, visit: &mut impl FnMut(&mut NodeId)) {
         match self {
             Self::Operation(operation) => visit_operation(operation, visit),
-            Self::Open { terms, .. } => visit_terms(terms, visit),
+            Self::Open { terms, .. } | Self::Publish(terms) => visit_terms(terms, visit),
+Self::RandomBits => {}
         }
     }
 }
@@ -81,7 +86,7 @@ impl Expression {
 pub(super) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(&mut NodeId)) {
     match operation {
         Operation::Sum(terms) => visit_terms(terms, visit),
-        Operation::Gather { source, .. } | Operation::SumAxis { source, .. } => visit(source),
+        Operation::Gather { source, .. } | Operation::SumAxis { source, .. } | Operation::Map { source, .. } => visit(source),
         Operation::Concatenate(parts) => parts.iter_mut().for_each(visit),
         Operation::Constant(_)
         | Operation::Literal(_)
@@ -161,11 +166,15 @@ impl Graph {
         is_bits &= terms
             .iter()
             .all(|term| !matches!(term, Term::Scaled(2.., _)));
-        if let Expression::Open { encoding, .. } = expression {
-            (is_public, is_bits) = (false, encoding != Encoding::Elements);
-            layer = (layer + 1) | 1;
-        } else {
-            layer = layer.max(self.get_product_layer(terms).unwrap_or(0));
+        match expression {
+            Expression::Open { encoding, .. } => {
+                (is_public, is_bits) = (false, encoding != Encoding::Elements);
+                layer = (layer + 1) | 1;
+            }
+            // Functions of these values are not linear in the round's result, so the layer is even.
+            Expression::Publish(_) => (is_public, layer) = (true, ((layer + 1) | 1) + 1),
+            Expression::RandomBits => (is_public, layer) = (false, 2),
+            Expression::Operation(_) => layer = layer.max(self.get_product_layer(terms).unwrap_or(0)),
         }
         Vertex {
             expression,

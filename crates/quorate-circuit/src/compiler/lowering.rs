@@ -12,7 +12,7 @@
 //! too. The number of openings is the same as with one layer per round.
 
 use super::graph::{Expression, Graph, Vertex, get_expansion, visit_operation, visit_terms};
-use crate::stage::{Encoding, Node, NodeId, Opening, OpeningId, Operation, Term};
+use crate::stage::{Encoding, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term};
 
 /// The nodes of one vertex. Every form is emitted, and pruning drops those that nothing reads.
 #[derive(Clone, Copy)]
@@ -54,6 +54,7 @@ pub(super) struct Lowering<'a> {
     pub nodes: Vec<Node>,
     /// In the order of the vertices, not yet of the rounds.
     pub openings: Vec<Opening>,
+    pub zero_assertions: Vec<NodeId>,
 }
 
 impl<'a> Lowering<'a> {
@@ -63,6 +64,7 @@ impl<'a> Lowering<'a> {
             forms: Vec::new(),
             nodes: Vec::new(),
             openings: Vec::new(),
+            zero_assertions: Vec::new(),
         };
         for (vertex, &is_live) in graph.vertices.iter().zip(is_live) {
             let forms = match &vertex.expression {
@@ -74,6 +76,8 @@ impl<'a> Lowering<'a> {
                     encoding,
                     is_revealed,
                 } => lowering.lower_open(vertex, terms, *encoding, *is_revealed),
+                Expression::Publish(terms) => lowering.lower_publication(vertex, terms),
+                Expression::RandomBits => lowering.lower_random_bits(vertex.length),
             };
             lowering.forms.push(forms);
         }
@@ -152,6 +156,56 @@ impl<'a> Lowering<'a> {
             opening,
             ..self.push_sum_forms(sum, vertex)
         }
+    }
+
+    /// The opening's own mask is one of its terms, negated, which leaves the sum and `Z`.
+    fn lower_publication(&mut self, vertex: &Vertex, terms: &[Term]) -> Forms {
+        let terms = terms.iter().map(|&term| map_term(term, |id| self.get_node(id)));
+        let mut terms: Vec<Term> = terms.collect();
+        let minus_one = self.graph.field.negate(1);
+        let [_, opened] = self.push_self_referring_opening(vertex.layer / 2 - 1, vertex.length, |mask| {
+            terms.push(Term::Scaled(minus_one, mask));
+            terms
+        });
+        Forms::from_node(opened)
+    }
+
+    /// Opens `r * r + r` for the opening's own mask `r`, which gives `(2r + 1)^2` and hides the sign
+    /// of `2r + 1`. The bit is `(r + 1/2) / sqrt((2r + 1)^2) + 1/2`. If the square is zero, which
+    /// has the probability 2^-61, the integrity check fails and the attempt is repeated.
+    fn lower_random_bits(&mut self, length: usize) -> Forms {
+        let field = self.graph.field;
+        let [mask, opened] =
+            self.push_self_referring_opening(0, length, |mask| vec![Term::Product(mask, mask)]);
+        let one = self.push_node(Operation::Constant(1), length);
+        let half = Term::Scaled(field.invert(2), one);
+        let square = self.push_sum(vec![Term::Scaled(4, opened), Term::Scaled(1, one)], length);
+        let inverse_root = Operation::Map { source: square, function: PublicFunction::InverseSquareRoot };
+        let inverse_root = self.push_node(inverse_root, length);
+        let root = self.push_sum(vec![Term::Product(inverse_root, square)], length);
+        let residual = vec![Term::Product(inverse_root, root), Term::Scaled(field.negate(1), one)];
+        let residual = self.push_sum(residual, length);
+        self.zero_assertions.push(residual);
+        let shifted_mask = self.push_sum(vec![Term::Scaled(1, mask), half], length);
+        Forms::from_node(self.push_sum(vec![Term::Product(inverse_root, shifted_mask), half], length))
+    }
+
+    /// Adds an opening whose terms depend on its own mask, and returns its mask and its result.
+    fn push_self_referring_opening(
+        &mut self,
+        round: usize,
+        length: usize,
+        build_terms: impl FnOnce(NodeId) -> Vec<Term>,
+    ) -> [NodeId; 2] {
+        let mask = self.push_node(Operation::Mask(OpeningId(self.openings.len() as u32)), length);
+        let opening = self.push_opening(Opening {
+            round,
+            length,
+            terms: build_terms(mask),
+            encoding: Encoding::Elements,
+            is_revealed: false,
+        });
+        [mask, self.push_node(Operation::Opened(opening), length)]
     }
 
     fn lower_sum(&mut self, vertex: &Vertex, terms: &[Term]) -> Forms {

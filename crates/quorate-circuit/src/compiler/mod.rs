@@ -13,3 +13,4 @@ mod pruning;
 mod tests;
 
 pub use builder::Builder;
+pub(crate) use builder::count_contiguous_elements;

@@ -8,7 +8,7 @@ use quorate_math::Field;
 
 use super::Secret;
 use super::gather::StridedView;
-use crate::stage::{Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, Term};
+use crate::stage::{PublicFunction, Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, Term};
 
 /// Values in topological order. A [`NodeId`] inside the graph is an index into `values`.
 pub(super) struct Graph {
@@ -52,6 +52,7 @@ pub(super) enum Kind {
     Sum(Vec<Term>),
     Strided(NodeId, StridedView),
     List(NodeId, Arc<[u32]>),
+    Map(NodeId, PublicFunction),
     /// Each part with the index of its first element.
     Concatenate(Vec<(usize, NodeId)>),
     SumAxis {
@@ -69,6 +70,7 @@ impl Kind {
             | Self::Pack(source)
             | Self::Strided(source, _)
             | Self::List(source, _)
+            | Self::Map(source, _)
             | Self::SumAxis { source, .. } => vec![*source],
             Self::Sum(terms) => get_term_operands(terms),
             Self::Concatenate(parts) => parts.iter().map(|&(_, part)| part).collect(),
@@ -234,6 +236,7 @@ impl Graph {
                 });
                 Kind::Concatenate(parts.collect())
             }
+            Operation::Map { source, ref function } => Kind::Map(self.resolve_node(source), function.clone()),
             Operation::SumAxis { count: 0, .. } => Kind::Constant(0),
             Operation::SumAxis {
                 source,

@@ -8,6 +8,7 @@
 mod buffer;
 mod cost;
 mod executor;
+mod function;
 mod gather;
 mod graph;
 mod pass;

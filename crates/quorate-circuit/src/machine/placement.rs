@@ -2,7 +2,7 @@
 
 use super::graph::{Graph, Kind};
 use super::pass::{Pass, Timing};
-use crate::stage::{NodeId, Term};
+use crate::stage::{PublicFunction, NodeId, Term};
 
 /// Bounds the recursion of a read, and the number of tiles that it holds at once.
 const MAX_FUSION_DEPTH: usize = 12;
@@ -77,6 +77,7 @@ fn place_value(graph: &Graph, index: usize, usages: &mut [Usage]) {
     usage.is_stored |= is_gathered || usage.fusion_depth >= MAX_FUSION_DEPTH;
     usage.is_stored |= match &value.kind {
         Kind::Secret(_) | Kind::SumAxis { .. } => true,
+        Kind::Map(_, PublicFunction::InverseSquareRoot) => true,
         Kind::Literal(_) | Kind::Wire { .. } => false,
         Kind::Strided(_, view) if view.is_contiguous() => false,
         Kind::Sum(terms) => {

@@ -54,6 +54,9 @@ pub enum Defect {
     /// A local product would have degree 2t.
     #[error("both operands of a local product are secret")]
     SecretProduct,
+    /// A function is malformed, or its operand is secret or over the binary field.
+    #[error("a function needs valid parameters and a public operand over the prime field")]
+    Function,
     /// The opening with this index is revealed, so it has no mask.
     #[error("opening {0} is revealed and has no mask")]
     RevealedMask(u32),
@@ -193,6 +196,13 @@ impl<'a> Validator<'a> {
                 let source = self.get_facts(*source)?;
                 self.validate_indices(indices, node.length, source.length)?;
                 facts.merge_summand(source);
+            }
+            Operation::Map { source, function } => {
+                facts = self.get_facts(*source)?;
+                require_length(facts.length, node.length)?;
+                if facts.degree > 0 || self.field != Field::Prime || !function.is_valid() {
+                    return Err(Defect::Function);
+                }
             }
             Operation::Concatenate(parts) => {
                 let mut total_length = 0usize;

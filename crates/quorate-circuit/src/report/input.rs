@@ -5,13 +5,17 @@ use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::layout::{Layout, ShuffleLayout};
-use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters};
+use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, TopKAlgorithm};
+use super::radix;
 use crate::{InputPart, ProgramError};
 
 impl ReportParameters {
     /// Returns the parts of every bank's input. The parameters must have passed [`Self::validate`].
     pub fn get_input_layout(&self) -> Vec<InputPart> {
-        Layout::new(self).get_parts()
+        match self.algorithm {
+            TopKAlgorithm::Shuffle => Layout::new(self).get_parts(),
+            TopKAlgorithm::RadixSelect => radix::get_input_layout(self),
+        }
     }
 
     /// Returns the packed cleartext parts for one net amount per counterparty.
@@ -38,6 +42,9 @@ impl ReportParameters {
                 "the amount at index {index} is not below {AMOUNT_LIMIT_HUNDREDTHS} hundredths in \
                  absolute value"
             )));
+        }
+        if self.algorithm == TopKAlgorithm::RadixSelect {
+            return Ok(vec![radix::encode_amounts(self, amounts_hundredths)]);
         }
         let layout = Layout::new(self);
         let mut parts = vec![encode_amounts(&layout, amounts_hundredths)];

@@ -12,6 +12,7 @@ mod layout;
 mod output;
 mod parameters;
 mod query;
+mod radix;
 mod sample;
 mod selection;
 mod shuffle;
@@ -20,8 +21,28 @@ mod tuning;
 
 pub use output::ReportRow;
 pub use parameters::{
-    AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView,
+    AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,
 };
 
-pub(crate) use cost::estimate_cost;
-pub(crate) use stages::build_step;
+use crate::stage::Step;
+use crate::{CostEstimate, ProgramContext, ProgramError};
+
+/// Builds the step after the stages whose outputs are `revealed`.
+pub(crate) fn build_step(
+    parameters: &ReportParameters,
+    context: &ProgramContext,
+    revealed: &[bytes::Bytes],
+) -> Result<Step, ProgramError> {
+    match parameters.algorithm {
+        TopKAlgorithm::Shuffle => stages::build_step(parameters, context, revealed),
+        TopKAlgorithm::RadixSelect => Ok(radix::plan_stages(parameters, context)?.build_step(context, revealed.len())),
+    }
+}
+
+/// Returns the typical cost of one run.
+pub(crate) fn estimate_cost(parameters: &ReportParameters, context: &ProgramContext) -> Result<CostEstimate, ProgramError> {
+    match parameters.algorithm {
+        TopKAlgorithm::Shuffle => cost::estimate_cost(parameters, context),
+        TopKAlgorithm::RadixSelect => Ok(radix::plan_stages(parameters, context)?.compute_cost(context)),
+    }
+}

@@ -1,13 +1,14 @@
 //! The recipient's side: a released view becomes rows.
 //!
-//! A view is one byte with the number of included banks, followed by one little-endian key per
+//! A view of the shuffle algorithm is one byte with the number of included banks, followed by one little-endian key per
 //! row. The low field of a key is the complemented index. The high field is the offset total in
 //! rounding units, and the ranks view omits it.
 
 use std::collections::BTreeSet;
 
 use super::layout::Layout;
-use super::parameters::{ReportParameters, ReportView};
+use super::parameters::{ReportParameters, ReportView, TopKAlgorithm};
+use super::radix;
 use crate::ProgramError;
 
 /// One row of the result.
@@ -20,15 +21,18 @@ pub struct ReportRow {
 }
 
 impl ReportParameters {
-    /// Returns the rows in rank order, from the reconstructed GF(2^8) elements of `view`.
+    /// Returns the rows in rank order, from the reconstructed elements of `view`.
     pub fn decode_output(
         &self,
         view: ReportView,
         elements: &[u8],
     ) -> Result<Vec<ReportRow>, ProgramError> {
         self.validate()?;
-        self.decode_rows(view, elements)
-            .ok_or(ProgramError::MalformedOutput)
+        let rows = match self.algorithm {
+            TopKAlgorithm::Shuffle => self.decode_rows(view, elements),
+            TopKAlgorithm::RadixSelect => radix::decode_rows(self, view, elements),
+        };
+        rows.ok_or(ProgramError::MalformedOutput)
     }
 
     fn decode_rows(&self, view: ReportView, elements: &[u8]) -> Option<Vec<ReportRow>> {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::clos::ClosNetwork;
 use crate::ProgramError;
+use crate::integer::MAX_RANKED_COUNT;
 
 /// The largest number of rows in a report's input.
 pub const MAX_COUNTERPARTY_COUNT: usize = 1_000_000;
@@ -31,6 +32,18 @@ pub struct ReportParameters {
     /// Stages of each Clos network: 1, 3, 5 or 7. More stages make inputs smaller, and cost rounds
     /// and opened bytes. `None` uses a cost model, so set it only to measure (`journal/top-k.md`).
     pub shuffle_stage_count: Option<u8>,
+    /// How the largest totals are found. The result is the same.
+    pub algorithm: TopKAlgorithm,
+}
+
+/// How a report finds the largest totals. `journal/top-k.md` compares the algorithms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TopKAlgorithm {
+    /// Bits: a shuffle by t+1 banks, then revealed comparisons. It is cheaper for few parties.
+    Shuffle,
+    /// Integers: an oblivious radix select, whose cost does not depend on the threshold. With
+    /// rounded totals or a ranks view, it releases at most 1,024 rows.
+    RadixSelect,
 }
 
 /// What one recipient gets.
@@ -59,6 +72,7 @@ impl ReportParameters {
             is_floored: false,
             has_ranks_view: false,
             shuffle_stage_count: None,
+            algorithm: TopKAlgorithm::Shuffle,
         }
     }
 
@@ -93,6 +107,16 @@ impl ReportParameters {
         if !(1..=AMOUNT_LIMIT_HUNDREDTHS.unsigned_abs()).contains(&unit) {
             return refuse(format!(
                 "rounding_unit_hundredths is {unit}, expected 1 to {AMOUNT_LIMIT_HUNDREDTHS}"
+            ));
+        }
+        let result_row_count = self.get_result_row_count();
+        if self.algorithm == TopKAlgorithm::RadixSelect
+            && self.is_sorted_by_parties()
+            && result_row_count > MAX_RANKED_COUNT
+        {
+            return refuse(format!(
+                "the result has {result_row_count} rows, expected at most {MAX_RANKED_COUNT} for \
+                 a radix select with rounded totals or a ranks view"
             ));
         }
         let Some(stage_count) = self.shuffle_stage_count else {

@@ -27,7 +27,6 @@ pub(super) const DIGITS: VariableId = VariableId(6);
 /// Shuffle layers between two checkpoints. An odd count fills the rounds of a stage.
 const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
 
-const MAX_BANK_COUNT: usize = 100;
 
 /// Builds the step after the stages whose outputs are `revealed`.
 pub(crate) fn build_step(
@@ -59,17 +58,7 @@ impl<'a> Report<'a> {
             included_banks,
             fresh_banks,
         } = context;
-        let is_ascending = |banks: &[usize]| banks.is_sorted_by(|left, right| left < right);
-        if included_banks.len() > MAX_BANK_COUNT
-            || !is_ascending(included_banks)
-            || !is_ascending(fresh_banks)
-            || !fresh_banks.iter().all(|bank| included_banks.contains(bank))
-        {
-            return Err(ProgramError::InvalidContext(format!(
-                "included_banks is {included_banks:?} and fresh_banks is {fresh_banks:?}, expected \
-                 at most {MAX_BANK_COUNT} banks and a subset of them, in ascending order"
-            )));
-        }
+        context.validate()?;
         let permuting_banks = fresh_banks.get(..=*threshold).ok_or_else(|| {
             ProgramError::InvalidContext(format!(
                 "{} fresh inputs, expected more than the threshold {threshold}",

@@ -1,11 +1,12 @@
 //! The report against a cleartext sort.
 
 mod job;
+mod radix;
 
 use bytes::Bytes;
 use job::Job;
 use quorate_circuit::cleartext::CleartextError;
-use quorate_circuit::report::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
+use quorate_circuit::report::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView, TopKAlgorithm};
 use quorate_circuit::stage::Step;
 use quorate_circuit::{Program, ProgramError, evaluate_cleartext};
 use rand::{Rng, SeedableRng};
@@ -118,6 +119,7 @@ fn random_parameters_equal_a_sort() -> TestResult {
             is_floored: rng.random(),
             has_ranks_view: rng.random_ratio(1, 3),
             shuffle_stage_count: [None, Some(1), Some(3), Some(5), Some(7)][rng.random_range(0..5)],
+            algorithm: TopKAlgorithm::Shuffle,
         };
         let threshold = rng.random_range(1..5);
         let draw = DISTRIBUTIONS[seed % DISTRIBUTIONS.len()];
@@ -292,7 +294,7 @@ fn serialized_program_and_input_layout_match_their_snapshots() -> TestResult {
     let program = Program::Report(ReportParameters::new(40_000, 200));
     assert_eq!(
         postcard::to_stdvec(&program)?,
-        [0, 0xc0, 0xb8, 0x02, 0xc8, 0x01, 1, 0, 0, 0]
+        [0, 0xc0, 0xb8, 0x02, 0xc8, 0x01, 1, 0, 0, 0, 0]
     );
     let lengths: Vec<usize> = program
         .get_input_layout(0)

@@ -1,0 +1,216 @@
+//! Builds a program one operation at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::typing::TypeTable;
+use super::{
+    Array, ArrayType, BinaryOperator, BooleanCircuit, CustomProgram, Definition, Input, Notation,
+    Operation, Output, Reduction,
+};
+use crate::ProgramError;
+
+type Outcome<T = Array> = Result<T, ProgramError>;
+
+/// Records operations on arrays.
+///
+/// Each method checks shapes and ranges at once. If it fails, the builder is unchanged. Operands of
+/// different shapes are broadcast, and a negative axis counts from the last, as in NumPy.
+#[derive(Clone, Debug)]
+pub struct ProgramBuilder {
+    table: TypeTable,
+    operations: Vec<Operation>,
+    outputs: Vec<Output>,
+}
+
+macro_rules! define_binary_methods {
+    ($($(#[$documentation:meta])* $method:ident => $operator:ident,)*) => {$(
+        $(#[$documentation])*
+        pub fn $method(&mut self, left: Array, right: Array) -> Outcome {
+            self.push_operation(Operation::Binary { operator: BinaryOperator::$operator, left, right })
+        }
+    )*};
+}
+
+impl ProgramBuilder {
+    /// Starts a program for a cluster with these `banks`, in the order of its roster.
+    pub fn new(banks: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let banks = banks.into_iter().map(Into::into).collect();
+        Self { table: TypeTable { banks, types: Vec::new() }, operations: Vec::new(), outputs: Vec::new() }
+    }
+
+    /// Returns the shape and the range of `array`.
+    pub fn get_type(&self, array: Array) -> Outcome<&ArrayType> {
+        self.table.get_type(array).map_err(ProgramError::InvalidParameters)
+    }
+
+    /// Appends any operation. The other methods are shorthands for this one.
+    pub fn push_operation(&mut self, operation: Operation) -> Outcome {
+        let array = self.table.push_operation(&operation)?;
+        self.operations.push(operation);
+        Ok(array)
+    }
+
+    /// Returns a secret input.
+    pub fn declare_input(&mut self, input: Input) -> Outcome {
+        self.push_operation(Operation::Input(input))
+    }
+
+    /// Discloses `array` to `recipients`, as plain integers.
+    pub fn declare_output(&mut self, name: &str, array: Array, recipients: impl IntoIterator<Item = impl Into<String>>) -> Outcome<()> {
+        let recipients = recipients.into_iter().map(Into::into).collect();
+        self.push_output(Output { name: name.to_owned(), array, recipients, notation: Notation::INTEGER })
+    }
+
+    /// Appends an output with any notation.
+    pub fn push_output(&mut self, output: Output) -> Outcome<()> {
+        output.validate(&self.table)?;
+        self.outputs.push(output);
+        Ok(())
+    }
+
+    /// Checks the program as a whole against the limits.
+    pub fn build_program(self) -> Outcome<CustomProgram> {
+        Definition { banks: self.table.banks, operations: self.operations, outputs: self.outputs }.try_into()
+    }
+
+    /// Returns one public element per bank: 1 if the job includes its input, 0 if it is absent.
+    pub fn read_presence(&mut self) -> Outcome {
+        self.push_operation(Operation::Presence)
+    }
+
+    /// Returns a public scalar.
+    pub fn create_scalar(&mut self, value: i64) -> Outcome {
+        self.create_constant([], [value])
+    }
+
+    /// Returns a public array of `shape` with the row-major `values`.
+    pub fn create_constant(&mut self, shape: impl Into<Vec<usize>>, values: impl Into<Arc<[i64]>>) -> Outcome {
+        self.push_operation(Operation::Constant { shape: shape.into(), values: values.into() })
+    }
+
+    define_binary_methods! {
+        /// Returns `left + right`.
+        add_arrays => Add,
+        /// Returns `left - right`.
+        subtract_arrays => Subtract,
+        /// Returns `left * right`, element by element.
+        multiply_arrays => Multiply,
+        /// Returns 1 where `left < right`, and 0 elsewhere.
+        test_less => Less,
+        /// Returns 1 where `left <= right`, and 0 elsewhere.
+        test_less_or_equal => LessOrEqual,
+        /// Returns 1 where `left > right`, and 0 elsewhere.
+        test_greater => Greater,
+        /// Returns 1 where `left >= right`, and 0 elsewhere.
+        test_greater_or_equal => GreaterOrEqual,
+        /// Returns 1 where `left == right`, and 0 elsewhere.
+        test_equal => Equal,
+        /// Returns 1 where `left != right`, and 0 elsewhere.
+        test_not_equal => NotEqual,
+        /// Returns the smaller of `left` and `right`, element by element.
+        select_minimum => Minimum,
+        /// Returns the larger of `left` and `right`, element by element.
+        select_maximum => Maximum,
+    }
+
+    /// Returns `if_true` where `condition` is 1, and `if_false` where it is 0.
+    pub fn select_elements(&mut self, condition: Array, if_true: Array, if_false: Array) -> Outcome {
+        self.push_operation(Operation::Select { condition, if_true, if_false })
+    }
+
+    /// Returns `floor(operand / divisor)`, exactly. It rescales a product of fixed-point values. A
+    /// power of two costs as much as one comparison, and another divisor up to seven times that.
+    pub fn divide_array(&mut self, operand: Array, divisor: i64) -> Outcome {
+        self.push_operation(Operation::Divide { operand, divisor })
+    }
+
+    /// Returns `left @ right`. For two vectors that is their inner product. It costs as much
+    /// communication as one multiplication per element of the result.
+    pub fn multiply_matrices(&mut self, left: Array, right: Array) -> Outcome {
+        self.push_operation(Operation::MatrixProduct { left, right })
+    }
+
+    /// Returns the sums over `axes`.
+    pub fn sum_axes(&mut self, operand: Array, axes: &[isize]) -> Outcome {
+        self.reduce_axes(Reduction::Sum, operand, Some(axes))
+    }
+
+    /// Returns `reduction` over `axes`, or over all elements for `None`.
+    pub fn reduce_axes(&mut self, reduction: Reduction, operand: Array, axes: Option<&[isize]>) -> Outcome {
+        let axes = match axes {
+            Some(axes) => self.resolve_axes(operand, axes)?,
+            None => (0..self.get_type(operand)?.shape.len()).collect(),
+        };
+        self.push_operation(Operation::Reduce { reduction, operand, axes })
+    }
+
+    /// Returns 1 for the `count` largest elements of a vector, and 0 for the others. Of equal
+    /// elements, the earlier ones are selected.
+    pub fn mark_top_k(&mut self, operand: Array, count: usize) -> Outcome {
+        self.push_operation(Operation::TopKMask { operand, count })
+    }
+
+    /// Returns the `count` largest elements of a vector in descending order, and their indices.
+    pub fn find_top_k(&mut self, operand: Array, count: usize) -> Outcome<(Array, Array)> {
+        let values = self.push_operation(Operation::TopKValues { operand, count })?;
+        Ok((values, self.push_operation(Operation::TopKIndices { operand, count })?))
+    }
+
+    /// Returns the same elements with another `shape`.
+    pub fn reshape_array(&mut self, operand: Array, shape: impl Into<Vec<usize>>) -> Outcome {
+        self.push_operation(Operation::Reshape { operand, shape: shape.into() })
+    }
+
+    /// Returns `operand` repeated to `shape`.
+    pub fn broadcast_array(&mut self, operand: Array, shape: impl Into<Vec<usize>>) -> Outcome {
+        self.push_operation(Operation::Broadcast { operand, shape: shape.into() })
+    }
+
+    /// Returns `operand` with its axis `axes[i]` as axis `i`.
+    pub fn transpose_array(&mut self, operand: Array, axes: &[isize]) -> Outcome {
+        let axes = self.resolve_axes(operand, axes)?;
+        self.push_operation(Operation::Transpose { operand, axes })
+    }
+
+    /// Returns every `step`-th index in `range` of `axis`.
+    pub fn slice_array(&mut self, operand: Array, axis: isize, range: Range<usize>, step: usize) -> Outcome {
+        let axis = self.resolve_axis(operand, axis)?;
+        self.push_operation(Operation::Slice { operand, axis, start: range.start, end: range.end, step })
+    }
+
+    /// Returns the public `indices` of `axis`.
+    pub fn take_indices(&mut self, operand: Array, axis: isize, indices: impl Into<Arc<[usize]>>) -> Outcome {
+        let axis = self.resolve_axis(operand, axis)?;
+        self.push_operation(Operation::Take { operand, axis, indices: indices.into() })
+    }
+
+    /// Returns `operands` joined along `axis`.
+    pub fn concatenate_arrays(&mut self, operands: &[Array], axis: isize) -> Outcome {
+        let axis = operands.first().map_or(Ok(0), |&first| self.resolve_axis(first, axis))?;
+        self.push_operation(Operation::Concatenate { operands: operands.to_vec(), axis })
+    }
+
+    /// Applies `circuit` to a batch, and returns one array per output of the circuit. The last axis
+    /// of each array holds its bits, and the other axes are the batch.
+    pub fn apply_circuit(&mut self, circuit: Arc<BooleanCircuit>, operands: &[Array]) -> Outcome<Vec<Array>> {
+        let widths: Vec<_> = circuit.outputs.iter().map(Vec::len).collect();
+        let bits = self.push_operation(Operation::Circuit { circuit, operands: operands.to_vec() })?;
+        let mut end = 0;
+        let slice_output = |width| {
+            end += width;
+            self.slice_array(bits, -1, end - width..end, 1)
+        };
+        widths.into_iter().map(slice_output).collect()
+    }
+
+    fn resolve_axes(&self, operand: Array, axes: &[isize]) -> Outcome<Vec<usize>> {
+        axes.iter().map(|&axis| self.resolve_axis(operand, axis)).collect()
+    }
+
+    fn resolve_axis(&self, operand: Array, axis: isize) -> Outcome<usize> {
+        let shape = &self.get_type(operand)?.shape;
+        let index = usize::try_from(axis).ok().or_else(|| shape.len().checked_add_signed(axis));
+        index.ok_or_else(|| ProgramError::InvalidParameters(format!("the shape {shape:?} has no axis {axis}")))
+    }
+}

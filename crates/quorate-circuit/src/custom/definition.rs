@@ -1,0 +1,253 @@
+//! The serialized form of a program. Shapes and ranges of results are inferred, never stored.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::BooleanCircuit;
+
+/// A program that has not been validated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Definition {
+    /// The names of all banks of the cluster, in the order of its roster.
+    pub banks: Vec<String>,
+    /// Each operation defines one array, and reads only earlier ones.
+    pub operations: Vec<Operation>,
+    /// What the program discloses.
+    pub outputs: Vec<Output>,
+}
+
+/// The array that the operation with this index defines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Array(pub usize);
+
+/// A secret array that one bank supplies, or that each bank supplies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Input {
+    /// Unique among the inputs of a bank.
+    pub name: String,
+    /// The bank that supplies it. With `None` every bank does, and the program sees one array with
+    /// an additional first axis over [`Definition::banks`].
+    pub bank: Option<String>,
+    /// The shape of what one bank supplies.
+    pub shape: Vec<usize>,
+    /// The smallest allowed element.
+    pub minimum: i64,
+    /// The largest allowed element.
+    pub maximum: i64,
+    /// The value of every element if the bank is absent. With `None` the job then fails.
+    pub default: Option<i64>,
+    /// How files spell the elements.
+    pub notation: Notation,
+}
+
+impl Input {
+    /// Returns an input of integers that every bank must supply.
+    pub fn new(name: &str, shape: impl Into<Vec<usize>>, range: RangeInclusive<i64>) -> Self {
+        Self {
+            name: name.to_owned(),
+            bank: None,
+            shape: shape.into(),
+            minimum: *range.start(),
+            maximum: *range.end(),
+            default: None,
+            notation: Notation::INTEGER,
+        }
+    }
+
+    /// Makes `bank` the only supplier.
+    pub fn with_bank(self, bank: &str) -> Self {
+        Self { bank: Some(bank.to_owned()), ..self }
+    }
+
+    /// Lets the job run without a supplier, whose elements then all equal `default`.
+    pub fn with_default(self, default: i64) -> Self {
+        Self { default: Some(default), ..self }
+    }
+
+    /// Sets how files spell the elements.
+    pub fn with_notation(self, notation: Notation) -> Self {
+        Self { notation, ..self }
+    }
+
+    /// Returns the number of elements that one bank supplies. The input must have been validated.
+    pub fn get_element_count(&self) -> usize {
+        self.shape.iter().product()
+    }
+}
+
+/// An array that the named members get.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Output {
+    /// Unique among the outputs.
+    pub name: String,
+    /// The disclosed array.
+    pub array: Array,
+    /// Names from the roster.
+    pub recipients: Vec<String>,
+    /// How files spell the elements.
+    pub notation: Notation,
+}
+
+/// How files spell the elements of an array. The program itself sees only integers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Notation {
+    /// With this many decimal places: with 2, the element 1250 is `12.50`.
+    Decimal(u8),
+    /// The last axis holds the bits of one hexadecimal number, the least significant first.
+    Hexadecimal,
+}
+
+impl Notation {
+    /// Plain integers.
+    pub const INTEGER: Self = Self::Decimal(0);
+}
+
+/// An element-wise operation on two arrays. A comparison gives 1 or 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BinaryOperator {
+    /// `left + right`.
+    Add,
+    /// `left - right`.
+    Subtract,
+    /// `left * right`.
+    Multiply,
+    /// `left < right`.
+    Less,
+    /// `left <= right`.
+    LessOrEqual,
+    /// `left > right`.
+    Greater,
+    /// `left >= right`.
+    GreaterOrEqual,
+    /// `left == right`.
+    Equal,
+    /// `left != right`.
+    NotEqual,
+    /// The smaller one.
+    Minimum,
+    /// The larger one.
+    Maximum,
+}
+
+/// How several elements become one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reduction {
+    /// Their sum.
+    Sum,
+    /// The smallest.
+    Minimum,
+    /// The largest.
+    Maximum,
+}
+
+/// Defines one array. Arrays are row-major, and operands of different shapes are broadcast.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Operation {
+    /// A secret input.
+    Input(Input),
+    /// One public element per bank: 1 if the job includes its input, 0 if it is absent.
+    Presence,
+    /// Public `values` with this `shape`.
+    Constant { shape: Vec<usize>, values: Arc<[i64]> },
+    /// `operator` applied to `left` and `right`.
+    Binary { operator: BinaryOperator, left: Array, right: Array },
+    /// `if_true` where `condition` is 1, and `if_false` where it is 0.
+    Select { condition: Array, if_true: Array, if_false: Array },
+    /// `operand / divisor`, rounded toward negative infinity. `divisor` is public and positive.
+    Divide { operand: Array, divisor: i64 },
+    /// `left @ right`, as `numpy.matmul` defines it.
+    MatrixProduct { left: Array, right: Array },
+    /// `reduction` over the distinct `axes` of `operand`, which the result lacks.
+    Reduce { reduction: Reduction, operand: Array, axes: Vec<usize> },
+    /// 1 for the `count` largest elements of the one-dimensional `operand`, and 0 for the others.
+    /// Of equal elements, the earlier ones are selected.
+    TopKMask { operand: Array, count: usize },
+    /// The same `count` elements of `operand`, in descending order.
+    TopKValues { operand: Array, count: usize },
+    /// The indices of those `count` values in `operand`.
+    TopKIndices { operand: Array, count: usize },
+    /// The elements of `operand` with another `shape`.
+    Reshape { operand: Array, shape: Vec<usize> },
+    /// `operand` repeated to `shape`.
+    Broadcast { operand: Array, shape: Vec<usize> },
+    /// `operand` with its axis `axes[i]` as axis `i`.
+    Transpose { operand: Array, axes: Vec<usize> },
+    /// Every `step`-th index of `axis` of `operand`, from `start` up to but not including `end`.
+    Slice { operand: Array, axis: usize, start: usize, end: usize, step: usize },
+    /// The public `indices` of `axis` of `operand`.
+    Take { operand: Array, axis: usize, indices: Arc<[usize]> },
+    /// `operands` joined along `axis`.
+    Concatenate { operands: Vec<Array>, axis: usize },
+    /// `circuit` applied to a batch. The last axis of each of `operands` holds the bits of one input
+    /// of the circuit, and that of the result holds the bits of all its outputs. A program with
+    /// this operation computes on bits, and its other operations can only rearrange them.
+    Circuit { circuit: Arc<BooleanCircuit>, operands: Vec<Array> },
+}
+
+impl Operation {
+    /// Returns the name that error messages use.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Input(_) => "input",
+            Self::Presence => "presence",
+            Self::Constant { .. } => "constant",
+            Self::Binary { operator, .. } => match operator {
+                BinaryOperator::Add => "add",
+                BinaryOperator::Subtract => "subtract",
+                BinaryOperator::Multiply => "multiply",
+                BinaryOperator::Less => "less",
+                BinaryOperator::LessOrEqual => "less_or_equal",
+                BinaryOperator::Greater => "greater",
+                BinaryOperator::GreaterOrEqual => "greater_or_equal",
+                BinaryOperator::Equal => "equal",
+                BinaryOperator::NotEqual => "not_equal",
+                BinaryOperator::Minimum => "minimum",
+                BinaryOperator::Maximum => "maximum",
+            },
+            Self::Select { .. } => "select",
+            Self::Divide { .. } => "divide",
+            Self::MatrixProduct { .. } => "matrix_product",
+            Self::Reduce { reduction, .. } => match reduction {
+                Reduction::Sum => "sum",
+                Reduction::Minimum => "reduce minimum",
+                Reduction::Maximum => "reduce maximum",
+            },
+            Self::TopKMask { .. } => "top_k_mask",
+            Self::TopKValues { .. } => "top_k_values",
+            Self::TopKIndices { .. } => "top_k_indices",
+            Self::Reshape { .. } => "reshape",
+            Self::Broadcast { .. } => "broadcast",
+            Self::Transpose { .. } => "transpose",
+            Self::Slice { .. } => "slice",
+            Self::Take { .. } => "take",
+            Self::Concatenate { .. } => "concatenate",
+            Self::Circuit { .. } => "circuit",
+        }
+    }
+
+    /// Returns whether the operation exists only for integers, and not for bits.
+    pub(super) fn is_arithmetic(&self) -> bool {
+        matches!(
+            self,
+            Self::Binary { .. }
+                | Self::Select { .. }
+                | Self::Divide { .. }
+                | Self::MatrixProduct { .. }
+                | Self::Reduce { .. }
+                | Self::TopKMask { .. }
+                | Self::TopKValues { .. }
+                | Self::TopKIndices { .. }
+        )
+    }
+}

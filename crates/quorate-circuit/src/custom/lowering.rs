@@ -1,0 +1,269 @@
+//! Turns the operations of a program into the tasks of a planner.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quorate_math::Field;
+
+use super::boolean_lowering::apply_circuit;
+use super::program::Interface;
+use super::shape::{MatrixProductShape, count_elements, list_axes, list_broadcast_axes};
+use super::{Array, ArrayType, BinaryOperator, BooleanCircuit, Input, Operation, Reduction};
+use crate::ProgramError;
+use crate::integer::encode_integer;
+use crate::planner::{Planner, StagePlan, Vector};
+use crate::stage::InputId;
+
+/// The limit of the total size of all vectors, which bounds the time and the traffic of a job.
+const MAX_TOTAL_BYTES: u64 = 16 << 30;
+const MAX_MULTIPLICATION_COUNT: u64 = 1 << 34;
+const MAX_CHECKPOINT_BYTES: u64 = 512 << 20;
+const MAX_STAGE_COUNT: usize = 1024;
+const MAX_TASK_COUNT: usize = 500_000;
+
+/// Plans the stages of a program, and checks their cost against the limits.
+pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramError> {
+    let mut lowering = Lowering {
+        interface,
+        planner: Planner::new(interface.field),
+        vectors: Vec::new(),
+        sorted: BTreeMap::new(),
+    };
+    for (index, operation) in interface.definition.operations.iter().enumerate() {
+        let vector = lowering.lower_operation(operation, &interface.types[index].shape);
+        lowering.vectors.push(vector);
+        let planner = &lowering.planner;
+        check_limit("bytes of vectors", planner.get_total_size_bytes(), MAX_TOTAL_BYTES)
+            .and(check_limit("multiplications in matrix products", planner.get_multiplication_count(), MAX_MULTIPLICATION_COUNT))
+            .and(check_limit("vector operations", planner.get_task_count(), MAX_TASK_COUNT))
+            .map_err(|cause| operation.build_error(index, cause))?;
+    }
+    let list_vectors = |view| interface.iter_outputs(view).map(|output| lowering.vectors[output.array.0]).collect();
+    let views = (0..interface.recipients.len()).map(list_vectors).collect();
+    let plan = StagePlan::new(lowering.planner, views);
+    check_limit("stages", plan.get_stage_count(), MAX_STAGE_COUNT)
+        .and(check_limit("bytes of live state", plan.compute_checkpoint_bytes(), MAX_CHECKPOINT_BYTES))
+        .map_err(ProgramError::InvalidParameters)?;
+    Ok(plan)
+}
+
+fn check_limit<Count: Ord + std::fmt::Display>(subject: &str, count: Count, limit: Count) -> Result<(), String> {
+    super::typing::ensure(count <= limit, || format!("the program needs {count} {subject}, expected at most {limit}"))
+}
+
+struct Lowering<'a> {
+    interface: &'a Interface,
+    planner: Planner,
+    /// The row-major elements of each earlier array.
+    vectors: Vec<Vector>,
+    /// The sorted values and indices for each operand and count of a top-k.
+    sorted: BTreeMap<(Array, usize), [Vector; 2]>,
+}
+
+impl<'a> Lowering<'a> {
+    fn lower_operation(&mut self, operation: &Operation, shape: &[usize]) -> Vector {
+        match *operation {
+            Operation::Input(ref input) => self.lower_input(input),
+            Operation::Presence => {
+                let (field, bank_count) = (self.interface.field, shape[0]);
+                self.planner.add_source(bank_count, true, move |builder, context| {
+                    let flags = (0..bank_count).map(|bank| context.included_banks.contains(&bank).into());
+                    builder.create_literal(field.encode_elements(&Vec::from_iter(flags)).into())
+                })
+            }
+            Operation::Constant { ref values, .. } => self.lower_constant(values),
+            Operation::Binary { operator, left, right } => {
+                let max_difference = self.get_type(left).get_max_difference(self.get_type(right));
+                let [left, right] = [left, right].map(|operand| self.broadcast_array(operand, shape));
+                apply_operator(&mut self.planner, operator, left, right, max_difference)
+            }
+            Operation::Select { condition, if_true, if_false } => {
+                let [condition, if_true, if_false] =
+                    [condition, if_true, if_false].map(|operand| self.broadcast_array(operand, shape));
+                self.planner.select_elements(condition, if_true, if_false)
+            }
+            Operation::Divide { operand, divisor } => {
+                self.planner.divide_vector(self.vectors[operand.0], self.get_type(operand).get_range(), divisor)
+            }
+            Operation::MatrixProduct { left, right } => self.lower_matrix_product([left, right]),
+            Operation::Reduce { reduction, operand, ref axes } => {
+                self.lower_reduction(reduction, operand, axes, count_elements(shape))
+            }
+            Operation::TopKMask { operand, count } => {
+                self.planner.mark_largest(self.vectors[operand.0], self.get_type(operand).get_range(), count)
+            }
+            Operation::TopKValues { operand, count } => self.sort_largest(operand, count)[0],
+            Operation::TopKIndices { operand, count } => self.sort_largest(operand, count)[1],
+            Operation::Reshape { operand, .. } => self.vectors[operand.0],
+            Operation::Broadcast { operand, .. } => self.broadcast_array(operand, shape),
+            Operation::Transpose { operand, ref axes } => {
+                let source_axes = list_axes(&self.get_type(operand).shape);
+                let axes: Vec<_> = axes.iter().map(|&axis| source_axes[axis]).collect();
+                self.planner.gather_strided(self.vectors[operand.0], 0, &axes)
+            }
+            Operation::Slice { operand, axis, start, end, step } => {
+                let mut axes = list_axes(&self.get_type(operand).shape);
+                let stride = axes[axis].1;
+                axes[axis] = (shape[axis], stride * step.min(end));
+                self.planner.gather_strided(self.vectors[operand.0], start * stride, &axes)
+            }
+            Operation::Take { operand, axis, ref indices } => {
+                let (count, inner) = list_axes(&self.get_type(operand).shape)[axis];
+                let (indices, length) = (Arc::clone(indices), count_elements(shape));
+                self.planner.gather_list(self.vectors[operand.0], length, move || {
+                    let indices = Arc::clone(&indices);
+                    (0..length).map(move |element| {
+                        let (outer, position) = (element / inner / indices.len(), element / inner % indices.len());
+                        (outer * count + indices[position]) * inner + element % inner
+                    })
+                })
+            }
+            Operation::Concatenate { ref operands, axis } => {
+                let outer_count = count_elements(&shape[..axis]);
+                let columns: Vec<_> = (operands.iter())
+                    .map(|operand| self.planner.transpose_matrix(self.vectors[operand.0], outer_count))
+                    .collect();
+                let columns = self.planner.concatenate_vectors(&columns);
+                self.planner.transpose_matrix(columns, columns.length / outer_count)
+            }
+            Operation::Circuit { ref circuit, ref operands } => self.lower_circuit(circuit, operands, &shape[..shape.len() - 1]),
+        }
+    }
+
+    fn get_type(&self, array: Array) -> &'a ArrayType {
+        &self.interface.types[array.0]
+    }
+
+    fn broadcast_array(&mut self, array: Array, shape: &[usize]) -> Vector {
+        let axes = list_broadcast_axes(&self.get_type(array).shape, shape);
+        self.planner.gather_strided(self.vectors[array.0], 0, &axes)
+    }
+
+    fn lower_input(&mut self, input: &Input) -> Vector {
+        let (length, default) = (input.get_element_count(), encode_integer(input.default.unwrap_or(0)));
+        let mut parts = Vec::new();
+        for (bank, operations) in self.interface.bank_inputs.iter().enumerate() {
+            if let Ok(part) = operations.binary_search(&self.vectors.len()) {
+                parts.push(self.planner.add_source(length, false, move |builder, context| {
+                    match context.included_banks.contains(&bank) {
+                        true => builder.read_input(InputId { bank, part }, 0, length),
+                        false => builder.create_constant(default, length),
+                    }
+                }));
+            }
+        }
+        self.planner.concatenate_vectors(&parts)
+    }
+
+    fn lower_constant(&mut self, values: &Arc<[i64]>) -> Vector {
+        if let [value] = values[..] {
+            return self.planner.create_constant(value, 1);
+        }
+        let (field, values): (Field, _) = (self.interface.field, Arc::clone(values));
+        self.planner.add_source(values.len(), true, move |builder, _| {
+            let elements = Vec::from_iter(values.iter().copied().map(encode_integer));
+            builder.create_literal(field.encode_elements(&elements).into())
+        })
+    }
+
+    fn lower_matrix_product(&mut self, operands: [Array; 2]) -> Vector {
+        let [left, right] = operands.map(|operand| &self.get_type(operand).shape);
+        let shape = MatrixProductShape::new(left, right).expect("the operation has been validated");
+        let [left, right] = [0, 1].map(|side| {
+            let axes = list_broadcast_axes(&shape.operands[side], &shape.batched_operands[side]);
+            self.planner.gather_strided(self.vectors[operands[side].0], 0, &axes)
+        });
+        let counts = [count_elements(&shape.batch), shape.row_count, shape.inner_count, shape.column_count];
+        self.planner.multiply_matrices(left, right, counts)
+    }
+
+    fn lower_reduction(&mut self, reduction: Reduction, operand: Array, axes: &[usize], length: usize) -> Vector {
+        let operand_type = self.get_type(operand);
+        let count = operand_type.get_element_count() / length;
+        let producer = &self.interface.definition.operations[operand.0];
+        // Returns `[count][length]` of an array that broadcasts to the operand.
+        let mut arrange_rows = |array: Array| {
+            let source_axes = list_broadcast_axes(&self.get_type(array).shape, &operand_type.shape);
+            let mut order = Vec::from_iter(0..source_axes.len());
+            order.sort_by_key(|axis| !axes.contains(axis));
+            let axes: Vec<_> = order.into_iter().map(|axis| source_axes[axis]).collect();
+            self.planner.gather_strided(self.vectors[array.0], 0, &axes)
+        };
+        let operator = match (reduction, producer) {
+            // Inner products open one element per sum instead of one per summand.
+            (Reduction::Sum, &Operation::Binary { operator: BinaryOperator::Multiply, left, right }) => {
+                let factors = [left, right].map(arrange_rows);
+                let [left, right] = factors.map(|rows| self.planner.transpose_matrix(rows, count));
+                return self.planner.multiply_matrices(left, right, [length, 1, count, 1]);
+            }
+            (Reduction::Sum, _) => {
+                let rows = arrange_rows(operand);
+                return self.planner.sum_axis(rows, count, length);
+            }
+            (Reduction::Minimum, _) => BinaryOperator::Minimum,
+            (Reduction::Maximum, _) => BinaryOperator::Maximum,
+        };
+        let mut rows = arrange_rows(operand);
+        let max_difference = operand_type.get_max_difference(operand_type);
+        while rows.length > length {
+            let half = rows.length / length / 2 * length;
+            let [left, right, unpaired] =
+                [0..half, half..2 * half, 2 * half..rows.length].map(|range| self.planner.slice_vector(rows, range));
+            let winners = apply_operator(&mut self.planner, operator, left, right, max_difference);
+            rows = self.planner.concatenate_vectors(&[winners, unpaired]);
+        }
+        rows
+    }
+
+    fn sort_largest(&mut self, operand: Array, count: usize) -> [Vector; 2] {
+        let range = self.get_type(operand).get_range();
+        *self.sorted.entry((operand, count)).or_insert_with(|| {
+            let ranking = self.planner.rank_largest(self.vectors[operand.0], range, count);
+            self.planner.sort_ranking(ranking)
+        })
+    }
+
+    fn lower_circuit(&mut self, circuit: &Arc<BooleanCircuit>, operands: &[Array], batch: &[usize]) -> Vector {
+        let instance_count = count_elements(batch);
+        let arrange_wires = |(&operand, &width): (&Array, &usize)| {
+            let bits = self.broadcast_array(operand, &[batch, &[width]].concat());
+            self.planner.transpose_matrix(bits, instance_count)
+        };
+        let inputs: Vec<_> = operands.iter().zip(&circuit.input_widths).map(arrange_wires).collect();
+        let inputs = self.planner.concatenate_vectors(&inputs);
+        let outputs = apply_circuit(&mut self.planner, circuit, inputs);
+        self.planner.transpose_matrix(outputs, outputs.length / instance_count)
+    }
+}
+
+fn apply_operator(planner: &mut Planner, operator: BinaryOperator, left: Vector, right: Vector, max_difference: u64) -> Vector {
+    let mut test_exceeds = |larger, smaller, margin: i64| {
+        let excess = planner.combine_vectors(&[(1, larger), (-1, smaller)], -margin);
+        planner.test_non_negative(excess, max_difference)
+    };
+    match operator {
+        BinaryOperator::Add => planner.combine_vectors(&[(1, left), (1, right)], 0),
+        BinaryOperator::Subtract => planner.combine_vectors(&[(1, left), (-1, right)], 0),
+        BinaryOperator::Multiply => planner.multiply_vectors(left, right),
+        BinaryOperator::Less => test_exceeds(right, left, 1),
+        BinaryOperator::LessOrEqual => test_exceeds(right, left, 0),
+        BinaryOperator::Greater => test_exceeds(left, right, 1),
+        BinaryOperator::GreaterOrEqual => test_exceeds(left, right, 0),
+        BinaryOperator::Equal => {
+            let difference = planner.combine_vectors(&[(1, left), (-1, right)], 0);
+            planner.test_zero(difference, max_difference)
+        }
+        BinaryOperator::NotEqual => {
+            let is_equal = apply_operator(planner, BinaryOperator::Equal, left, right, max_difference);
+            planner.combine_vectors(&[(-1, is_equal)], 1)
+        }
+        BinaryOperator::Minimum => {
+            let is_left_larger = test_exceeds(left, right, 0);
+            planner.select_elements(is_left_larger, right, left)
+        }
+        BinaryOperator::Maximum => {
+            let is_left_larger = test_exceeds(left, right, 0);
+            planner.select_elements(is_left_larger, left, right)
+        }
+    }
+}

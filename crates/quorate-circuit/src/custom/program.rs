@@ -1,0 +1,240 @@
+//! A validated program, with the plan of its stages.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use quorate_math::{Field, MAX_PARTY_COUNT};
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::lowering::plan_stages;
+use super::typing::{TypeTable, ensure, validate_name};
+use super::{ArrayType, Definition, Input, Operation, Output};
+use crate::planner::StagePlan;
+use crate::{ProgramContext, ProgramError};
+
+/// The most operations of one program.
+pub const MAX_OPERATION_COUNT: usize = 100_000;
+
+/// The most inputs of one bank. Each is one part of its bundle.
+const MAX_INPUT_COUNT: usize = 256;
+
+/// The most elements of all inputs of one bank, and of all outputs of one recipient.
+const MAX_TRANSFERRED_ELEMENT_COUNT: usize = 1 << 22;
+
+const MAX_OUTPUT_COUNT: usize = 1024;
+const MAX_RECIPIENT_COUNT: usize = 128;
+
+/// A program that cannot overflow and is within all limits. Clones are cheap.
+///
+/// It serializes as its [`Definition`], and deserializing validates it.
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "Definition")]
+pub struct CustomProgram {
+    interface: Arc<Interface>,
+    plan: Arc<StagePlan>,
+}
+
+/// What a program computes, with everything that follows from that.
+pub(super) struct Interface {
+    pub definition: Definition,
+    pub field: Field,
+    /// Per operation, the type of its array.
+    pub types: Vec<ArrayType>,
+    /// Per bank, the indices of the operations that are its inputs.
+    pub bank_inputs: Vec<Vec<usize>>,
+    /// In ascending order. The index of a recipient is the index of its view.
+    pub recipients: Vec<String>,
+}
+
+impl TryFrom<Definition> for CustomProgram {
+    type Error = ProgramError;
+
+    fn try_from(definition: Definition) -> Result<Self, ProgramError> {
+        let interface = Interface::new(definition)?;
+        let plan = Arc::new(plan_stages(&interface)?);
+        Ok(Self { interface: Arc::new(interface), plan })
+    }
+}
+
+impl CustomProgram {
+    /// Returns the banks, the operations and the outputs.
+    pub fn get_definition(&self) -> &Definition {
+        &self.interface.definition
+    }
+
+    /// Returns the type of each operation's array.
+    pub fn get_types(&self) -> &[ArrayType] {
+        &self.interface.types
+    }
+
+    /// Returns [`Field::Binary`] for a program with a circuit, and otherwise [`Field::Prime`].
+    pub fn get_field(&self) -> Field {
+        self.interface.field
+    }
+
+    /// Returns the members that get an output, in ascending order, which is that of their views.
+    pub fn get_recipients(&self) -> &[String] {
+        &self.interface.recipients
+    }
+
+    /// Returns the number of stages, each of which ends in a checkpoint.
+    pub fn get_stage_count(&self) -> usize {
+        self.plan.get_stage_count()
+    }
+
+    /// Returns the zero-based index of the bank with this `name`.
+    pub fn find_bank(&self, name: &str) -> Option<usize> {
+        self.get_definition().banks.iter().position(|bank| bank == name)
+    }
+
+    /// Yields the inputs that the zero-based `bank` supplies, in the order of their declaration.
+    pub fn iter_inputs(&self, bank: usize) -> impl Iterator<Item = &Input> {
+        self.interface.iter_inputs(bank)
+    }
+
+    /// Yields the outputs that the recipient with the index `view` gets.
+    pub fn iter_outputs(&self, view: usize) -> impl Iterator<Item = &Output> {
+        self.interface.iter_outputs(view)
+    }
+
+    /// Returns the plan of the stages, if `context` includes every bank that has no defaults.
+    pub(crate) fn get_plan(&self, context: &ProgramContext) -> Result<&StagePlan, ProgramError> {
+        context.validate()?;
+        self.require_inputs(|bank| context.included_banks.contains(&bank))?;
+        Ok(&self.plan)
+    }
+
+    pub(super) fn require_inputs(&self, is_included: impl Fn(usize) -> bool) -> Result<(), ProgramError> {
+        for (bank, name) in self.get_definition().banks.iter().enumerate() {
+            if let Some(input) = self.iter_inputs(bank).find(|input| input.default.is_none())
+                && !is_included(bank)
+            {
+                let cause = format!("{name} is absent, and its input {} has no default", input.name);
+                return Err(ProgramError::InvalidContext(cause));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Interface {
+    fn new(definition: Definition) -> Result<Self, ProgramError> {
+        validate_counts(&definition).map_err(ProgramError::InvalidParameters)?;
+        let Definition { banks, operations, outputs } = &definition;
+        let has_circuit = operations.iter().any(|operation| matches!(operation, Operation::Circuit { .. }));
+        let mut table = TypeTable { banks: banks.clone(), types: Vec::new() };
+        let mut bank_inputs = vec![Vec::new(); banks.len()];
+        for (index, operation) in operations.iter().enumerate() {
+            table.push_operation(operation)?;
+            if has_circuit {
+                ensure(!operation.is_arithmetic(), || "a program with a circuit computes only on bits".into())
+                    .and_then(|()| table.types[index].require_bits("an array of a program with a circuit"))
+                    .map_err(|cause| operation.build_error(index, cause))?;
+            }
+            if let Operation::Input(input) = operation {
+                for (inputs, name) in bank_inputs.iter_mut().zip(banks) {
+                    inputs.extend(input.bank.as_ref().is_none_or(|bank| bank == name).then_some(index));
+                }
+            }
+        }
+        outputs.iter().try_for_each(|output| output.validate(&table))?;
+        let recipients: BTreeSet<_> = outputs.iter().flat_map(|output| &output.recipients).collect();
+        let interface = Self {
+            field: if has_circuit { Field::Binary } else { Field::Prime },
+            types: table.types,
+            bank_inputs,
+            recipients: recipients.into_iter().cloned().collect(),
+            definition,
+        };
+        interface.validate_transfers().map_err(ProgramError::InvalidParameters)?;
+        Ok(interface)
+    }
+
+    pub fn iter_inputs(&self, bank: usize) -> impl Iterator<Item = &Input> {
+        let indices = self.bank_inputs.get(bank).into_iter().flatten();
+        indices.filter_map(|&index| match &self.definition.operations[index] {
+            Operation::Input(input) => Some(input),
+            _ => None,
+        })
+    }
+
+    pub fn iter_outputs(&self, view: usize) -> impl Iterator<Item = &Output> {
+        let recipient = self.recipients.get(view);
+        let outputs = self.definition.outputs.iter();
+        outputs.filter(move |output| recipient.is_some_and(|name| output.recipients.contains(name)))
+    }
+
+    fn validate_transfers(&self) -> Result<(), String> {
+        let limit = MAX_TRANSFERRED_ELEMENT_COUNT;
+        require_count("recipients", self.recipients.len(), MAX_RECIPIENT_COUNT)?;
+        ensure(self.bank_inputs.iter().any(|inputs| !inputs.is_empty()), || "there is no input".into())?;
+        for (bank, name) in self.definition.banks.iter().enumerate() {
+            if !self.bank_inputs[bank].is_empty() {
+                require_count(&format!("inputs of {name}"), self.bank_inputs[bank].len(), MAX_INPUT_COUNT)?;
+                require_distinct("input", self.iter_inputs(bank).map(|input| &input.name))?;
+                let element_count = self.iter_inputs(bank).map(Input::get_element_count).sum();
+                require_count(&format!("input elements of {name}"), element_count, limit)?;
+            }
+        }
+        self.recipients.iter().enumerate().try_for_each(|(view, name)| {
+            let counts = self.iter_outputs(view).map(|output| self.types[output.array.0].get_element_count());
+            require_count(&format!("output elements for {name}"), counts.sum(), limit)
+        })
+    }
+}
+
+impl Output {
+    pub(super) fn validate(&self, table: &TypeTable) -> Result<(), ProgramError> {
+        validate_name(&self.name)
+            .and_then(|()| table.get_type(self.array)?.validate_notation(self.notation))
+            .and_then(|()| require_count("recipients", self.recipients.len(), MAX_RECIPIENT_COUNT))
+            .and_then(|()| self.recipients.iter().try_for_each(|name| validate_member_name(name)))
+            .map_err(|cause| ProgramError::InvalidParameters(format!("output {:?}: {cause}", self.name)))
+    }
+}
+
+fn validate_counts(definition: &Definition) -> Result<(), String> {
+    require_count("banks", definition.banks.len(), MAX_PARTY_COUNT)?;
+    require_count("operations", definition.operations.len(), MAX_OPERATION_COUNT)?;
+    require_count("outputs", definition.outputs.len(), MAX_OUTPUT_COUNT)?;
+    definition.banks.iter().try_for_each(|name| validate_member_name(name))?;
+    require_distinct("bank", definition.banks.iter())?;
+    require_distinct("output", definition.outputs.iter().map(|output| &output.name))
+}
+
+/// The roster has the final say. This check keeps a name from altering the text that shows it.
+fn validate_member_name(name: &str) -> Result<(), String> {
+    ensure(!name.is_empty() && name.bytes().all(|byte| byte.is_ascii_graphic()), || {
+        format!("{name:?} is not the name of a member")
+    })
+}
+
+fn require_count(subject: &str, count: usize, limit: usize) -> Result<(), String> {
+    ensure((1..=limit).contains(&count), || format!("{count} {subject}, expected 1 to {limit}"))
+}
+
+fn require_distinct<'a>(subject: &str, mut names: impl Iterator<Item = &'a String>) -> Result<(), String> {
+    let mut seen_names = BTreeSet::new();
+    names.try_for_each(|name| ensure(seen_names.insert(name), || format!("the {subject} name {name:?} is repeated")))
+}
+
+impl Serialize for CustomProgram {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.get_definition().serialize(serializer)
+    }
+}
+
+impl PartialEq for CustomProgram {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_definition() == other.get_definition()
+    }
+}
+
+impl Eq for CustomProgram {}
+
+impl fmt::Debug for CustomProgram {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "CustomProgram({} operations)", self.get_definition().operations.len())
+    }
+}

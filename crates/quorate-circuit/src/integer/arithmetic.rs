@@ -1,0 +1,132 @@
+//! Comparison, division and bit decomposition of vectors of any length.
+
+use super::masking::{MASK_BIT_COUNT, MaskedIntegers, NARROW_DIGIT_BIT_COUNT};
+use super::{combine_values, count_bits};
+use crate::Builder;
+use crate::planner::{Planner, TaskCost, Vector};
+use crate::stage::NodeId;
+
+/// The largest absolute difference of two integers that are compared.
+pub(crate) const MAX_DIFFERENCE: u64 = (1 << 59) - 1;
+
+/// The largest non-negative integer that is divided or decomposed.
+pub(crate) const MAX_SPAN: u64 = (1 << 60) - 1;
+
+/// The most elements that one task masks, so that the task fits in one stage.
+const MAX_CHUNK_LENGTH: usize = 50_000;
+
+/// The product of two integers of this many bits can still be truncated.
+const FACTOR_BIT_COUNT: usize = 30;
+
+impl Planner {
+    /// Returns whether each element of `value` is at least zero. The elements must be from
+    /// `-max_magnitude - 1` to `max_magnitude`, which must not exceed [`MAX_DIFFERENCE`].
+    pub fn test_non_negative(&mut self, value: Vector, max_magnitude: u64) -> Vector {
+        let bit_count = count_bits(max_magnitude);
+        self.shift_right(value, 1 << bit_count, bit_count)
+    }
+
+    /// Returns whether `left >= right`, for a difference up to `max_difference` in absolute value.
+    pub fn test_at_least(&mut self, left: Vector, right: Vector, max_difference: u64) -> Vector {
+        let difference = self.combine_vectors(&[(1, left), (-1, right)], 0);
+        self.test_non_negative(difference, max_difference)
+    }
+
+    /// Returns whether each element of `value`, up to `max_magnitude` in absolute value, is zero.
+    pub fn test_zero(&mut self, value: Vector, max_magnitude: u64) -> Vector {
+        let bit_count = count_bits(max_magnitude);
+        self.map_masked(value, 0, 1, get_tree_cost(bit_count), move |builder, masked| {
+            vec![masked.test_zero(builder, bit_count)]
+        })[0]
+    }
+
+    /// Returns the bits of `value + offset`, the least significant first. That sum must be from 0
+    /// to `maximum`, which must not exceed [`MAX_SPAN`].
+    pub fn decompose_bits(&mut self, value: Vector, offset: i64, maximum: u64) -> Vec<Vector> {
+        let bit_count = count_bits(maximum);
+        let cost = TaskCost::new(4 + bit_count.div_ceil(2), MASK_BIT_COUNT + 2 * bit_count);
+        self.map_masked(value, offset, bit_count, cost, move |builder, masked| {
+            masked.decompose_bits(builder, bit_count)
+        })
+    }
+
+    /// Returns `floor(value / divisor)` for elements from `minimum` to `maximum`. The distance from
+    /// `maximum` down to the first multiple of `divisor` at or below `minimum` must not exceed
+    /// [`MAX_SPAN`].
+    pub fn divide_vector(&mut self, value: Vector, [minimum, maximum]: [i64; 2], divisor: i64) -> Vector {
+        let least_quotient = minimum.div_euclid(divisor);
+        let offset = -least_quotient * divisor;
+        let (mut bound, modulus) = ((maximum + offset).unsigned_abs(), divisor.unsigned_abs());
+        if modulus.is_power_of_two() {
+            let quotient = self.shift_right(value, offset, modulus.ilog2() as usize);
+            return self.combine_vectors(&[(1, quotient)], least_quotient);
+        }
+        let mut remainder = self.combine_vectors(&[(1, value)], offset);
+        let mut quotients = Vec::new();
+        while bound >= 2 * modulus {
+            let quotient;
+            (quotient, bound) = self.underestimate_quotient(remainder, bound, modulus);
+            remainder = self.combine_vectors(&[(1, remainder), (-divisor, quotient)], 0);
+            quotients.push((1, quotient));
+        }
+        // The remainder is below twice the divisor, so this adds at most one.
+        let excess = self.combine_vectors(&[(1, remainder)], -divisor);
+        quotients.push((1, self.test_non_negative(excess, modulus - 1)));
+        self.combine_vectors(&quotients, least_quotient)
+    }
+
+    /// Multiplies the leading bits of `value`, which is from 0 to `bound`, by those of the
+    /// reciprocal. Returns the quotient, and a bound of the remainder of about
+    /// `divisor + bound / 2^27`.
+    fn underestimate_quotient(&mut self, value: Vector, bound: u64, divisor: u64) -> (Vector, u64) {
+        let value_shift = count_bits(bound).saturating_sub(FACTOR_BIT_COUNT);
+        let product_shift = (FACTOR_BIT_COUNT + divisor.ilog2() as usize) - value_shift;
+        let reciprocal = (1u128 << (value_shift + product_shift)) / u128::from(divisor);
+        let leading_bits = self.shift_right(value, 0, value_shift);
+        let product = self.combine_vectors(&[(reciprocal as i64, leading_bits)], 0);
+        let reciprocal_error = (u128::from(bound >> value_shift) * u128::from(divisor)) >> product_shift;
+        let remainder_bound = (1 << value_shift) - 1 + reciprocal_error as u64 + divisor;
+        (self.shift_right(product, 0, product_shift), remainder_bound)
+    }
+
+    /// Returns `floor((value + offset) / 2^shift)`. That sum must be from 0 to [`MAX_SPAN`].
+    fn shift_right(&mut self, value: Vector, offset: i64, shift: usize) -> Vector {
+        if shift == 0 {
+            return self.combine_vectors(&[(1, value)], offset);
+        }
+        self.map_masked(value, offset, 1, get_tree_cost(shift), move |builder, masked| {
+            vec![masked.shift_right(builder, shift, NARROW_DIGIT_BIT_COUNT)]
+        })[0]
+    }
+
+    /// Applies `function` to `value + offset` in masked form, in one task per chunk.
+    fn map_masked(
+        &mut self,
+        value: Vector,
+        offset: i64,
+        result_count: usize,
+        cost: TaskCost,
+        function: impl Fn(&mut Builder, MaskedIntegers) -> Vec<NodeId> + Copy + Send + Sync + 'static,
+    ) -> Vec<Vector> {
+        let chunk_length = value.length.div_ceil(value.length.div_ceil(MAX_CHUNK_LENGTH));
+        let mut results = vec![Vec::new(); result_count];
+        for start in (0..value.length).step_by(chunk_length) {
+            let chunk = self.slice_vector(value, start..value.length.min(start + chunk_length));
+            let parts = self.add_task(&[chunk], &vec![chunk.length; result_count], cost, move |builder, nodes| {
+                let value = combine_values(builder, &[(1, nodes[0])], offset);
+                let masked = MaskedIntegers::open_value(builder, value);
+                function(builder, masked)
+            });
+            for (result, part) in results.iter_mut().zip(parts) {
+                result.push(part);
+            }
+        }
+        results.iter().map(|parts| self.concatenate_vectors(parts)).collect()
+    }
+}
+
+/// Returns the cost of comparing `bit_count` bits of a masked integer with its mask.
+fn get_tree_cost(bit_count: usize) -> TaskCost {
+    let digit_count = bit_count.div_ceil(NARROW_DIGIT_BIT_COUNT);
+    TaskCost::new(2 + count_bits(digit_count as u64), MASK_BIT_COUNT + 3 * digit_count)
+}

@@ -1,0 +1,74 @@
+//! Extracts the largest elements of a vector, with their indices and their order.
+
+use crate::planner::{Planner, Vector};
+
+/// The most elements that are put in order. All pairs of them are compared.
+pub(crate) const MAX_RANKED_COUNT: usize = 1024;
+
+/// The largest elements of a vector, in the order of their indices.
+#[derive(Clone, Copy)]
+pub(crate) struct Ranking {
+    pub values: Vector,
+    pub indices: Vector,
+    /// Zero for the largest element. Of equal elements, the earlier one has the lower rank.
+    pub ranks: Vector,
+}
+
+impl Planner {
+    /// Returns the `count` largest elements of `value`. `count` must be from 1 to the length, and
+    /// the elements within `range`, at most [`super::MAX_DIFFERENCE`] apart.
+    pub fn rank_largest(&mut self, value: Vector, range: [i64; 2], count: usize) -> Ranking {
+        let [values, indices] = if count == value.length {
+            [value, self.create_matrix(count, 1, |index, _| index as i64)]
+        } else {
+            let flags = self.mark_largest(value, range, count);
+            self.compact_flagged(flags, value, count)
+        };
+        let ranks = self.compute_ranks(values, range[1].abs_diff(range[0]));
+        Ranking { values, indices, ranks }
+    }
+
+    /// Returns the values and the indices of `ranking` in the order of the ranks.
+    pub fn sort_ranking(&mut self, ranking: Ranking) -> [Vector; 2] {
+        let count = ranking.ranks.length;
+        // `[rank][element]`: whether the element has that rank, as far as the bits so far tell.
+        let mut has_rank = self.create_constant(1, count);
+        for bit in self.decompose_bits(ranking.ranks, 0, count as u64 - 1) {
+            let bits = self.gather_strided(bit, 0, &[(has_rank.length / count, 0), (count, 1)]);
+            let with_bit = self.multiply_vectors(has_rank, bits);
+            let without_bit = self.combine_vectors(&[(1, has_rank), (-1, with_bit)], 0);
+            has_rank = self.concatenate_vectors(&[without_bit, with_bit]);
+        }
+        let permutation = self.slice_vector(has_rank, 0..count * count);
+        [ranking.values, ranking.indices].map(|column| self.multiply_matrices(permutation, column, [1, count, count, 1]))
+    }
+
+    fn compute_ranks(&mut self, values: Vector, max_difference: u64) -> Vector {
+        let count = values.length;
+        let zero = self.create_constant(0, 1);
+        if count == 1 {
+            return zero;
+        }
+        let get_pair_index = |earlier: usize, later: usize| later * (later - 1) / 2 + earlier;
+        let pair_count = get_pair_index(0, count);
+        let earlier = self.gather_list(values, pair_count, move || (1..count).flat_map(|later| 0..later));
+        let later = self.gather_list(values, pair_count, move || {
+            (1..count).flat_map(|later| std::iter::repeat_n(later, later))
+        });
+        let earlier_wins = self.test_at_least(earlier, later, max_difference);
+        let later_wins = self.combine_vectors(&[(-1, earlier_wins)], 1);
+        let outcomes = self.concatenate_vectors(&[earlier_wins, later_wins, zero]);
+        // `[rival][element]`: whether the rival precedes the element.
+        let rival_wins = self.gather_list(outcomes, count * count, move || {
+            (0..count * count).map(move |entry| {
+                let (rival, element) = (entry / count, entry % count);
+                match rival.cmp(&element) {
+                    std::cmp::Ordering::Less => get_pair_index(rival, element),
+                    std::cmp::Ordering::Greater => pair_count + get_pair_index(element, rival),
+                    std::cmp::Ordering::Equal => 2 * pair_count,
+                }
+            })
+        });
+        self.sum_axis(rival_wins, count, count)
+    }
+}

@@ -1,0 +1,199 @@
+//! Assigns tasks to stages, and builds one stage or the release.
+
+use super::{Planner, TaskCost, Vector};
+use crate::stage::{NodeId, Step, VariableId};
+use crate::{Builder, CostEstimate, ProgramContext};
+use quorate_math::Field;
+
+/// The depth of a stage. An odd count fills its rounds, and a handoff replays at most 17 of them.
+const MAX_STAGE_LAYER_COUNT: usize = 33;
+
+/// The total size of the tasks of a stage, unless one task alone exceeds it.
+const MAX_STAGE_BYTES: u64 = 96 << 20;
+
+/// The stages of a circuit.
+pub(crate) struct StagePlan {
+    planner: Planner,
+    /// The vectors that each view of the result concatenates.
+    views: Vec<Vec<Vector>>,
+    /// Per task, its stage. Views and tasks that nothing reads have none.
+    task_stages: Vec<Option<usize>>,
+    /// Per vector, the last stage that reads it. The release follows the last stage.
+    last_stages: Vec<Option<usize>>,
+    stage_count: usize,
+}
+
+impl StagePlan {
+    /// Schedules the tasks that `views` depend on. There must be at least one vector in `views`.
+    pub fn new(mut planner: Planner, mut views: Vec<Vec<Vector>>) -> Self {
+        for vector in views.iter_mut().flatten() {
+            if planner.get_producer(*vector).reads_source {
+                let copy_operands = |_: &mut Builder, nodes: &[NodeId]| nodes.to_vec();
+                *vector = planner.add_task(&[*vector], &[vector.length], TaskCost::default(), copy_operands)[0];
+            }
+        }
+        let mut plan = Self {
+            task_stages: vec![Some(0); planner.tasks.len()],
+            last_stages: Vec::new(),
+            stage_count: 0,
+            planner,
+            views,
+        };
+        // The first pass finds the vectors that are read at all.
+        plan.find_last_stages();
+        plan.assign_stages();
+        plan.find_last_stages();
+        plan
+    }
+
+    pub fn get_stage_count(&self) -> usize {
+        self.stage_count
+    }
+
+    /// Returns an upper bound of the size of the largest checkpoint.
+    pub fn compute_checkpoint_bytes(&self) -> u64 {
+        let mut changes_bytes = vec![0i64; self.stage_count + 1];
+        for (vector, stages) in self.iter_variables() {
+            let size_bytes = match self.planner.field {
+                Field::Binary => vector.length.div_ceil(8),
+                Field::Prime => vector.length * 8,
+            };
+            changes_bytes[stages.start] += size_bytes as i64;
+            changes_bytes[stages.end] -= size_bytes as i64;
+        }
+        let sizes_bytes = changes_bytes.iter().scan(0, |size_bytes, change_bytes| {
+            *size_bytes += change_bytes;
+            Some(size_bytes.unsigned_abs())
+        });
+        sizes_bytes.max().unwrap_or(0)
+    }
+
+    /// Builds all stages and returns their exact cost.
+    pub fn compute_cost(&self, context: &ProgramContext) -> CostEstimate {
+        let mut cost = CostEstimate::default();
+        for stage_index in 0..self.stage_count {
+            if let Step::Stage(stage) = self.build_step(context, stage_index) {
+                cost.add_stage(&stage);
+            }
+        }
+        cost
+    }
+
+    /// Builds the stage with `stage_index`, or the release if there is no such stage.
+    pub fn build_step(&self, context: &ProgramContext, stage_index: usize) -> Step {
+        let stage_index = stage_index.min(self.stage_count);
+        let mut builder = Builder::new(self.planner.field);
+        let nodes = self.build_tasks(&mut builder, context, stage_index);
+        if stage_index == self.stage_count {
+            let build_view = |vectors: &Vec<Vector>| {
+                let parts: Vec<_> = vectors.iter().map(|vector| nodes[vector.index]).collect();
+                builder.concatenate_values(&parts)
+            };
+            let views: Vec<_> = self.views.iter().map(build_view).collect();
+            return Step::Release(builder.compile_release(&views));
+        }
+        for (vector, stages) in self.iter_variables() {
+            if stages.start == stage_index {
+                builder.store_variable(get_variable(vector), nodes[vector.index]);
+            } else if stages.contains(&stage_index) {
+                builder.retain_variable(get_variable(vector));
+            }
+        }
+        Step::Stage(builder.compile_stage())
+    }
+
+    /// Returns the node of each vector that the stage computes or reads.
+    fn build_tasks(&self, builder: &mut Builder, context: &ProgramContext, stage_index: usize) -> Vec<NodeId> {
+        let tasks = &self.planner.tasks;
+        let mut is_read = vec![false; self.last_stages.len()];
+        for vector in self.views.iter().flatten() {
+            is_read[vector.index] = stage_index == self.stage_count;
+        }
+        let mut is_built = vec![false; tasks.len()];
+        for (index, task) in tasks.iter().enumerate().rev() {
+            is_built[index] = self.task_stages[index] == Some(stage_index)
+                || task.is_view && is_read[task.results[0].index];
+            for operand in &task.operands {
+                is_read[operand.index] |= is_built[index];
+            }
+        }
+        let mut nodes = vec![NodeId(u32::MAX); is_read.len()];
+        for (task, is_built) in tasks.iter().zip(is_built) {
+            if is_built {
+                let operands: Vec<_> = task.operands.iter().map(|vector| nodes[vector.index]).collect();
+                for (vector, node) in task.results.iter().zip((task.recipe)(builder, &operands, context)) {
+                    nodes[vector.index] = node;
+                }
+            } else {
+                // In the binary field, all vectors of a plan are bits.
+                for &vector in task.results.iter().filter(|vector| is_read[vector.index]) {
+                    nodes[vector.index] = builder.read_bits(get_variable(vector), vector.length);
+                }
+            }
+        }
+        nodes
+    }
+
+    /// Yields each stored vector with the stages whose checkpoints hold it.
+    fn iter_variables(&self) -> impl Iterator<Item = (Vector, std::ops::Range<usize>)> {
+        let tasks = self.planner.tasks.iter().zip(&self.task_stages);
+        tasks.flat_map(move |(task, &stage)| {
+            task.results.iter().filter_map(move |&vector| {
+                let stages = stage?..self.last_stages[vector.index]?;
+                (!stages.is_empty()).then_some((vector, stages))
+            })
+        })
+    }
+
+    fn find_last_stages(&mut self) {
+        self.last_stages = vec![None; self.planner.producers.len()];
+        for vector in self.views.iter().flatten() {
+            self.last_stages[vector.index] = Some(self.stage_count);
+        }
+        for (task, &stage) in self.planner.tasks.iter().zip(&self.task_stages).rev() {
+            let result_stages = task.results.iter().map(|vector| self.last_stages[vector.index]);
+            let last_stage = result_stages.max().flatten();
+            let reading_stage = if task.is_view { last_stage } else { last_stage.and(stage) };
+            for operand in &task.operands {
+                self.last_stages[operand.index] = self.last_stages[operand.index].max(reading_stage);
+            }
+        }
+    }
+
+    /// Fills one stage after another in the order of depth, so that independent tasks share rounds.
+    fn assign_stages(&mut self) {
+        let Planner { tasks, producers, .. } = &self.planner;
+        let mut depths = Vec::<usize>::with_capacity(tasks.len());
+        for task in tasks {
+            let operand_depths = task.operands.iter().map(|operand| depths[producers[operand.index]]);
+            depths.push(operand_depths.max().unwrap_or(0) + task.layer_count);
+        }
+        let is_read = |vector: &Vector| self.last_stages[vector.index].is_some();
+        let mut order: Vec<_> = (0..tasks.len()).filter(|&index| tasks[index].results.iter().any(is_read)).collect();
+        order.sort_by_key(|&index| depths[index]);
+
+        self.task_stages = vec![None; tasks.len()];
+        // Per task, the stage and the layer in which its results are complete.
+        let mut ends = vec![(0, 0); tasks.len()];
+        let (mut stage, mut stage_bytes) = (0, 0);
+        for index in order {
+            let task = &tasks[index];
+            let operand_ends = task.operands.iter().map(|operand| ends[producers[operand.index]]);
+            let mut layer = operand_ends.fold((stage, 0), Ord::max).1;
+            if !task.is_view {
+                let is_too_deep = task.layer_count > 0 && layer + task.layer_count > MAX_STAGE_LAYER_COUNT;
+                if stage_bytes > 0 && (is_too_deep || stage_bytes + task.size_bytes > MAX_STAGE_BYTES) {
+                    (stage, stage_bytes, layer) = (stage + 1, 0, 0);
+                }
+                stage_bytes += task.size_bytes;
+                self.task_stages[index] = Some(stage);
+            }
+            ends[index] = (stage, layer + task.layer_count);
+        }
+        self.stage_count = stage + 1;
+    }
+}
+
+fn get_variable(vector: Vector) -> VariableId {
+    VariableId(vector.index as u32)
+}
