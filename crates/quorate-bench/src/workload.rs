@@ -37,8 +37,9 @@ impl Workload for ReportWorkload {
             ..ReportOptions::default()
         };
         let mut parameters = JobParameters::new_report(id, list, &options)?;
-        let Program::Report(report) = &mut parameters.program;
-        report.shuffle_stage_count = self.shuffle_stage_count;
+        if let Program::Report(report) = &mut parameters.program {
+            report.shuffle_stage_count = self.shuffle_stage_count;
+        }
         Ok(parameters)
     }
 

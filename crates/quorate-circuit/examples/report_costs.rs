@@ -31,7 +31,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         shuffle_stage_count: (stage_count > 0).then_some(stage_count as u8),
         rounding_unit_hundredths: unit as u64,
         has_ranks_view: ranks == 1,
-        algorithm: if radix_select == 1 { TopKAlgorithm::RadixSelect } else { TopKAlgorithm::Shuffle },
+        algorithm: if radix_select == 1 {
+            TopKAlgorithm::RadixSelect
+        } else {
+            TopKAlgorithm::Shuffle
+        },
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());

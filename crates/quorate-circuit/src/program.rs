@@ -5,7 +5,7 @@ use quorate_math::MAX_PARTY_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::custom::CustomProgram;
-use crate::report::{self, ReportParameters, TopKAlgorithm};
+use crate::report::{self, ReportParameters};
 use crate::stage::{Stage, Step};
 
 /// What a job computes.
@@ -35,9 +35,14 @@ pub struct ProgramContext {
 impl ProgramContext {
     /// Checks the number and the order of the banks.
     pub(crate) fn validate(&self) -> Result<(), ProgramError> {
-        let Self { included_banks, fresh_banks, .. } = self;
+        let Self {
+            included_banks,
+            fresh_banks,
+            ..
+        } = self;
         let is_ascending = |banks: &[usize]| banks.is_sorted_by(|left, right| left < right);
-        if included_banks.is_empty() || included_banks.len() > MAX_PARTY_COUNT
+        if included_banks.is_empty()
+            || included_banks.len() > MAX_PARTY_COUNT
             || !is_ascending(included_banks)
             || !is_ascending(fresh_banks)
             || !fresh_banks.iter().all(|bank| included_banks.contains(bank))
@@ -149,15 +154,6 @@ impl Program {
         }
     }
 
-    /// Returns whether no stage reveals anything, so that all stages are known before the first
-    /// one runs. [`Self::build_step`] then reads only the length of `revealed`.
-    pub fn has_static_stages(&self) -> bool {
-        match self {
-            Self::Report(parameters) => parameters.algorithm == TopKAlgorithm::RadixSelect,
-            Self::Custom(_) => true,
-        }
-    }
-
     /// Builds the step that follows the stages whose public outputs are `revealed`.
     ///
     /// The result depends only on the arguments. Arbitrary bytes in `revealed` give a step or an
@@ -170,7 +166,9 @@ impl Program {
         self.validate()?;
         match self {
             Self::Report(parameters) => report::build_step(parameters, context, revealed),
-            Self::Custom(program) => Ok(program.get_plan(context)?.build_step(context, revealed.len())),
+            Self::Custom(program) => Ok(program
+                .get_plan(context)?
+                .build_step(context, revealed.len())),
         }
     }
 

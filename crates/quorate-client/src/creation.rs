@@ -10,14 +10,14 @@ use quorate_protocol::content::ContentId;
 use quorate_protocol::directory::limits::MAX_DURATION;
 use quorate_protocol::directory::{
     Definition, JobId, JobInstance, Recipient, Refusal, RequestBody, ResponseBody, Series,
-    Specification,
+    Specification, find_suppliers,
 };
 use quorate_protocol::ids::{MemberId, encode_value};
 use quorate_protocol::roster::Roster;
 use quorate_protocol::signed::Signed;
 use quorate_protocol::time::Timestamp;
 
-use crate::client::Client;
+use crate::client::{Client, get_member_name};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
@@ -38,7 +38,8 @@ pub struct JobParameters {
     pub program: Program,
     /// The counterparty list of a report.
     pub counterparties: Option<Arc<CounterpartyList>>,
-    /// The roster names of the recipients. If empty, the creator is the only one.
+    /// The roster names of the recipients. If empty, the creator is the only one. A user's program
+    /// names its own recipients, so this must be empty for it.
     pub recipients: Vec<String>,
     /// The time from the opening of the job to its deadline.
     pub deadline: Duration,
@@ -91,6 +92,13 @@ impl JobParameters {
         let find_member = |name: &String| {
             (roster.find_by_name(name)).ok_or_else(|| ClientError::UnknownRecipient(name.clone()))
         };
+        if let Program::Custom(program) = &self.program {
+            if !self.recipients.is_empty() {
+                let cause = "a program names its own recipients".to_owned();
+                return Err(ClientError::InvalidOption("recipients", cause));
+            }
+            self.recipients = program.get_recipients().to_vec();
+        }
         let mut members =
             (self.recipients.iter().map(find_member)).collect::<Result<Vec<_>, _>>()?;
         members.extend(members.is_empty().then_some(creator));
@@ -102,6 +110,12 @@ impl JobParameters {
                 Program::Report(parameters) => {
                     report::assign_view(parameters, roster.get_party(member).is_some())
                 }
+                Program::Custom(program) => {
+                    let name = get_member_name(roster, member);
+                    program
+                        .get_recipients()
+                        .partition_point(|other| *other < name)
+                }
             },
         };
         let recipients = members.into_iter().map(assign_view).collect();
@@ -110,24 +124,25 @@ impl JobParameters {
             .counterparties
             .map(|list| Bytes::from(encode_value(&list)));
         // Consecutive reports over different sets of banks differ by the amounts of those banks.
+        let suppliers = find_suppliers(&self.program, roster);
         let default_bank_count = match self.series {
-            Some(_) => roster.get_parties().len(),
-            None => policy.get_min_bank_count(roster),
+            Some(_) => suppliers.len(),
+            None => policy.get_min_bank_count(suppliers.len()),
         };
-        let specification = Specification {
+        let mut specification = Specification {
             id: self.id,
             program: ContentId::from_bytes(&program),
             counterparties: list.as_deref().map(ContentId::from_bytes),
             recipients,
+            suppliers,
             deadline: self.deadline,
-            min_bank_count: self
-                .min_bank_count
-                .unwrap_or(default_bank_count)
-                .max(roster.get_parameters().threshold + 2),
+            min_bank_count: self.min_bank_count.unwrap_or(default_bank_count),
             currency: self.currency,
             as_of: self.as_of,
             series: self.series,
         };
+        let min_fresh_count = specification.get_min_fresh_count(roster.get_parameters().threshold);
+        specification.min_bank_count = specification.min_bank_count.max(min_fresh_count);
         specification.validate(roster)?;
         let validated = specification.decode_program(roster, &program)?;
         Ok((
@@ -185,6 +200,7 @@ impl<E: Environment> Client<E> {
             instance: Arc::new(instance.ok_or(Refusal::ConflictingJob(specification.id))?),
             program: Arc::new(program),
             counterparties: parameters.counterparties.clone(),
+            approved_program: None,
         })
     }
 

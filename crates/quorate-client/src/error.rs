@@ -57,6 +57,9 @@ pub enum ClientError {
     /// The values do not fit the program. Nothing was sent.
     #[error("invalid input: {0}")]
     InvalidInput(String),
+    /// An operation on users' programs was applied to a report.
+    #[error("job {0} is a concentration report, not a program")]
+    NotCustomProgram(JobId),
     /// The job has not ended.
     #[error("job {0} has not finished")]
     Unfinished(JobId),
@@ -84,6 +87,7 @@ impl ClientError {
             | Self::InvalidOption(..)
             | Self::UnknownRecipient(_)
             | Self::File(_)
+            | Self::NotCustomProgram(_)
             | Self::InvalidInput(_) => 2,
             Self::Unfinished(_) | Self::Timeout { .. } => 3,
             _ => 1,

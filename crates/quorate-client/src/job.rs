@@ -8,7 +8,7 @@ use quorate_circuit::Program;
 use quorate_files::CounterpartyList;
 use quorate_protocol::content::ContentId;
 use quorate_protocol::directory::{JobId, JobInstance, Refusal, RequestBody, ResponseBody};
-use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_protocol::ids::{Digest, PartyId, PartySet};
 use quorate_protocol::time::Timestamp;
 
 use crate::client::Client;
@@ -28,6 +28,8 @@ pub struct Job {
     pub program: Arc<Program>,
     /// The counterparty list of a report.
     pub counterparties: Option<Arc<CounterpartyList>>,
+    /// See [`Self::with_approval`].
+    pub(crate) approved_program: Option<Digest>,
 }
 
 impl Job {
@@ -79,6 +81,7 @@ impl<E: Environment> Client<E> {
                 counterparties: list
                     .map_err(|_| ClientError::InvalidCounterparties(instance.get_id()))?,
                 instance: Arc::new(instance),
+                approved_program: None,
             })
         };
         self.environment.run_blocking(decode_job).await

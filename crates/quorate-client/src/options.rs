@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
+use quorate_circuit::Program;
+use quorate_circuit::custom::CustomProgram;
 use quorate_files::{CounterpartyList, parse_amount};
 use quorate_protocol::directory::JobId;
 use quorate_protocol::time::Timestamp;
@@ -71,6 +73,24 @@ impl JobOptions {
             is_floored: self.floor,
         };
         self.apply_options(JobParameters::new_report(id, list, &options)?)
+    }
+
+    /// Returns the job `id` that runs a user's `program`.
+    pub fn build_program(
+        self,
+        id: JobId,
+        program: CustomProgram,
+    ) -> Result<JobParameters, ClientError> {
+        let report_options = [
+            ("top", self.top.is_some()),
+            ("all_totals", self.all_totals),
+            ("round_to", self.round_to.is_some()),
+            ("floor", self.floor),
+        ];
+        match report_options.into_iter().find(|&(_, is_set)| is_set) {
+            Some((name, _)) => Err(build_error(name, "it applies only to a report")),
+            None => self.apply_options(JobParameters::new(id, Program::Custom(program))),
+        }
     }
 
     fn apply_options(self, parameters: JobParameters) -> Result<JobParameters, ClientError> {

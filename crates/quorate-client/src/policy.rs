@@ -36,6 +36,9 @@ pub struct Policy {
     pub max_input_age_seconds: Option<u64>,
     /// The currencies that a job may name. If empty, any currency and none are accepted.
     pub currencies: Vec<String>,
+    /// The hexadecimal digests of the users' programs that the bank submits to. A digest covers the
+    /// program's recipients, so `recipients` applies only to reports.
+    pub programs: Vec<String>,
 }
 
 impl Default for Policy {
@@ -50,6 +53,7 @@ impl Default for Policy {
             min_bank_count: None,
             max_input_age_seconds: None,
             currencies: Vec::new(),
+            programs: Vec::new(),
         }
     }
 }
@@ -101,6 +105,9 @@ pub enum PolicyViolation {
     /// See [`Policy::currencies`].
     #[error("its currency is not in `currencies`")]
     Currency,
+    /// See [`Policy::programs`].
+    #[error("its program, with the digest {0}, is not in `programs` and has no other approval")]
+    Program(String),
 }
 
 impl Policy {
@@ -115,8 +122,9 @@ impl Policy {
         }
     }
 
-    pub(crate) fn get_min_bank_count(&self, roster: &Roster) -> usize {
-        self.min_bank_count.unwrap_or(roster.get_parties().len())
+    pub(crate) fn get_min_bank_count(&self, supplier_count: usize) -> usize {
+        self.min_bank_count
+            .map_or(supplier_count, |count| count.min(supplier_count))
     }
 
     /// Returns the first rule that `job` breaks.
@@ -128,13 +136,15 @@ impl Policy {
         }
         let mut recipients =
             (specification.recipients.iter()).map(|entry| get_member_name(roster, entry.member));
-        if let Some(name) = recipients.find(|name| !self.recipients.contains(name)) {
+        if let Some(name) = recipients.find(|name| !self.recipients.contains(name))
+            && job.get_custom_program().is_none()
+        {
             return Err(PolicyViolation::Recipient(name));
         }
         let bank_count = specification
             .min_bank_count
-            .max(roster.get_parameters().threshold + 2);
-        let min_bank_count = self.get_min_bank_count(roster);
+            .max(specification.get_min_fresh_count(roster.get_parameters().threshold));
+        let min_bank_count = self.get_min_bank_count(specification.suppliers.len());
         if bank_count < min_bank_count {
             return Err(PolicyViolation::BankCount(bank_count, min_bank_count));
         }
@@ -158,11 +168,22 @@ impl Policy {
         {
             return Err(PolicyViolation::Groups);
         }
-        self.check_program(&job.program)
+        self.check_program(job)
     }
 
-    fn check_program(&self, program: &Program) -> Result<(), PolicyViolation> {
-        match program {
+    fn check_program(&self, job: &Job) -> Result<(), PolicyViolation> {
+        match &*job.program {
+            Program::Custom(_) => {
+                let digest = job.instance.get_specification().program.digest;
+                let is_approved = job.approved_program == Some(digest)
+                    || self
+                        .programs
+                        .iter()
+                        .any(|listed| listed.parse().ok() == Some(digest));
+                is_approved
+                    .then_some(())
+                    .ok_or_else(|| PolicyViolation::Program(digest.to_string()))
+            }
             Program::Report(report) if report.is_floored && self.floor == FloorRule::Never => {
                 Err(PolicyViolation::Floored)
             }

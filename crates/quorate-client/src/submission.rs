@@ -279,6 +279,7 @@ fn build_upload(
     let digest = job.instance.compute_digest();
     let cleartext = match &*job.program {
         Program::Report(parameters) => parameters.encode_input(values, &mut random)?,
+        Program::Custom(program) => program.encode_input(bank.to_index(), values)?,
     };
     let layout = job.program.get_input_layout(bank.to_index());
     let (header, uploads, parts) = if roster.get_parameters().is_dealt {

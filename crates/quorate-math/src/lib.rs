@@ -34,8 +34,8 @@ pub use prss::{
     list_zero_subsets,
 };
 pub use reed_solomon::ReedSolomon;
-pub use square_root::write_inverse_square_roots;
 pub use shamir::{
     SharingError, check_degree, compute_lagrange_coefficients, reconstruct_checked,
     reconstruct_vector, share_vector,
 };
+pub use square_root::write_inverse_square_roots;

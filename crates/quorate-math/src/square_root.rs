@@ -38,7 +38,11 @@ fn square_and_multiply(power: &mut [u8], squaring_count: u32, factor: &[u8]) {
     for step in 0..=squaring_count {
         previous.copy_from_slice(power);
         power.fill(0);
-        let right = if step < squaring_count { &*previous } else { factor };
+        let right = if step < squaring_count {
+            &*previous
+        } else {
+            factor
+        };
         Field::Prime.add_products(power, previous, right);
     }
 }
@@ -59,7 +63,8 @@ mod tests {
         let mut output = vec![0; input.len()];
         write_inverse_square_roots(&mut output, &input);
         let raise_element = |base| field.raise_to_power(base, (PRIME_MODULUS - 3) / 4);
-        let expected: Vec<u64> = (field.decode_elements(&input).into_iter().map(raise_element)).collect();
+        let expected: Vec<u64> =
+            (field.decode_elements(&input).into_iter().map(raise_element)).collect();
         assert_eq!(field.decode_elements(&output), expected);
     }
 }

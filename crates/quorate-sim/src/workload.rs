@@ -176,7 +176,9 @@ impl Workload {
                         });
                     }
                 }
-                let Program::Report(parameters) = &*job.program;
+                let Program::Report(parameters) = &*job.program else {
+                    unreachable!("the workload has only reports")
+                };
                 let rows = parameters.decode_output(ReportView::Totals, &result.output);
                 let rows: Vec<_> = (rows.unwrap_or_default().iter())
                     .map(|row| {

@@ -322,12 +322,21 @@ impl Builder {
             _ => vec![Term::Scaled(1, value)],
         };
         let length = source.length * get_expansion(encoding);
-        self.push_expression(Expression::Open { terms, encoding, is_revealed }, length)
+        self.push_expression(
+            Expression::Open {
+                terms,
+                encoding,
+                is_revealed,
+            },
+            length,
+        )
     }
 }
 
 /// Returns the length of the strided view with these `axes`, if its elements are consecutive.
 pub(crate) fn count_contiguous_elements(axes: &[(usize, usize)]) -> Option<usize> {
     let mut inner_axes = axes.iter().rev().filter(|&&(count, _)| count != 1);
-    inner_axes.try_fold(1, |run, &(count, stride)| (stride == run).then_some(run * count))
+    inner_axes.try_fold(1, |run, &(count, stride)| {
+        (stride == run).then_some(run * count)
+    })
 }

@@ -60,8 +60,10 @@ fn count_usages(graph: &mut Graph, roots: &[NodeId]) -> Vec<Usage> {
             .visit_operands(&mut |id| usages[id.0 as usize].read_count += 1);
         let reader = &graph.vertices[index];
         let terms = reader.expression.get_terms().unwrap_or_default();
-        let is_opened = matches!(reader.expression, Expression::Open { .. } | Expression::Publish(_))
-            || graph.get_product_layer(terms).is_some();
+        let is_opened = matches!(
+            reader.expression,
+            Expression::Open { .. } | Expression::Publish(_)
+        ) || graph.get_product_layer(terms).is_some();
         for &term in terms {
             if let Term::Scaled(scalar, id) = term {
                 let usage = &mut usages[id.0 as usize];

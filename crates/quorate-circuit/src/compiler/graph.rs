@@ -61,14 +61,18 @@ pub(super) fn get_expansion(encoding: Encoding) -> usize {
 impl Expression {
     pub fn get_terms(&self) -> Option<&[Term]> {
         match self {
-            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } | Self::Publish(terms) => Some(terms),
+            Self::Operation(Operation::Sum(terms))
+            | Self::Open { terms, .. }
+            | Self::Publish(terms) => Some(terms),
             Self::Operation(_) | Self::RandomBits => None,
         }
     }
 
     pub fn get_terms_mut(&mut self) -> Option<&mut Vec<Term>> {
         match self {
-            Self::Operation(Operation::Sum(terms)) | Self::Open { terms, .. } | Self::Publish(terms) => Some(terms),
+            Self::Operation(Operation::Sum(terms))
+            | Self::Open { terms, .. }
+            | Self::Publish(terms) => Some(terms),
             Self::Operation(_) | Self::RandomBits => None,
         }
     }
@@ -77,7 +81,7 @@ impl Expression {
         match self {
             Self::Operation(operation) => visit_operation(operation, visit),
             Self::Open { terms, .. } | Self::Publish(terms) => visit_terms(terms, visit),
-Self::RandomBits => {}
+            Self::RandomBits => {}
         }
     }
 }
@@ -86,7 +90,9 @@ Self::RandomBits => {}
 pub(super) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(&mut NodeId)) {
     match operation {
         Operation::Sum(terms) => visit_terms(terms, visit),
-        Operation::Gather { source, .. } | Operation::SumAxis { source, .. } | Operation::Map { source, .. } => visit(source),
+        Operation::Gather { source, .. }
+        | Operation::SumAxis { source, .. }
+        | Operation::Map { source, .. } => visit(source),
         Operation::Concatenate(parts) => parts.iter_mut().for_each(visit),
         Operation::Constant(_)
         | Operation::Literal(_)
@@ -174,7 +180,9 @@ impl Graph {
             // Functions of these values are not linear in the round's result, so the layer is even.
             Expression::Publish(_) => (is_public, layer) = (true, ((layer + 1) | 1) + 1),
             Expression::RandomBits => (is_public, layer) = (false, 2),
-            Expression::Operation(_) => layer = layer.max(self.get_product_layer(terms).unwrap_or(0)),
+            Expression::Operation(_) => {
+                layer = layer.max(self.get_product_layer(terms).unwrap_or(0))
+            }
         }
         Vertex {
             expression,

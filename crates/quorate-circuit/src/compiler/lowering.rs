@@ -160,13 +160,16 @@ impl<'a> Lowering<'a> {
 
     /// The opening's own mask is one of its terms, negated, which leaves the sum and `Z`.
     fn lower_publication(&mut self, vertex: &Vertex, terms: &[Term]) -> Forms {
-        let terms = terms.iter().map(|&term| map_term(term, |id| self.get_node(id)));
+        let terms = terms
+            .iter()
+            .map(|&term| map_term(term, |id| self.get_node(id)));
         let mut terms: Vec<Term> = terms.collect();
         let minus_one = self.graph.field.negate(1);
-        let [_, opened] = self.push_self_referring_opening(vertex.layer / 2 - 1, vertex.length, |mask| {
-            terms.push(Term::Scaled(minus_one, mask));
-            terms
-        });
+        let [_, opened] =
+            self.push_self_referring_opening(vertex.layer / 2 - 1, vertex.length, |mask| {
+                terms.push(Term::Scaled(minus_one, mask));
+                terms
+            });
         Forms::from_node(opened)
     }
 
@@ -180,14 +183,23 @@ impl<'a> Lowering<'a> {
         let one = self.push_node(Operation::Constant(1), length);
         let half = Term::Scaled(field.invert(2), one);
         let square = self.push_sum(vec![Term::Scaled(4, opened), Term::Scaled(1, one)], length);
-        let inverse_root = Operation::Map { source: square, function: PublicFunction::InverseSquareRoot };
+        let inverse_root = Operation::Map {
+            source: square,
+            function: PublicFunction::InverseSquareRoot,
+        };
         let inverse_root = self.push_node(inverse_root, length);
         let root = self.push_sum(vec![Term::Product(inverse_root, square)], length);
-        let residual = vec![Term::Product(inverse_root, root), Term::Scaled(field.negate(1), one)];
+        let residual = vec![
+            Term::Product(inverse_root, root),
+            Term::Scaled(field.negate(1), one),
+        ];
         let residual = self.push_sum(residual, length);
         self.zero_assertions.push(residual);
         let shifted_mask = self.push_sum(vec![Term::Scaled(1, mask), half], length);
-        Forms::from_node(self.push_sum(vec![Term::Product(inverse_root, shifted_mask), half], length))
+        Forms::from_node(self.push_sum(
+            vec![Term::Product(inverse_root, shifted_mask), half],
+            length,
+        ))
     }
 
     /// Adds an opening whose terms depend on its own mask, and returns its mask and its result.
@@ -197,7 +209,10 @@ impl<'a> Lowering<'a> {
         length: usize,
         build_terms: impl FnOnce(NodeId) -> Vec<Term>,
     ) -> [NodeId; 2] {
-        let mask = self.push_node(Operation::Mask(OpeningId(self.openings.len() as u32)), length);
+        let mask = self.push_node(
+            Operation::Mask(OpeningId(self.openings.len() as u32)),
+            length,
+        );
         let opening = self.push_opening(Opening {
             round,
             length,

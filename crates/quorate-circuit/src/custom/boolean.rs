@@ -46,23 +46,35 @@ impl Gate {
 
 impl BooleanCircuit {
     pub(super) fn count_input_wires(&self) -> usize {
-        self.input_widths.iter().copied().fold(0, usize::saturating_add)
+        self.input_widths
+            .iter()
+            .copied()
+            .fold(0, usize::saturating_add)
     }
 
     pub(super) fn validate(&self) -> Result<(), String> {
         let (input_count, gate_count) = (self.count_input_wires(), self.gates.len());
-        ensure((1..=MAX_GATE_COUNT).contains(&input_count) && gate_count <= MAX_GATE_COUNT, || {
-            format!("{input_count} input wires and {gate_count} gates, expected an input and at most {MAX_GATE_COUNT} of each")
-        })?;
+        ensure(
+            (1..=MAX_GATE_COUNT).contains(&input_count) && gate_count <= MAX_GATE_COUNT,
+            || {
+                format!(
+                    "{input_count} input wires and {gate_count} gates, expected an input and at most {MAX_GATE_COUNT} of each"
+                )
+            },
+        )?;
         for (index, gate) in self.gates.iter().enumerate() {
-            ensure(gate.iter_operands().all(|wire| wire < input_count + index), || {
-                format!("gate {index} reads a wire that is not defined before it")
-            })?;
+            ensure(
+                gate.iter_operands().all(|wire| wire < input_count + index),
+                || format!("gate {index} reads a wire that is not defined before it"),
+            )?;
         }
         let is_defined = |&wire: &u32| (wire as usize) < input_count + gate_count;
-        ensure(self.outputs.iter().all(|wires| !wires.is_empty() && wires.iter().all(is_defined)), || {
-            "an output is empty or has an undefined wire".into()
-        })
+        ensure(
+            self.outputs
+                .iter()
+                .all(|wires| !wires.is_empty() && wires.iter().all(is_defined)),
+            || "an output is empty or has an undefined wire".into(),
+        )
     }
 
     /// Returns the bits of all outputs for the bits of all inputs. The circuit must be valid.
@@ -75,6 +87,10 @@ impl BooleanCircuit {
                 Gate::Constant(bit) => bit,
             });
         }
-        self.outputs.iter().flatten().map(|&wire| wires[wire as usize]).collect()
+        self.outputs
+            .iter()
+            .flatten()
+            .map(|&wire| wires[wire as usize])
+            .collect()
     }
 }

@@ -29,17 +29,33 @@ struct Layer {
 }
 
 /// Returns `[output wire][instance]` for `inputs`, which is `[input wire][instance]`.
-pub(super) fn apply_circuit(planner: &mut Planner, circuit: &Arc<BooleanCircuit>, inputs: Vector) -> Vector {
+pub(super) fn apply_circuit(
+    planner: &mut Planner,
+    circuit: &Arc<BooleanCircuit>,
+    inputs: Vector,
+) -> Vector {
     let input_count = circuit.count_input_wires();
     let instance_count = inputs.length / input_count;
     // Per wire that another layer reads, the vector and the row that hold it.
-    let mut locations: BTreeMap<usize, (usize, usize)> = (0..input_count).map(|wire| (wire, (0, wire))).collect();
+    let mut locations: BTreeMap<usize, (usize, usize)> =
+        (0..input_count).map(|wire| (wire, (0, wire))).collect();
     let mut vectors = vec![inputs];
     let mut layers = split_layers(circuit);
-    let exports = circuit.outputs.iter().flatten().map(|&wire| wire as usize).collect();
-    layers.push(Layer { gates: Vec::new(), exports });
+    let exports = circuit
+        .outputs
+        .iter()
+        .flatten()
+        .map(|&wire| wire as usize)
+        .collect();
+    layers.push(Layer {
+        gates: Vec::new(),
+        exports,
+    });
     for layer in layers.into_iter().filter(|layer| !layer.exports.is_empty()) {
-        let read_wires = layer.gates.iter().flat_map(|&wire| circuit.gates[wire - input_count].iter_operands());
+        let read_wires = layer
+            .gates
+            .iter()
+            .flat_map(|&wire| circuit.gates[wire - input_count].iter_operands());
         let read_wires: BTreeSet<_> = read_wires.chain(layer.exports.iter().copied()).collect();
         // The first operand is one wire, which is the unit of the task's cost.
         let mut operands = vec![planner.create_constant(1, instance_count)];
@@ -53,28 +69,54 @@ pub(super) fn apply_circuit(planner: &mut Planner, circuit: &Arc<BooleanCircuit>
                 imports.push(Import { wire, operand, row });
             }
         }
-        locations.extend(layer.exports.iter().enumerate().map(|(row, &wire)| (wire, (vectors.len(), row))));
+        locations.extend(
+            layer
+                .exports
+                .iter()
+                .enumerate()
+                .map(|(row, &wire)| (wire, (vectors.len(), row))),
+        );
         let cost = TaskCost::new(usize::from(!layer.gates.is_empty()), layer.gates.len());
         let (circuit, length) = (Arc::clone(circuit), layer.exports.len() * instance_count);
-        vectors.extend(planner.add_task(&operands, &[length], cost, move |builder, nodes| {
-            let read_import = |import: &Import| {
-                let axes = [(instance_count, 1)];
-                (import.wire, builder.gather_strided(nodes[import.operand], import.row * instance_count, &axes))
-            };
-            let wires = imports.iter().map(read_import).collect();
-            vec![layer.build_gates(builder, &circuit, wires, nodes[0])]
-        }));
+        vectors.extend(
+            planner.add_task(&operands, &[length], cost, move |builder, nodes| {
+                let read_import = |import: &Import| {
+                    let axes = [(instance_count, 1)];
+                    (
+                        import.wire,
+                        builder.gather_strided(
+                            nodes[import.operand],
+                            import.row * instance_count,
+                            &axes,
+                        ),
+                    )
+                };
+                let wires = imports.iter().map(read_import).collect();
+                vec![layer.build_gates(builder, &circuit, wires, nodes[0])]
+            }),
+        );
     }
     vectors[vectors.len() - 1]
 }
 
 impl Layer {
     /// Returns the exported wires. `wires` has those of earlier layers, and `ones` is a set wire.
-    fn build_gates(&self, builder: &mut Builder, circuit: &BooleanCircuit, mut wires: BTreeMap<usize, NodeId>, ones: NodeId) -> NodeId {
+    fn build_gates(
+        &self,
+        builder: &mut Builder,
+        circuit: &BooleanCircuit,
+        mut wires: BTreeMap<usize, NodeId>,
+        ones: NodeId,
+    ) -> NodeId {
         let (input_count, instance_count) = (circuit.count_input_wires(), builder.get_length(ones));
-        let gates = self.gates.iter().map(|&wire| (wire, circuit.gates[wire - input_count]));
+        let gates = self
+            .gates
+            .iter()
+            .map(|&wire| (wire, circuit.gates[wire - input_count]));
         let [left, right] = [0, 1].map(|side| {
-            let conjunctions = gates.clone().filter(|(_, gate)| matches!(gate, Gate::And(..)));
+            let conjunctions = gates
+                .clone()
+                .filter(|(_, gate)| matches!(gate, Gate::And(..)));
             let operands = conjunctions.filter_map(|(_, gate)| gate.iter_operands().nth(side));
             builder.concatenate_values(&Vec::from_iter(operands.map(|wire| wires[&wire])))
         });
@@ -85,7 +127,11 @@ impl Layer {
             let node = match gate {
                 Gate::And(..) => {
                     product_offset += instance_count;
-                    builder.gather_strided(products, product_offset - instance_count, &[(instance_count, 1)])
+                    builder.gather_strided(
+                        products,
+                        product_offset - instance_count,
+                        &[(instance_count, 1)],
+                    )
                 }
                 Gate::Xor(left, right) => builder.add_values(&[get_node(left), get_node(right)]),
                 Gate::Not(operand) => builder.add_values(&[get_node(operand), ones]),
@@ -102,7 +148,11 @@ fn split_layers(circuit: &BooleanCircuit) -> Vec<Layer> {
     let input_count = circuit.count_input_wires();
     let mut depths = vec![0; input_count];
     for gate in &circuit.gates {
-        let depth = gate.iter_operands().map(|wire| depths[wire]).max().unwrap_or(0);
+        let depth = gate
+            .iter_operands()
+            .map(|wire| depths[wire])
+            .max()
+            .unwrap_or(0);
         depths.push(depth + usize::from(matches!(gate, Gate::And(..))));
     }
     // Per wire, the depth of its deepest reader.
@@ -121,7 +171,9 @@ fn split_layers(circuit: &BooleanCircuit) -> Vec<Layer> {
         if let Some(reader_depth) = reader_depths[wire] {
             let layer = &mut layers[depths[wire]];
             layer.gates.push(wire);
-            layer.exports.extend((reader_depth > depths[wire]).then_some(wire));
+            layer
+                .exports
+                .extend((reader_depth > depths[wire]).then_some(wire));
         }
     }
     layers

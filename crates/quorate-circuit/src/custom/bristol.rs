@@ -9,12 +9,16 @@ impl BooleanCircuit {
     pub fn from_bristol(text: &str) -> Result<Self, ProgramError> {
         let mut line_number = 0;
         let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
-        let mut lines = lines.filter(|(_, line)| !line.trim().is_empty()).map(|(number, line)| {
-            line_number = number;
-            line
-        });
+        let mut lines = lines
+            .filter(|(_, line)| !line.trim().is_empty())
+            .map(|(number, line)| {
+                line_number = number;
+                line
+            });
         let circuit = parse_lines(&mut lines);
-        circuit.map_err(|cause| ProgramError::InvalidParameters(format!("line {line_number}: {cause}")))
+        circuit.map_err(|cause| {
+            ProgramError::InvalidParameters(format!("line {line_number}: {cause}"))
+        })
     }
 }
 
@@ -23,12 +27,16 @@ fn parse_lines<'a>(lines: &mut impl Iterator<Item = &'a str>) -> Result<BooleanC
     let [gate_count, wire_count] = read_header()?[..] else {
         return Err("expected the number of gates and the number of wires".into());
     };
-    ensure(wire_count <= MAX_GATE_COUNT, || format!("{wire_count} wires, expected at most {MAX_GATE_COUNT}"))?;
+    ensure(wire_count <= MAX_GATE_COUNT, || {
+        format!("{wire_count} wires, expected at most {MAX_GATE_COUNT}")
+    })?;
     let input_widths = parse_widths(&read_header()?, wire_count)?;
     let output_widths = parse_widths(&read_header()?, wire_count)?;
     let input_count: usize = input_widths.iter().sum();
     let mut parser = Parser {
-        wires: (0..wire_count).map(|wire| (wire < input_count).then_some(wire as u32)).collect(),
+        wires: (0..wire_count)
+            .map(|wire| (wire < input_count).then_some(wire as u32))
+            .collect(),
         input_count,
         gates: Vec::new(),
     };
@@ -37,17 +45,35 @@ fn parse_lines<'a>(lines: &mut impl Iterator<Item = &'a str>) -> Result<BooleanC
         parser.parse_gate(line)?;
         line_count += 1;
     }
-    ensure(line_count == gate_count, || format!("the file has {line_count} gates, and its header says {gate_count}"))?;
+    ensure(line_count == gate_count, || {
+        format!("the file has {line_count} gates, and its header says {gate_count}")
+    })?;
     let mut output_wires = wire_count - output_widths.iter().sum::<usize>()..;
-    let read_output = |&width| output_wires.by_ref().take(width).map(|wire| parser.read_wire(wire)).collect();
-    let outputs = output_widths.iter().map(read_output).collect::<Result<_, _>>()?;
-    let circuit = BooleanCircuit { input_widths, gates: parser.gates, outputs };
+    let read_output = |&width| {
+        output_wires
+            .by_ref()
+            .take(width)
+            .map(|wire| parser.read_wire(wire))
+            .collect()
+    };
+    let outputs = output_widths
+        .iter()
+        .map(read_output)
+        .collect::<Result<_, _>>()?;
+    let circuit = BooleanCircuit {
+        input_widths,
+        gates: parser.gates,
+        outputs,
+    };
     circuit.validate()?;
     Ok(circuit)
 }
 
 fn parse_numbers(text: &str) -> Result<Vec<usize>, String> {
-    let parse_number = |word: &str| word.parse().map_err(|_| format!("{word:?} is not a number"));
+    let parse_number = |word: &str| {
+        word.parse()
+            .map_err(|_| format!("{word:?} is not a number"))
+    };
     text.split_whitespace().map(parse_number).collect()
 }
 
@@ -60,7 +86,9 @@ fn parse_widths(numbers: &[usize], wire_count: usize) -> Result<Vec<usize>, Stri
         {
             Ok(widths.to_vec())
         }
-        _ => Err(format!("expected a count and that many widths, with at most {wire_count} wires in all")),
+        _ => Err(format!(
+            "expected a count and that many widths, with at most {wire_count} wires in all"
+        )),
     }
 }
 
@@ -73,38 +101,67 @@ struct Parser {
 
 impl Parser {
     fn parse_gate(&mut self, line: &str) -> Result<(), String> {
-        let (numbers, name) = line.trim_end().rsplit_once(char::is_whitespace).ok_or("expected a gate")?;
+        let (numbers, name) = line
+            .trim_end()
+            .rsplit_once(char::is_whitespace)
+            .ok_or("expected a gate")?;
         let numbers = parse_numbers(numbers)?;
         let (inputs, outputs) = match numbers[..] {
-            [input_count, output_count, ref wires @ ..] if input_count.checked_add(output_count) == Some(wires.len()) => {
+            [input_count, output_count, ref wires @ ..]
+                if input_count.checked_add(output_count) == Some(wires.len()) =>
+            {
                 wires.split_at(input_count)
             }
-            _ => return Err("expected the numbers of inputs and outputs, and that many wires".into()),
+            _ => {
+                return Err(
+                    "expected the numbers of inputs and outputs, and that many wires".into(),
+                );
+            }
         };
         let gates = match (name, inputs, outputs.len()) {
-            ("XOR", &[left, right], 1) => vec![Gate::Xor(self.read_wire(left)?, self.read_wire(right)?)],
+            ("XOR", &[left, right], 1) => {
+                vec![Gate::Xor(self.read_wire(left)?, self.read_wire(right)?)]
+            }
             ("INV" | "NOT", &[wire], 1) => vec![Gate::Not(self.read_wire(wire)?)],
             ("EQ", &[bit @ 0..=1], 1) => vec![Gate::Constant(bit == 1)],
             ("EQW", &[wire], 1) => return self.write_wire(outputs[0], self.read_wire(wire)?),
             ("AND" | "MAND", _, count) if inputs.len() == 2 * count => {
-                let build_gate = |(&left, &right)| Ok(Gate::And(self.read_wire(left)?, self.read_wire(right)?));
-                inputs.iter().zip(&inputs[count..]).map(build_gate).collect::<Result<_, String>>()?
+                let build_gate =
+                    |(&left, &right)| Ok(Gate::And(self.read_wire(left)?, self.read_wire(right)?));
+                inputs
+                    .iter()
+                    .zip(&inputs[count..])
+                    .map(build_gate)
+                    .collect::<Result<_, String>>()?
             }
-            _ => return Err(format!("{name:?} with these inputs and outputs is not a gate")),
+            _ => {
+                return Err(format!(
+                    "{name:?} with these inputs and outputs is not a gate"
+                ));
+            }
         };
         for (gate, &output) in gates.into_iter().zip(outputs) {
             self.write_wire(output, (self.input_count + self.gates.len()) as u32)?;
             self.gates.push(gate);
         }
-        ensure(self.gates.len() <= MAX_GATE_COUNT, || format!("more than {MAX_GATE_COUNT} gates"))
+        ensure(self.gates.len() <= MAX_GATE_COUNT, || {
+            format!("more than {MAX_GATE_COUNT} gates")
+        })
     }
 
     fn read_wire(&self, wire: usize) -> Result<u32, String> {
-        self.wires.get(wire).copied().flatten().ok_or_else(|| format!("wire {wire} has no value"))
+        self.wires
+            .get(wire)
+            .copied()
+            .flatten()
+            .ok_or_else(|| format!("wire {wire} has no value"))
     }
 
     fn write_wire(&mut self, wire: usize, value: u32) -> Result<(), String> {
-        *self.wires.get_mut(wire).ok_or_else(|| format!("wire {wire} exceeds the header's count"))? = Some(value);
+        *self
+            .wires
+            .get_mut(wire)
+            .ok_or_else(|| format!("wire {wire} exceeds the header's count"))? = Some(value);
         Ok(())
     }
 }

@@ -36,12 +36,21 @@ impl ProgramBuilder {
     /// Starts a program for a cluster with these `banks`, in the order of its roster.
     pub fn new(banks: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let banks = banks.into_iter().map(Into::into).collect();
-        Self { table: TypeTable { banks, types: Vec::new() }, operations: Vec::new(), outputs: Vec::new() }
+        Self {
+            table: TypeTable {
+                banks,
+                types: Vec::new(),
+            },
+            operations: Vec::new(),
+            outputs: Vec::new(),
+        }
     }
 
     /// Returns the shape and the range of `array`.
     pub fn get_type(&self, array: Array) -> Outcome<&ArrayType> {
-        self.table.get_type(array).map_err(ProgramError::InvalidParameters)
+        self.table
+            .get_type(array)
+            .map_err(ProgramError::InvalidParameters)
     }
 
     /// Appends any operation. The other methods are shorthands for this one.
@@ -57,9 +66,19 @@ impl ProgramBuilder {
     }
 
     /// Discloses `array` to `recipients`, as plain integers.
-    pub fn declare_output(&mut self, name: &str, array: Array, recipients: impl IntoIterator<Item = impl Into<String>>) -> Outcome<()> {
+    pub fn declare_output(
+        &mut self,
+        name: &str,
+        array: Array,
+        recipients: impl IntoIterator<Item = impl Into<String>>,
+    ) -> Outcome<()> {
         let recipients = recipients.into_iter().map(Into::into).collect();
-        self.push_output(Output { name: name.to_owned(), array, recipients, notation: Notation::INTEGER })
+        self.push_output(Output {
+            name: name.to_owned(),
+            array,
+            recipients,
+            notation: Notation::INTEGER,
+        })
     }
 
     /// Appends an output with any notation.
@@ -71,7 +90,12 @@ impl ProgramBuilder {
 
     /// Checks the program as a whole against the limits.
     pub fn build_program(self) -> Outcome<CustomProgram> {
-        Definition { banks: self.table.banks, operations: self.operations, outputs: self.outputs }.try_into()
+        Definition {
+            banks: self.table.banks,
+            operations: self.operations,
+            outputs: self.outputs,
+        }
+        .try_into()
     }
 
     /// Returns one public element per bank: 1 if the job includes its input, 0 if it is absent.
@@ -85,8 +109,15 @@ impl ProgramBuilder {
     }
 
     /// Returns a public array of `shape` with the row-major `values`.
-    pub fn create_constant(&mut self, shape: impl Into<Vec<usize>>, values: impl Into<Arc<[i64]>>) -> Outcome {
-        self.push_operation(Operation::Constant { shape: shape.into(), values: values.into() })
+    pub fn create_constant(
+        &mut self,
+        shape: impl Into<Vec<usize>>,
+        values: impl Into<Arc<[i64]>>,
+    ) -> Outcome {
+        self.push_operation(Operation::Constant {
+            shape: shape.into(),
+            values: values.into(),
+        })
     }
 
     define_binary_methods! {
@@ -115,8 +146,17 @@ impl ProgramBuilder {
     }
 
     /// Returns `if_true` where `condition` is 1, and `if_false` where it is 0.
-    pub fn select_elements(&mut self, condition: Array, if_true: Array, if_false: Array) -> Outcome {
-        self.push_operation(Operation::Select { condition, if_true, if_false })
+    pub fn select_elements(
+        &mut self,
+        condition: Array,
+        if_true: Array,
+        if_false: Array,
+    ) -> Outcome {
+        self.push_operation(Operation::Select {
+            condition,
+            if_true,
+            if_false,
+        })
     }
 
     /// Returns `floor(operand / divisor)`, exactly. It rescales a product of fixed-point values. A
@@ -137,12 +177,21 @@ impl ProgramBuilder {
     }
 
     /// Returns `reduction` over `axes`, or over all elements for `None`.
-    pub fn reduce_axes(&mut self, reduction: Reduction, operand: Array, axes: Option<&[isize]>) -> Outcome {
+    pub fn reduce_axes(
+        &mut self,
+        reduction: Reduction,
+        operand: Array,
+        axes: Option<&[isize]>,
+    ) -> Outcome {
         let axes = match axes {
             Some(axes) => self.resolve_axes(operand, axes)?,
             None => (0..self.get_type(operand)?.shape.len()).collect(),
         };
-        self.push_operation(Operation::Reduce { reduction, operand, axes })
+        self.push_operation(Operation::Reduce {
+            reduction,
+            operand,
+            axes,
+        })
     }
 
     /// Returns 1 for the `count` largest elements of a vector, and 0 for the others. Of equal
@@ -154,17 +203,26 @@ impl ProgramBuilder {
     /// Returns the `count` largest elements of a vector in descending order, and their indices.
     pub fn find_top_k(&mut self, operand: Array, count: usize) -> Outcome<(Array, Array)> {
         let values = self.push_operation(Operation::TopKValues { operand, count })?;
-        Ok((values, self.push_operation(Operation::TopKIndices { operand, count })?))
+        Ok((
+            values,
+            self.push_operation(Operation::TopKIndices { operand, count })?,
+        ))
     }
 
     /// Returns the same elements with another `shape`.
     pub fn reshape_array(&mut self, operand: Array, shape: impl Into<Vec<usize>>) -> Outcome {
-        self.push_operation(Operation::Reshape { operand, shape: shape.into() })
+        self.push_operation(Operation::Reshape {
+            operand,
+            shape: shape.into(),
+        })
     }
 
     /// Returns `operand` repeated to `shape`.
     pub fn broadcast_array(&mut self, operand: Array, shape: impl Into<Vec<usize>>) -> Outcome {
-        self.push_operation(Operation::Broadcast { operand, shape: shape.into() })
+        self.push_operation(Operation::Broadcast {
+            operand,
+            shape: shape.into(),
+        })
     }
 
     /// Returns `operand` with its axis `axes[i]` as axis `i`.
@@ -174,28 +232,61 @@ impl ProgramBuilder {
     }
 
     /// Returns every `step`-th index in `range` of `axis`.
-    pub fn slice_array(&mut self, operand: Array, axis: isize, range: Range<usize>, step: usize) -> Outcome {
+    pub fn slice_array(
+        &mut self,
+        operand: Array,
+        axis: isize,
+        range: Range<usize>,
+        step: usize,
+    ) -> Outcome {
         let axis = self.resolve_axis(operand, axis)?;
-        self.push_operation(Operation::Slice { operand, axis, start: range.start, end: range.end, step })
+        self.push_operation(Operation::Slice {
+            operand,
+            axis,
+            start: range.start,
+            end: range.end,
+            step,
+        })
     }
 
     /// Returns the public `indices` of `axis`.
-    pub fn take_indices(&mut self, operand: Array, axis: isize, indices: impl Into<Arc<[usize]>>) -> Outcome {
+    pub fn take_indices(
+        &mut self,
+        operand: Array,
+        axis: isize,
+        indices: impl Into<Arc<[usize]>>,
+    ) -> Outcome {
         let axis = self.resolve_axis(operand, axis)?;
-        self.push_operation(Operation::Take { operand, axis, indices: indices.into() })
+        self.push_operation(Operation::Take {
+            operand,
+            axis,
+            indices: indices.into(),
+        })
     }
 
     /// Returns `operands` joined along `axis`.
     pub fn concatenate_arrays(&mut self, operands: &[Array], axis: isize) -> Outcome {
-        let axis = operands.first().map_or(Ok(0), |&first| self.resolve_axis(first, axis))?;
-        self.push_operation(Operation::Concatenate { operands: operands.to_vec(), axis })
+        let axis = operands
+            .first()
+            .map_or(Ok(0), |&first| self.resolve_axis(first, axis))?;
+        self.push_operation(Operation::Concatenate {
+            operands: operands.to_vec(),
+            axis,
+        })
     }
 
     /// Applies `circuit` to a batch, and returns one array per output of the circuit. The last axis
     /// of each array holds its bits, and the other axes are the batch.
-    pub fn apply_circuit(&mut self, circuit: Arc<BooleanCircuit>, operands: &[Array]) -> Outcome<Vec<Array>> {
+    pub fn apply_circuit(
+        &mut self,
+        circuit: Arc<BooleanCircuit>,
+        operands: &[Array],
+    ) -> Outcome<Vec<Array>> {
         let widths: Vec<_> = circuit.outputs.iter().map(Vec::len).collect();
-        let bits = self.push_operation(Operation::Circuit { circuit, operands: operands.to_vec() })?;
+        let bits = self.push_operation(Operation::Circuit {
+            circuit,
+            operands: operands.to_vec(),
+        })?;
         let mut end = 0;
         let slice_output = |width| {
             end += width;
@@ -205,12 +296,18 @@ impl ProgramBuilder {
     }
 
     fn resolve_axes(&self, operand: Array, axes: &[isize]) -> Outcome<Vec<usize>> {
-        axes.iter().map(|&axis| self.resolve_axis(operand, axis)).collect()
+        axes.iter()
+            .map(|&axis| self.resolve_axis(operand, axis))
+            .collect()
     }
 
     fn resolve_axis(&self, operand: Array, axis: isize) -> Outcome<usize> {
         let shape = &self.get_type(operand)?.shape;
-        let index = usize::try_from(axis).ok().or_else(|| shape.len().checked_add_signed(axis));
-        index.ok_or_else(|| ProgramError::InvalidParameters(format!("the shape {shape:?} has no axis {axis}")))
+        let index = usize::try_from(axis)
+            .ok()
+            .or_else(|| shape.len().checked_add_signed(axis));
+        index.ok_or_else(|| {
+            ProgramError::InvalidParameters(format!("the shape {shape:?} has no axis {axis}"))
+        })
     }
 }

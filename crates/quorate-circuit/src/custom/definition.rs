@@ -61,12 +61,18 @@ impl Input {
 
     /// Makes `bank` the only supplier.
     pub fn with_bank(self, bank: &str) -> Self {
-        Self { bank: Some(bank.to_owned()), ..self }
+        Self {
+            bank: Some(bank.to_owned()),
+            ..self
+        }
     }
 
     /// Lets the job run without a supplier, whose elements then all equal `default`.
     pub fn with_default(self, default: i64) -> Self {
-        Self { default: Some(default), ..self }
+        Self {
+            default: Some(default),
+            ..self
+        }
     }
 
     /// Sets how files spell the elements.
@@ -159,17 +165,32 @@ pub enum Operation {
     /// One public element per bank: 1 if the job includes its input, 0 if it is absent.
     Presence,
     /// Public `values` with this `shape`.
-    Constant { shape: Vec<usize>, values: Arc<[i64]> },
+    Constant {
+        shape: Vec<usize>,
+        values: Arc<[i64]>,
+    },
     /// `operator` applied to `left` and `right`.
-    Binary { operator: BinaryOperator, left: Array, right: Array },
+    Binary {
+        operator: BinaryOperator,
+        left: Array,
+        right: Array,
+    },
     /// `if_true` where `condition` is 1, and `if_false` where it is 0.
-    Select { condition: Array, if_true: Array, if_false: Array },
+    Select {
+        condition: Array,
+        if_true: Array,
+        if_false: Array,
+    },
     /// `operand / divisor`, rounded toward negative infinity. `divisor` is public and positive.
     Divide { operand: Array, divisor: i64 },
     /// `left @ right`, as `numpy.matmul` defines it.
     MatrixProduct { left: Array, right: Array },
     /// `reduction` over the distinct `axes` of `operand`, which the result lacks.
-    Reduce { reduction: Reduction, operand: Array, axes: Vec<usize> },
+    Reduce {
+        reduction: Reduction,
+        operand: Array,
+        axes: Vec<usize>,
+    },
     /// 1 for the `count` largest elements of the one-dimensional `operand`, and 0 for the others.
     /// Of equal elements, the earlier ones are selected.
     TopKMask { operand: Array, count: usize },
@@ -184,15 +205,28 @@ pub enum Operation {
     /// `operand` with its axis `axes[i]` as axis `i`.
     Transpose { operand: Array, axes: Vec<usize> },
     /// Every `step`-th index of `axis` of `operand`, from `start` up to but not including `end`.
-    Slice { operand: Array, axis: usize, start: usize, end: usize, step: usize },
+    Slice {
+        operand: Array,
+        axis: usize,
+        start: usize,
+        end: usize,
+        step: usize,
+    },
     /// The public `indices` of `axis` of `operand`.
-    Take { operand: Array, axis: usize, indices: Arc<[usize]> },
+    Take {
+        operand: Array,
+        axis: usize,
+        indices: Arc<[usize]>,
+    },
     /// `operands` joined along `axis`.
     Concatenate { operands: Vec<Array>, axis: usize },
     /// `circuit` applied to a batch. The last axis of each of `operands` holds the bits of one input
     /// of the circuit, and that of the result holds the bits of all its outputs. A program with
     /// this operation computes on bits, and its other operations can only rearrange them.
-    Circuit { circuit: Arc<BooleanCircuit>, operands: Vec<Array> },
+    Circuit {
+        circuit: Arc<BooleanCircuit>,
+        operands: Vec<Array>,
+    },
 }
 
 impl Operation {

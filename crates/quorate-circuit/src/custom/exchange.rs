@@ -28,7 +28,13 @@ pub struct OutputArray {
 impl Input {
     /// Checks the number and the range of `values`. The error does not quote any of them.
     pub fn validate_values(&self, values: &[i64]) -> Result<(), ProgramError> {
-        let Self { name, shape, minimum, maximum, .. } = self;
+        let Self {
+            name,
+            shape,
+            minimum,
+            maximum,
+            ..
+        } = self;
         let expected_count = self.get_element_count();
         if values.len() != expected_count {
             return Err(ProgramError::InvalidInput(format!(
@@ -36,7 +42,10 @@ impl Input {
                 values.len()
             )));
         }
-        match values.iter().position(|value| !(minimum..=maximum).contains(&value)) {
+        match values
+            .iter()
+            .position(|value| !(minimum..=maximum).contains(&value))
+        {
             Some(index) => Err(ProgramError::InvalidInput(format!(
                 "element {index} of {name} is outside the range from {minimum} to {maximum}"
             ))),
@@ -66,13 +75,22 @@ impl CustomProgram {
     }
 
     /// Checks the flattened `values` of `bank`, and returns its packed cleartext parts.
-    pub fn encode_input(&self, bank: usize, mut values: &[i64]) -> Result<Vec<Zeroizing<Vec<u8>>>, ProgramError> {
+    pub fn encode_input(
+        &self,
+        bank: usize,
+        mut values: &[i64],
+    ) -> Result<Vec<Zeroizing<Vec<u8>>>, ProgramError> {
         let expected_count: usize = self.iter_inputs(bank).map(Input::get_element_count).sum();
         if expected_count == 0 {
-            return Err(ProgramError::InvalidInput("the program has no input for this bank".into()));
+            return Err(ProgramError::InvalidInput(
+                "the program has no input for this bank".into(),
+            ));
         }
         if values.len() != expected_count {
-            return Err(ProgramError::InvalidInput(format!("{} elements, expected {expected_count}", values.len())));
+            return Err(ProgramError::InvalidInput(format!(
+                "{} elements, expected {expected_count}",
+                values.len()
+            )));
         }
         let encode_part = |input: &Input| {
             let part;
@@ -92,7 +110,11 @@ impl CustomProgram {
     }
 
     /// Returns the outputs of the recipient with the index `view`, from the released `elements`.
-    pub fn decode_output(&self, view: usize, elements: &[u8]) -> Result<Vec<OutputArray>, ProgramError> {
+    pub fn decode_output(
+        &self,
+        view: usize,
+        elements: &[u8],
+    ) -> Result<Vec<OutputArray>, ProgramError> {
         let integers = match self.get_field() {
             Field::Prime => decode_integers(elements).ok_or(ProgramError::MalformedOutput)?,
             Field::Binary => elements.iter().map(|&bit| bit.into()).collect(),
@@ -102,10 +124,15 @@ impl CustomProgram {
             let array_type = &self.get_types()[output.array.0];
             let values = rest.split_off(..array_type.get_element_count())?;
             let range = array_type.minimum..=array_type.maximum;
-            values.iter().all(|value| range.contains(value)).then(|| self.build_output(output, values.to_vec()))
+            values
+                .iter()
+                .all(|value| range.contains(value))
+                .then(|| self.build_output(output, values.to_vec()))
         };
         let outputs: Option<Vec<_>> = self.iter_outputs(view).map(decode_array).collect();
-        outputs.filter(|_| rest.is_empty()).ok_or(ProgramError::MalformedOutput)
+        outputs
+            .filter(|_| rest.is_empty())
+            .ok_or(ProgramError::MalformedOutput)
     }
 
     /// Returns one part per input of `bank`.
@@ -114,7 +141,12 @@ impl CustomProgram {
             Field::Binary => InputKind::Bits,
             Field::Prime => InputKind::Integers,
         };
-        self.iter_inputs(bank).map(|input| InputPart { kind, length: input.get_element_count() }).collect()
+        self.iter_inputs(bank)
+            .map(|input| InputPart {
+                kind,
+                length: input.get_element_count(),
+            })
+            .collect()
     }
 
     pub(super) fn build_output(&self, output: &Output, values: Vec<i64>) -> OutputArray {

@@ -30,7 +30,11 @@ impl CustomProgram {
 
     /// Returns the content of a program file, with one line per operation and per output.
     pub fn to_json(&self) -> String {
-        let Definition { banks, operations, outputs } = self.get_definition();
+        let Definition {
+            banks,
+            operations,
+            outputs,
+        } = self.get_definition();
         format!(
             "{{\"format\":\"{FORMAT_NAME}\",\"version\":{FORMAT_VERSION},\"program\":{{\n\
              \"banks\":[{}],\n\"operations\":[\n{}\n],\n\"outputs\":[\n{}\n]}}}}\n",
@@ -41,11 +45,18 @@ impl CustomProgram {
     }
 }
 
-fn parse_file<'a, Program: Deserialize<'a>>(content: &'a [u8]) -> Result<ProgramFile<Program>, ProgramError> {
-    serde_json::from_slice(content).map_err(|error| ProgramError::InvalidParameters(error.to_string()))
+fn parse_file<'a, Program: Deserialize<'a>>(
+    content: &'a [u8],
+) -> Result<ProgramFile<Program>, ProgramError> {
+    serde_json::from_slice(content)
+        .map_err(|error| ProgramError::InvalidParameters(error.to_string()))
 }
 
 fn join_values(values: &[impl Serialize], separator: &str) -> String {
     let encode_value = |value| serde_json::to_string(value).expect("a definition has no map keys");
-    values.iter().map(encode_value).collect::<Vec<_>>().join(separator)
+    values
+        .iter()
+        .map(encode_value)
+        .collect::<Vec<_>>()
+        .join(separator)
 }

@@ -13,7 +13,19 @@ use crate::ProgramError;
 
 const OPERATORS: [BinaryOperator; 11] = {
     use BinaryOperator::*;
-    [Add, Subtract, Multiply, Less, LessOrEqual, Greater, GreaterOrEqual, Equal, NotEqual, Minimum, Maximum]
+    [
+        Add,
+        Subtract,
+        Multiply,
+        Less,
+        LessOrEqual,
+        Greater,
+        GreaterOrEqual,
+        Equal,
+        NotEqual,
+        Minimum,
+        Maximum,
+    ]
 };
 
 /// Larger arrays are not used as operands, which keeps the programs quick.
@@ -41,7 +53,8 @@ pub fn generate_program(
 /// Returns arrays for the inputs of the zero-based `bank`, with many extreme and equal elements.
 pub fn generate_input(program: &CustomProgram, bank: usize, rng: &mut impl Rng) -> BankInput {
     let generate_array = |input: &Input| {
-        let values = (0..input.get_element_count()).map(|_| draw_value(input.minimum, input.maximum, rng));
+        let values =
+            (0..input.get_element_count()).map(|_| draw_value(input.minimum, input.maximum, rng));
         (input.name.clone(), values.collect())
     };
     program.iter_inputs(bank).map(generate_array).collect()
@@ -74,14 +87,26 @@ fn add_arithmetic(
     rng: &mut impl Rng,
 ) -> Result<Vec<Array>, ProgramError> {
     let (rows, columns) = (rng.random_range(1..=4), rng.random_range(1..=5));
-    let shapes = [vec![], vec![columns], vec![rows, 1], vec![rows, columns], vec![columns, rows]];
-    let mut arrays = vec![builder.read_presence()?, builder.declare_input(draw_input("common", vec![columns], rng))?];
+    let shapes = [
+        vec![],
+        vec![columns],
+        vec![rows, 1],
+        vec![rows, columns],
+        vec![columns, rows],
+    ];
+    let mut arrays = vec![
+        builder.read_presence()?,
+        builder.declare_input(draw_input("common", vec![columns], rng))?,
+    ];
     for index in 0..3 {
         let input = draw_input(&format!("input_{index}"), draw_item(&shapes, rng), rng);
         arrays.push(builder.declare_input(input.with_bank(&draw_item(banks, rng)))?);
     }
     let values = Vec::from_iter((0..columns).map(|_| rng.random_range(-9..=9)));
-    arrays.extend([builder.create_constant([columns], values)?, builder.create_scalar(rng.random_range(-9..=9))?]);
+    arrays.extend([
+        builder.create_constant([columns], values)?,
+        builder.create_scalar(rng.random_range(-9..=9))?,
+    ]);
     let leaf_count = arrays.len();
     while arrays.len() < leaf_count + operation_count {
         // The builder refuses operations with mismatched shapes or a possible overflow.
@@ -97,10 +122,15 @@ fn add_arithmetic(
     Ok(outputs)
 }
 
-fn draw_operation(builder: &ProgramBuilder, arrays: &[Array], rng: &mut impl Rng) -> Result<Operation, ProgramError> {
+fn draw_operation(
+    builder: &ProgramBuilder,
+    arrays: &[Array],
+    rng: &mut impl Rng,
+) -> Result<Operation, ProgramError> {
     // Recent arrays are preferred, which makes programs deep.
     let recent = &arrays[arrays.len() - 3..];
-    let [operand, other, third] = [[recent, arrays][rng.random_range(0..2)], arrays, arrays].map(|pool| draw_item(pool, rng));
+    let [operand, other, third] =
+        [[recent, arrays][rng.random_range(0..2)], arrays, arrays].map(|pool| draw_item(pool, rng));
     let shape = &builder.get_type(operand)?.shape;
     let axis = rng.random_range(0..shape.len().max(1));
     let length = shape.get(axis).copied().unwrap_or(1);
@@ -108,26 +138,78 @@ fn draw_operation(builder: &ProgramBuilder, arrays: &[Array], rng: &mut impl Rng
     axes.shuffle(rng);
     let count = rng.random_range(1..=length);
     Ok(match rng.random_range(0..27) {
-        0..8 => Operation::Binary { operator: draw_item(&OPERATORS, rng), left: operand, right: other },
-        8..10 => Operation::Binary { operator: BinaryOperator::Multiply, left: other, right: operand },
-        10..12 => Operation::Select { condition: operand, if_true: other, if_false: third },
-        12 => Operation::Divide { operand, divisor: 1 << rng.random_range(0..60) },
-        13 => Operation::Divide { operand, divisor: (rng.random_range(0..1 << 59) >> rng.random_range(0..59)) + 1 },
-        14..16 => Operation::MatrixProduct { left: operand, right: other },
+        0..8 => Operation::Binary {
+            operator: draw_item(&OPERATORS, rng),
+            left: operand,
+            right: other,
+        },
+        8..10 => Operation::Binary {
+            operator: BinaryOperator::Multiply,
+            left: other,
+            right: operand,
+        },
+        10..12 => Operation::Select {
+            condition: operand,
+            if_true: other,
+            if_false: third,
+        },
+        12 => Operation::Divide {
+            operand,
+            divisor: 1 << rng.random_range(0..60),
+        },
+        13 => Operation::Divide {
+            operand,
+            divisor: (rng.random_range(0..1 << 59) >> rng.random_range(0..59)) + 1,
+        },
+        14..16 => Operation::MatrixProduct {
+            left: operand,
+            right: other,
+        },
         16..18 => {
             axes.truncate(rng.random_range(1..=2));
-            let reduction = draw_item(&[Reduction::Sum, Reduction::Sum, Reduction::Minimum, Reduction::Maximum], rng);
-            Operation::Reduce { reduction, operand, axes }
+            let reduction = draw_item(
+                &[
+                    Reduction::Sum,
+                    Reduction::Sum,
+                    Reduction::Minimum,
+                    Reduction::Maximum,
+                ],
+                rng,
+            );
+            Operation::Reduce {
+                reduction,
+                operand,
+                axes,
+            }
         }
         18 => Operation::TopKMask { operand, count },
         19 => Operation::TopKValues { operand, count },
         20 => Operation::TopKIndices { operand, count },
-        21 => Operation::Reshape { operand, shape: vec![shape.iter().product()] },
-        22 => Operation::Broadcast { operand, shape: builder.get_type(other)?.shape.clone() },
+        21 => Operation::Reshape {
+            operand,
+            shape: vec![shape.iter().product()],
+        },
+        22 => Operation::Broadcast {
+            operand,
+            shape: builder.get_type(other)?.shape.clone(),
+        },
         23 => Operation::Transpose { operand, axes },
-        24 => Operation::Slice { operand, axis, start: rng.random_range(0..count), end: count, step: rng.random_range(1..=2) },
-        25 => Operation::Take { operand, axis, indices: (0..count).map(|_| rng.random_range(0..length)).collect() },
-        _ => Operation::Concatenate { operands: vec![operand, other], axis },
+        24 => Operation::Slice {
+            operand,
+            axis,
+            start: rng.random_range(0..count),
+            end: count,
+            step: rng.random_range(1..=2),
+        },
+        25 => Operation::Take {
+            operand,
+            axis,
+            indices: (0..count).map(|_| rng.random_range(0..length)).collect(),
+        },
+        _ => Operation::Concatenate {
+            operands: vec![operand, other],
+            axis,
+        },
     })
 }
 
@@ -139,13 +221,23 @@ fn add_circuit(
 ) -> Result<Vec<Array>, ProgramError> {
     let input_widths = vec![rng.random_range(1..=9), rng.random_range(1..=9)];
     let common = Input::new("common", [input_widths[0]], 0..=1).with_default(0);
-    let single = Input::new("single", [rng.random_range(1..=3), 1, input_widths[1]], 0..=1);
+    let single = Input::new(
+        "single",
+        [rng.random_range(1..=3), 1, input_widths[1]],
+        0..=1,
+    );
     let single = single.with_bank(&draw_item(banks, rng)).with_default(1);
-    let operands = [builder.declare_input(common)?, builder.declare_input(single)?];
+    let operands = [
+        builder.declare_input(common)?,
+        builder.declare_input(single)?,
+    ];
     let first_gate = (input_widths[0] + input_widths[1]) as u32;
     let wire_count = first_gate + gate_count as u32;
     let draw_gate = |wire: u32| {
-        let (recent, any) = (rng.random_range(wire.saturating_sub(3)..wire), rng.random_range(0..wire));
+        let (recent, any) = (
+            rng.random_range(wire.saturating_sub(3)..wire),
+            rng.random_range(0..wire),
+        );
         match rng.random_range(0..32) {
             0 => Gate::Constant(rng.random()),
             1..5 => Gate::Not(recent),
@@ -154,6 +246,16 @@ fn add_circuit(
         }
     };
     let gates = (first_gate..wire_count).map(draw_gate).collect();
-    let outputs = vec![vec![wire_count - 1], (0..12).map(|_| rng.random_range(0..wire_count)).collect()];
-    builder.apply_circuit(Arc::new(BooleanCircuit { input_widths, gates, outputs }), &operands)
+    let outputs = vec![
+        vec![wire_count - 1],
+        (0..12).map(|_| rng.random_range(0..wire_count)).collect(),
+    ];
+    builder.apply_circuit(
+        Arc::new(BooleanCircuit {
+            input_widths,
+            gates,
+            outputs,
+        }),
+        &operands,
+    )
 }

@@ -33,22 +33,49 @@ pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramErr
         let vector = lowering.lower_operation(operation, &interface.types[index].shape);
         lowering.vectors.push(vector);
         let planner = &lowering.planner;
-        check_limit("bytes of vectors", planner.get_total_size_bytes(), MAX_TOTAL_BYTES)
-            .and(check_limit("multiplications in matrix products", planner.get_multiplication_count(), MAX_MULTIPLICATION_COUNT))
-            .and(check_limit("vector operations", planner.get_task_count(), MAX_TASK_COUNT))
-            .map_err(|cause| operation.build_error(index, cause))?;
+        check_limit(
+            "bytes of vectors",
+            planner.get_total_size_bytes(),
+            MAX_TOTAL_BYTES,
+        )
+        .and(check_limit(
+            "multiplications in matrix products",
+            planner.get_multiplication_count(),
+            MAX_MULTIPLICATION_COUNT,
+        ))
+        .and(check_limit(
+            "vector operations",
+            planner.get_task_count(),
+            MAX_TASK_COUNT,
+        ))
+        .map_err(|cause| operation.build_error(index, cause))?;
     }
-    let list_vectors = |view| interface.iter_outputs(view).map(|output| lowering.vectors[output.array.0]).collect();
+    let list_vectors = |view| {
+        interface
+            .iter_outputs(view)
+            .map(|output| lowering.vectors[output.array.0])
+            .collect()
+    };
     let views = (0..interface.recipients.len()).map(list_vectors).collect();
     let plan = StagePlan::new(lowering.planner, views);
     check_limit("stages", plan.get_stage_count(), MAX_STAGE_COUNT)
-        .and(check_limit("bytes of live state", plan.compute_checkpoint_bytes(), MAX_CHECKPOINT_BYTES))
+        .and(check_limit(
+            "bytes of live state",
+            plan.compute_checkpoint_bytes(),
+            MAX_CHECKPOINT_BYTES,
+        ))
         .map_err(ProgramError::InvalidParameters)?;
     Ok(plan)
 }
 
-fn check_limit<Count: Ord + std::fmt::Display>(subject: &str, count: Count, limit: Count) -> Result<(), String> {
-    super::typing::ensure(count <= limit, || format!("the program needs {count} {subject}, expected at most {limit}"))
+fn check_limit<Count: Ord + std::fmt::Display>(
+    subject: &str,
+    count: Count,
+    limit: Count,
+) -> Result<(), String> {
+    super::typing::ensure(count <= limit, || {
+        format!("the program needs {count} {subject}, expected at most {limit}")
+    })
 }
 
 struct Lowering<'a> {
@@ -66,32 +93,49 @@ impl<'a> Lowering<'a> {
             Operation::Input(ref input) => self.lower_input(input),
             Operation::Presence => {
                 let (field, bank_count) = (self.interface.field, shape[0]);
-                self.planner.add_source(bank_count, true, move |builder, context| {
-                    let flags = (0..bank_count).map(|bank| context.included_banks.contains(&bank).into());
-                    builder.create_literal(field.encode_elements(&Vec::from_iter(flags)).into())
-                })
+                self.planner
+                    .add_source(bank_count, true, move |builder, context| {
+                        let flags = (0..bank_count)
+                            .map(|bank| context.included_banks.contains(&bank).into());
+                        builder.create_literal(field.encode_elements(&Vec::from_iter(flags)).into())
+                    })
             }
             Operation::Constant { ref values, .. } => self.lower_constant(values),
-            Operation::Binary { operator, left, right } => {
+            Operation::Binary {
+                operator,
+                left,
+                right,
+            } => {
                 let max_difference = self.get_type(left).get_max_difference(self.get_type(right));
-                let [left, right] = [left, right].map(|operand| self.broadcast_array(operand, shape));
+                let [left, right] =
+                    [left, right].map(|operand| self.broadcast_array(operand, shape));
                 apply_operator(&mut self.planner, operator, left, right, max_difference)
             }
-            Operation::Select { condition, if_true, if_false } => {
-                let [condition, if_true, if_false] =
-                    [condition, if_true, if_false].map(|operand| self.broadcast_array(operand, shape));
+            Operation::Select {
+                condition,
+                if_true,
+                if_false,
+            } => {
+                let [condition, if_true, if_false] = [condition, if_true, if_false]
+                    .map(|operand| self.broadcast_array(operand, shape));
                 self.planner.select_elements(condition, if_true, if_false)
             }
-            Operation::Divide { operand, divisor } => {
-                self.planner.divide_vector(self.vectors[operand.0], self.get_type(operand).get_range(), divisor)
-            }
+            Operation::Divide { operand, divisor } => self.planner.divide_vector(
+                self.vectors[operand.0],
+                self.get_type(operand).get_range(),
+                divisor,
+            ),
             Operation::MatrixProduct { left, right } => self.lower_matrix_product([left, right]),
-            Operation::Reduce { reduction, operand, ref axes } => {
-                self.lower_reduction(reduction, operand, axes, count_elements(shape))
-            }
-            Operation::TopKMask { operand, count } => {
-                self.planner.mark_largest(self.vectors[operand.0], self.get_type(operand).get_range(), count)
-            }
+            Operation::Reduce {
+                reduction,
+                operand,
+                ref axes,
+            } => self.lower_reduction(reduction, operand, axes, count_elements(shape)),
+            Operation::TopKMask { operand, count } => self.planner.mark_largest(
+                self.vectors[operand.0],
+                self.get_type(operand).get_range(),
+                count,
+            ),
             Operation::TopKValues { operand, count } => self.sort_largest(operand, count)[0],
             Operation::TopKIndices { operand, count } => self.sort_largest(operand, count)[1],
             Operation::Reshape { operand, .. } => self.vectors[operand.0],
@@ -99,34 +143,57 @@ impl<'a> Lowering<'a> {
             Operation::Transpose { operand, ref axes } => {
                 let source_axes = list_axes(&self.get_type(operand).shape);
                 let axes: Vec<_> = axes.iter().map(|&axis| source_axes[axis]).collect();
-                self.planner.gather_strided(self.vectors[operand.0], 0, &axes)
+                self.planner
+                    .gather_strided(self.vectors[operand.0], 0, &axes)
             }
-            Operation::Slice { operand, axis, start, end, step } => {
+            Operation::Slice {
+                operand,
+                axis,
+                start,
+                end,
+                step,
+            } => {
                 let mut axes = list_axes(&self.get_type(operand).shape);
                 let stride = axes[axis].1;
                 axes[axis] = (shape[axis], stride * step.min(end));
-                self.planner.gather_strided(self.vectors[operand.0], start * stride, &axes)
+                self.planner
+                    .gather_strided(self.vectors[operand.0], start * stride, &axes)
             }
-            Operation::Take { operand, axis, ref indices } => {
+            Operation::Take {
+                operand,
+                axis,
+                ref indices,
+            } => {
                 let (count, inner) = list_axes(&self.get_type(operand).shape)[axis];
                 let (indices, length) = (Arc::clone(indices), count_elements(shape));
-                self.planner.gather_list(self.vectors[operand.0], length, move || {
-                    let indices = Arc::clone(&indices);
-                    (0..length).map(move |element| {
-                        let (outer, position) = (element / inner / indices.len(), element / inner % indices.len());
-                        (outer * count + indices[position]) * inner + element % inner
+                self.planner
+                    .gather_list(self.vectors[operand.0], length, move || {
+                        let indices = Arc::clone(&indices);
+                        (0..length).map(move |element| {
+                            let (outer, position) = (
+                                element / inner / indices.len(),
+                                element / inner % indices.len(),
+                            );
+                            (outer * count + indices[position]) * inner + element % inner
+                        })
                     })
-                })
             }
             Operation::Concatenate { ref operands, axis } => {
                 let outer_count = count_elements(&shape[..axis]);
                 let columns: Vec<_> = (operands.iter())
-                    .map(|operand| self.planner.transpose_matrix(self.vectors[operand.0], outer_count))
+                    .map(|operand| {
+                        self.planner
+                            .transpose_matrix(self.vectors[operand.0], outer_count)
+                    })
                     .collect();
                 let columns = self.planner.concatenate_vectors(&columns);
-                self.planner.transpose_matrix(columns, columns.length / outer_count)
+                self.planner
+                    .transpose_matrix(columns, columns.length / outer_count)
             }
-            Operation::Circuit { ref circuit, ref operands } => self.lower_circuit(circuit, operands, &shape[..shape.len() - 1]),
+            Operation::Circuit {
+                ref circuit,
+                ref operands,
+            } => self.lower_circuit(circuit, operands, &shape[..shape.len() - 1]),
         }
     }
 
@@ -140,16 +207,22 @@ impl<'a> Lowering<'a> {
     }
 
     fn lower_input(&mut self, input: &Input) -> Vector {
-        let (length, default) = (input.get_element_count(), encode_integer(input.default.unwrap_or(0)));
+        let (length, default) = (
+            input.get_element_count(),
+            encode_integer(input.default.unwrap_or(0)),
+        );
         let mut parts = Vec::new();
         for (bank, operations) in self.interface.bank_inputs.iter().enumerate() {
             if let Ok(part) = operations.binary_search(&self.vectors.len()) {
-                parts.push(self.planner.add_source(length, false, move |builder, context| {
-                    match context.included_banks.contains(&bank) {
-                        true => builder.read_input(InputId { bank, part }, 0, length),
-                        false => builder.create_constant(default, length),
-                    }
-                }));
+                parts.push(
+                    self.planner
+                        .add_source(length, false, move |builder, context| {
+                            match context.included_banks.contains(&bank) {
+                                true => builder.read_input(InputId { bank, part }, 0, length),
+                                false => builder.create_constant(default, length),
+                            }
+                        }),
+                );
             }
         }
         self.planner.concatenate_vectors(&parts)
@@ -160,10 +233,11 @@ impl<'a> Lowering<'a> {
             return self.planner.create_constant(value, 1);
         }
         let (field, values): (Field, _) = (self.interface.field, Arc::clone(values));
-        self.planner.add_source(values.len(), true, move |builder, _| {
-            let elements = Vec::from_iter(values.iter().copied().map(encode_integer));
-            builder.create_literal(field.encode_elements(&elements).into())
-        })
+        self.planner
+            .add_source(values.len(), true, move |builder, _| {
+                let elements = Vec::from_iter(values.iter().copied().map(encode_integer));
+                builder.create_literal(field.encode_elements(&elements).into())
+            })
     }
 
     fn lower_matrix_product(&mut self, operands: [Array; 2]) -> Vector {
@@ -171,13 +245,25 @@ impl<'a> Lowering<'a> {
         let shape = MatrixProductShape::new(left, right).expect("the operation has been validated");
         let [left, right] = [0, 1].map(|side| {
             let axes = list_broadcast_axes(&shape.operands[side], &shape.batched_operands[side]);
-            self.planner.gather_strided(self.vectors[operands[side].0], 0, &axes)
+            self.planner
+                .gather_strided(self.vectors[operands[side].0], 0, &axes)
         });
-        let counts = [count_elements(&shape.batch), shape.row_count, shape.inner_count, shape.column_count];
+        let counts = [
+            count_elements(&shape.batch),
+            shape.row_count,
+            shape.inner_count,
+            shape.column_count,
+        ];
         self.planner.multiply_matrices(left, right, counts)
     }
 
-    fn lower_reduction(&mut self, reduction: Reduction, operand: Array, axes: &[usize], length: usize) -> Vector {
+    fn lower_reduction(
+        &mut self,
+        reduction: Reduction,
+        operand: Array,
+        axes: &[usize],
+        length: usize,
+    ) -> Vector {
         let operand_type = self.get_type(operand);
         let count = operand_type.get_element_count() / length;
         let producer = &self.interface.definition.operations[operand.0];
@@ -191,10 +277,19 @@ impl<'a> Lowering<'a> {
         };
         let operator = match (reduction, producer) {
             // Inner products open one element per sum instead of one per summand.
-            (Reduction::Sum, &Operation::Binary { operator: BinaryOperator::Multiply, left, right }) => {
+            (
+                Reduction::Sum,
+                &Operation::Binary {
+                    operator: BinaryOperator::Multiply,
+                    left,
+                    right,
+                },
+            ) => {
                 let factors = [left, right].map(arrange_rows);
                 let [left, right] = factors.map(|rows| self.planner.transpose_matrix(rows, count));
-                return self.planner.multiply_matrices(left, right, [length, 1, count, 1]);
+                return self
+                    .planner
+                    .multiply_matrices(left, right, [length, 1, count, 1]);
             }
             (Reduction::Sum, _) => {
                 let rows = arrange_rows(operand);
@@ -207,8 +302,8 @@ impl<'a> Lowering<'a> {
         let max_difference = operand_type.get_max_difference(operand_type);
         while rows.length > length {
             let half = rows.length / length / 2 * length;
-            let [left, right, unpaired] =
-                [0..half, half..2 * half, 2 * half..rows.length].map(|range| self.planner.slice_vector(rows, range));
+            let [left, right, unpaired] = [0..half, half..2 * half, 2 * half..rows.length]
+                .map(|range| self.planner.slice_vector(rows, range));
             let winners = apply_operator(&mut self.planner, operator, left, right, max_difference);
             rows = self.planner.concatenate_vectors(&[winners, unpaired]);
         }
@@ -218,25 +313,43 @@ impl<'a> Lowering<'a> {
     fn sort_largest(&mut self, operand: Array, count: usize) -> [Vector; 2] {
         let range = self.get_type(operand).get_range();
         *self.sorted.entry((operand, count)).or_insert_with(|| {
-            let ranking = self.planner.rank_largest(self.vectors[operand.0], range, count);
+            let ranking = self
+                .planner
+                .rank_largest(self.vectors[operand.0], range, count);
             self.planner.sort_ranking(ranking)
         })
     }
 
-    fn lower_circuit(&mut self, circuit: &Arc<BooleanCircuit>, operands: &[Array], batch: &[usize]) -> Vector {
+    fn lower_circuit(
+        &mut self,
+        circuit: &Arc<BooleanCircuit>,
+        operands: &[Array],
+        batch: &[usize],
+    ) -> Vector {
         let instance_count = count_elements(batch);
         let arrange_wires = |(&operand, &width): (&Array, &usize)| {
             let bits = self.broadcast_array(operand, &[batch, &[width]].concat());
             self.planner.transpose_matrix(bits, instance_count)
         };
-        let inputs: Vec<_> = operands.iter().zip(&circuit.input_widths).map(arrange_wires).collect();
+        let inputs: Vec<_> = operands
+            .iter()
+            .zip(&circuit.input_widths)
+            .map(arrange_wires)
+            .collect();
         let inputs = self.planner.concatenate_vectors(&inputs);
         let outputs = apply_circuit(&mut self.planner, circuit, inputs);
-        self.planner.transpose_matrix(outputs, outputs.length / instance_count)
+        self.planner
+            .transpose_matrix(outputs, outputs.length / instance_count)
     }
 }
 
-fn apply_operator(planner: &mut Planner, operator: BinaryOperator, left: Vector, right: Vector, max_difference: u64) -> Vector {
+fn apply_operator(
+    planner: &mut Planner,
+    operator: BinaryOperator,
+    left: Vector,
+    right: Vector,
+    max_difference: u64,
+) -> Vector {
     let mut test_exceeds = |larger, smaller, margin: i64| {
         let excess = planner.combine_vectors(&[(1, larger), (-1, smaller)], -margin);
         planner.test_non_negative(excess, max_difference)
@@ -254,7 +367,8 @@ fn apply_operator(planner: &mut Planner, operator: BinaryOperator, left: Vector,
             planner.test_zero(difference, max_difference)
         }
         BinaryOperator::NotEqual => {
-            let is_equal = apply_operator(planner, BinaryOperator::Equal, left, right, max_difference);
+            let is_equal =
+                apply_operator(planner, BinaryOperator::Equal, left, right, max_difference);
             planner.combine_vectors(&[(-1, is_equal)], 1)
         }
         BinaryOperator::Minimum => {

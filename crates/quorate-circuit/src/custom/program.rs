@@ -53,7 +53,10 @@ impl TryFrom<Definition> for CustomProgram {
     fn try_from(definition: Definition) -> Result<Self, ProgramError> {
         let interface = Interface::new(definition)?;
         let plan = Arc::new(plan_stages(&interface)?);
-        Ok(Self { interface: Arc::new(interface), plan })
+        Ok(Self {
+            interface: Arc::new(interface),
+            plan,
+        })
     }
 }
 
@@ -85,7 +88,10 @@ impl CustomProgram {
 
     /// Returns the zero-based index of the bank with this `name`.
     pub fn find_bank(&self, name: &str) -> Option<usize> {
-        self.get_definition().banks.iter().position(|bank| bank == name)
+        self.get_definition()
+            .banks
+            .iter()
+            .position(|bank| bank == name)
     }
 
     /// Yields the inputs that the zero-based `bank` supplies, in the order of their declaration.
@@ -105,12 +111,18 @@ impl CustomProgram {
         Ok(&self.plan)
     }
 
-    pub(super) fn require_inputs(&self, is_included: impl Fn(usize) -> bool) -> Result<(), ProgramError> {
+    pub(super) fn require_inputs(
+        &self,
+        is_included: impl Fn(usize) -> bool,
+    ) -> Result<(), ProgramError> {
         for (bank, name) in self.get_definition().banks.iter().enumerate() {
             if let Some(input) = self.iter_inputs(bank).find(|input| input.default.is_none())
                 && !is_included(bank)
             {
-                let cause = format!("{name} is absent, and its input {} has no default", input.name);
+                let cause = format!(
+                    "{name} is absent, and its input {} has no default",
+                    input.name
+                );
                 return Err(ProgramError::InvalidContext(cause));
             }
         }
@@ -121,33 +133,63 @@ impl CustomProgram {
 impl Interface {
     fn new(definition: Definition) -> Result<Self, ProgramError> {
         validate_counts(&definition).map_err(ProgramError::InvalidParameters)?;
-        let Definition { banks, operations, outputs } = &definition;
-        let has_circuit = operations.iter().any(|operation| matches!(operation, Operation::Circuit { .. }));
-        let mut table = TypeTable { banks: banks.clone(), types: Vec::new() };
+        let Definition {
+            banks,
+            operations,
+            outputs,
+        } = &definition;
+        let has_circuit = operations
+            .iter()
+            .any(|operation| matches!(operation, Operation::Circuit { .. }));
+        let mut table = TypeTable {
+            banks: banks.clone(),
+            types: Vec::new(),
+        };
         let mut bank_inputs = vec![Vec::new(); banks.len()];
         for (index, operation) in operations.iter().enumerate() {
             table.push_operation(operation)?;
             if has_circuit {
-                ensure(!operation.is_arithmetic(), || "a program with a circuit computes only on bits".into())
-                    .and_then(|()| table.types[index].require_bits("an array of a program with a circuit"))
-                    .map_err(|cause| operation.build_error(index, cause))?;
+                ensure(!operation.is_arithmetic(), || {
+                    "a program with a circuit computes only on bits".into()
+                })
+                .and_then(|()| {
+                    table.types[index].require_bits("an array of a program with a circuit")
+                })
+                .map_err(|cause| operation.build_error(index, cause))?;
             }
             if let Operation::Input(input) = operation {
                 for (inputs, name) in bank_inputs.iter_mut().zip(banks) {
-                    inputs.extend(input.bank.as_ref().is_none_or(|bank| bank == name).then_some(index));
+                    inputs.extend(
+                        input
+                            .bank
+                            .as_ref()
+                            .is_none_or(|bank| bank == name)
+                            .then_some(index),
+                    );
                 }
             }
         }
-        outputs.iter().try_for_each(|output| output.validate(&table))?;
-        let recipients: BTreeSet<_> = outputs.iter().flat_map(|output| &output.recipients).collect();
+        outputs
+            .iter()
+            .try_for_each(|output| output.validate(&table))?;
+        let recipients: BTreeSet<_> = outputs
+            .iter()
+            .flat_map(|output| &output.recipients)
+            .collect();
         let interface = Self {
-            field: if has_circuit { Field::Binary } else { Field::Prime },
+            field: if has_circuit {
+                Field::Binary
+            } else {
+                Field::Prime
+            },
             types: table.types,
             bank_inputs,
             recipients: recipients.into_iter().cloned().collect(),
             definition,
         };
-        interface.validate_transfers().map_err(ProgramError::InvalidParameters)?;
+        interface
+            .validate_transfers()
+            .map_err(ProgramError::InvalidParameters)?;
         Ok(interface)
     }
 
@@ -168,19 +210,31 @@ impl Interface {
     fn validate_transfers(&self) -> Result<(), String> {
         let limit = MAX_TRANSFERRED_ELEMENT_COUNT;
         require_count("recipients", self.recipients.len(), MAX_RECIPIENT_COUNT)?;
-        ensure(self.bank_inputs.iter().any(|inputs| !inputs.is_empty()), || "there is no input".into())?;
+        ensure(
+            self.bank_inputs.iter().any(|inputs| !inputs.is_empty()),
+            || "there is no input".into(),
+        )?;
         for (bank, name) in self.definition.banks.iter().enumerate() {
             if !self.bank_inputs[bank].is_empty() {
-                require_count(&format!("inputs of {name}"), self.bank_inputs[bank].len(), MAX_INPUT_COUNT)?;
+                require_count(
+                    &format!("inputs of {name}"),
+                    self.bank_inputs[bank].len(),
+                    MAX_INPUT_COUNT,
+                )?;
                 require_distinct("input", self.iter_inputs(bank).map(|input| &input.name))?;
                 let element_count = self.iter_inputs(bank).map(Input::get_element_count).sum();
                 require_count(&format!("input elements of {name}"), element_count, limit)?;
             }
         }
-        self.recipients.iter().enumerate().try_for_each(|(view, name)| {
-            let counts = self.iter_outputs(view).map(|output| self.types[output.array.0].get_element_count());
-            require_count(&format!("output elements for {name}"), counts.sum(), limit)
-        })
+        self.recipients
+            .iter()
+            .enumerate()
+            .try_for_each(|(view, name)| {
+                let counts = self
+                    .iter_outputs(view)
+                    .map(|output| self.types[output.array.0].get_element_count());
+                require_count(&format!("output elements for {name}"), counts.sum(), limit)
+            })
     }
 }
 
@@ -189,34 +243,60 @@ impl Output {
         validate_name(&self.name)
             .and_then(|()| table.get_type(self.array)?.validate_notation(self.notation))
             .and_then(|()| require_count("recipients", self.recipients.len(), MAX_RECIPIENT_COUNT))
-            .and_then(|()| self.recipients.iter().try_for_each(|name| validate_member_name(name)))
-            .map_err(|cause| ProgramError::InvalidParameters(format!("output {:?}: {cause}", self.name)))
+            .and_then(|()| {
+                self.recipients
+                    .iter()
+                    .try_for_each(|name| validate_member_name(name))
+            })
+            .map_err(|cause| {
+                ProgramError::InvalidParameters(format!("output {:?}: {cause}", self.name))
+            })
     }
 }
 
 fn validate_counts(definition: &Definition) -> Result<(), String> {
     require_count("banks", definition.banks.len(), MAX_PARTY_COUNT)?;
-    require_count("operations", definition.operations.len(), MAX_OPERATION_COUNT)?;
+    require_count(
+        "operations",
+        definition.operations.len(),
+        MAX_OPERATION_COUNT,
+    )?;
     require_count("outputs", definition.outputs.len(), MAX_OUTPUT_COUNT)?;
-    definition.banks.iter().try_for_each(|name| validate_member_name(name))?;
+    definition
+        .banks
+        .iter()
+        .try_for_each(|name| validate_member_name(name))?;
     require_distinct("bank", definition.banks.iter())?;
-    require_distinct("output", definition.outputs.iter().map(|output| &output.name))
+    require_distinct(
+        "output",
+        definition.outputs.iter().map(|output| &output.name),
+    )
 }
 
 /// The roster has the final say. This check keeps a name from altering the text that shows it.
 fn validate_member_name(name: &str) -> Result<(), String> {
-    ensure(!name.is_empty() && name.bytes().all(|byte| byte.is_ascii_graphic()), || {
-        format!("{name:?} is not the name of a member")
-    })
+    ensure(
+        !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_graphic()),
+        || format!("{name:?} is not the name of a member"),
+    )
 }
 
 fn require_count(subject: &str, count: usize, limit: usize) -> Result<(), String> {
-    ensure((1..=limit).contains(&count), || format!("{count} {subject}, expected 1 to {limit}"))
+    ensure((1..=limit).contains(&count), || {
+        format!("{count} {subject}, expected 1 to {limit}")
+    })
 }
 
-fn require_distinct<'a>(subject: &str, mut names: impl Iterator<Item = &'a String>) -> Result<(), String> {
+fn require_distinct<'a>(
+    subject: &str,
+    mut names: impl Iterator<Item = &'a String>,
+) -> Result<(), String> {
     let mut seen_names = BTreeSet::new();
-    names.try_for_each(|name| ensure(seen_names.insert(name), || format!("the {subject} name {name:?} is repeated")))
+    names.try_for_each(|name| {
+        ensure(seen_names.insert(name), || {
+            format!("the {subject} name {name:?} is repeated")
+        })
+    })
 }
 
 impl Serialize for CustomProgram {
@@ -235,6 +315,10 @@ impl Eq for CustomProgram {}
 
 impl fmt::Debug for CustomProgram {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "CustomProgram({} operations)", self.get_definition().operations.len())
+        write!(
+            formatter,
+            "CustomProgram({} operations)",
+            self.get_definition().operations.len()
+        )
     }
 }

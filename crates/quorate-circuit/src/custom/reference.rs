@@ -6,25 +6,38 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::shape::{MatrixProductShape, count_elements};
-use super::{Array, ArrayType, BankInput, BinaryOperator, CustomProgram, Input, Operation, OutputArray, Reduction};
+use super::{
+    Array, ArrayType, BankInput, BinaryOperator, CustomProgram, Input, Operation, OutputArray,
+    Reduction,
+};
 use crate::ProgramError;
 
 impl CustomProgram {
     /// Computes all outputs in cleartext. `inputs` has the arrays of each zero-based bank that is
     /// not absent.
-    pub fn evaluate_outputs(&self, inputs: &BTreeMap<usize, BankInput>) -> Result<Vec<OutputArray>, ProgramError> {
+    pub fn evaluate_outputs(
+        &self,
+        inputs: &BTreeMap<usize, BankInput>,
+    ) -> Result<Vec<OutputArray>, ProgramError> {
         self.require_inputs(|bank| inputs.contains_key(&bank))?;
         for (&bank, arrays) in inputs {
             self.flatten_input(bank, arrays)?;
         }
         let definition = self.get_definition();
-        let mut evaluator = Evaluator { banks: &definition.banks, types: self.get_types(), inputs, arrays: Vec::new() };
+        let mut evaluator = Evaluator {
+            banks: &definition.banks,
+            types: self.get_types(),
+            inputs,
+            arrays: Vec::new(),
+        };
         for (operation, array_type) in definition.operations.iter().zip(self.get_types()) {
             let values = evaluator.evaluate_operation(operation, &array_type.shape);
             evaluator.arrays.push(values);
         }
         let outputs = definition.outputs.iter();
-        Ok(outputs.map(|output| self.build_output(output, evaluator.arrays[output.array.0].clone())).collect())
+        Ok(outputs
+            .map(|output| self.build_output(output, evaluator.arrays[output.array.0].clone()))
+            .collect())
     }
 }
 
@@ -45,20 +58,45 @@ impl Evaluator<'_> {
         };
         match *operation {
             Operation::Input(ref input) => self.read_input(input),
-            Operation::Presence => build_array(shape, |index| self.inputs.contains_key(&index[0]).into()),
+            Operation::Presence => {
+                build_array(shape, |index| self.inputs.contains_key(&index[0]).into())
+            }
             Operation::Constant { ref values, .. } => values.to_vec(),
-            Operation::Binary { operator, left, right } => {
-                build_array(shape, |index| apply_operator(operator, read(left, index), read(right, index)))
+            Operation::Binary {
+                operator,
+                left,
+                right,
+            } => build_array(shape, |index| {
+                apply_operator(operator, read(left, index), read(right, index))
+            }),
+            Operation::Select {
+                condition,
+                if_true,
+                if_false,
+            } => build_array(shape, |index| {
+                read(
+                    if read(condition, index) == 1 {
+                        if_true
+                    } else {
+                        if_false
+                    },
+                    index,
+                )
+            }),
+            Operation::Divide { operand, divisor } => {
+                build_array(shape, |index| read(operand, index).div_euclid(divisor))
             }
-            Operation::Select { condition, if_true, if_false } => {
-                build_array(shape, |index| read(if read(condition, index) == 1 { if_true } else { if_false }, index))
-            }
-            Operation::Divide { operand, divisor } => build_array(shape, |index| read(operand, index).div_euclid(divisor)),
             Operation::MatrixProduct { left, right } => self.multiply_matrices(left, right),
-            Operation::Reduce { reduction, operand, ref axes } => self.reduce_axes(reduction, operand, axes, shape),
+            Operation::Reduce {
+                reduction,
+                operand,
+                ref axes,
+            } => self.reduce_axes(reduction, operand, axes, shape),
             Operation::TopKMask { operand, count } => {
                 let mut flags = vec![0; shape[0]];
-                self.sort_indices(operand)[..count].iter().for_each(|&index| flags[index] = 1);
+                self.sort_indices(operand)[..count]
+                    .iter()
+                    .for_each(|&index| flags[index] = 1);
                 flags
             }
             Operation::TopKValues { operand, .. } => {
@@ -70,33 +108,60 @@ impl Evaluator<'_> {
                 build_array(shape, |rank| indices[rank[0]] as i64)
             }
             Operation::Reshape { operand, .. } => self.arrays[operand.0].clone(),
-            Operation::Broadcast { operand, .. } => build_array(shape, |index| read(operand, index)),
+            Operation::Broadcast { operand, .. } => {
+                build_array(shape, |index| read(operand, index))
+            }
             Operation::Transpose { operand, ref axes } => build_array(shape, |index| {
                 let mut source = index.to_vec();
-                axes.iter().zip(index).for_each(|(&axis, &position)| source[axis] = position);
+                axes.iter()
+                    .zip(index)
+                    .for_each(|(&axis, &position)| source[axis] = position);
                 read(operand, &source)
             }),
-            Operation::Slice { operand, axis, start, step, .. } => {
-                build_array(shape, |index| read_along(operand, axis, start + index[axis] * step, index))
-            }
-            Operation::Take { operand, axis, ref indices } => {
-                build_array(shape, |index| read_along(operand, axis, indices[index[axis]], index))
-            }
+            Operation::Slice {
+                operand,
+                axis,
+                start,
+                step,
+                ..
+            } => build_array(shape, |index| {
+                read_along(operand, axis, start + index[axis] * step, index)
+            }),
+            Operation::Take {
+                operand,
+                axis,
+                ref indices,
+            } => build_array(shape, |index| {
+                read_along(operand, axis, indices[index[axis]], index)
+            }),
             Operation::Concatenate { ref operands, axis } => {
-                let list_positions = |&operand: &Array| (0..self.types[operand.0].shape[axis]).map(move |position| (operand, position));
+                let list_positions = |&operand: &Array| {
+                    (0..self.types[operand.0].shape[axis]).map(move |position| (operand, position))
+                };
                 let sources: Vec<_> = operands.iter().flat_map(list_positions).collect();
                 build_array(shape, |index| {
                     let (operand, position) = sources[index[axis]];
                     read_along(operand, axis, position, index)
                 })
             }
-            Operation::Circuit { ref circuit, ref operands } => {
+            Operation::Circuit {
+                ref circuit,
+                ref operands,
+            } => {
                 let mut values = Vec::new();
                 visit_indices(&shape[..shape.len() - 1], |instance| {
-                    let bits = operands.iter().zip(&circuit.input_widths).flat_map(|(&operand, &width)| {
-                        (0..width).map(move |bit| read(operand, &[instance, &[bit]].concat()) == 1)
-                    });
-                    values.extend(circuit.evaluate_bits(bits.collect()).into_iter().map(i64::from));
+                    let bits = operands.iter().zip(&circuit.input_widths).flat_map(
+                        |(&operand, &width)| {
+                            (0..width)
+                                .map(move |bit| read(operand, &[instance, &[bit]].concat()) == 1)
+                        },
+                    );
+                    values.extend(
+                        circuit
+                            .evaluate_bits(bits.collect())
+                            .into_iter()
+                            .map(i64::from),
+                    );
                 });
                 values
             }
@@ -113,7 +178,9 @@ impl Evaluator<'_> {
             if input.bank.as_ref().is_none_or(|supplier| supplier == name) {
                 match self.inputs.get(&bank) {
                     Some(arrays) => values.extend(&arrays[&input.name]),
-                    None => values.extend(input.default.iter().cycle().take(input.get_element_count())),
+                    None => {
+                        values.extend(input.default.iter().cycle().take(input.get_element_count()))
+                    }
                 }
             }
         }
@@ -128,17 +195,27 @@ impl Evaluator<'_> {
             let corner = [instance, &[0, 0]].concat();
             let left = &self.arrays[left.0][locate_element(&shape.operands[0], &corner)..];
             let right = &self.arrays[right.0][locate_element(&shape.operands[1], &corner)..];
-            values.extend(build_array(&[shape.row_count, shape.column_count], |index| {
-                let multiply_entries = |inner: usize| {
-                    left[index[0] * shape.inner_count + inner] * right[inner * shape.column_count + index[1]]
-                };
-                (0..shape.inner_count).map(multiply_entries).sum()
-            }));
+            values.extend(build_array(
+                &[shape.row_count, shape.column_count],
+                |index| {
+                    let multiply_entries = |inner: usize| {
+                        left[index[0] * shape.inner_count + inner]
+                            * right[inner * shape.column_count + index[1]]
+                    };
+                    (0..shape.inner_count).map(multiply_entries).sum()
+                },
+            ));
         });
         values
     }
 
-    fn reduce_axes(&self, reduction: Reduction, operand: Array, axes: &[usize], shape: &[usize]) -> Vec<i64> {
+    fn reduce_axes(
+        &self,
+        reduction: Reduction,
+        operand: Array,
+        axes: &[usize],
+        shape: &[usize],
+    ) -> Vec<i64> {
         let (operator, identity) = match reduction {
             Reduction::Sum => (BinaryOperator::Add, 0),
             Reduction::Minimum => (BinaryOperator::Minimum, i64::MAX),
@@ -182,7 +259,9 @@ fn apply_operator(operator: BinaryOperator, left: i64, right: i64) -> i64 {
 /// Returns the row-major offset of `index` in an array of `shape`, which is broadcast as needed.
 fn locate_element(shape: &[usize], index: &[usize]) -> usize {
     let axes = shape.iter().zip(&index[index.len() - shape.len()..]);
-    axes.fold(0, |offset, (&count, &position)| offset * count + position.min(count - 1))
+    axes.fold(0, |offset, (&count, &position)| {
+        offset * count + position.min(count - 1)
+    })
 }
 
 fn build_array(shape: &[usize], compute_element: impl Fn(&[usize]) -> i64) -> Vec<i64> {

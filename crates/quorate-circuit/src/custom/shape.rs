@@ -12,21 +12,32 @@ pub(super) fn count_elements(shape: &[usize]) -> usize {
 
 pub(super) fn validate_shape(shape: &[usize]) -> Result<(), String> {
     if shape.len() > MAX_AXIS_COUNT {
-        return Err(format!("a shape has {} axes, expected at most {MAX_AXIS_COUNT}", shape.len()));
+        return Err(format!(
+            "a shape has {} axes, expected at most {MAX_AXIS_COUNT}",
+            shape.len()
+        ));
     }
     if !(1..=MAX_ELEMENT_COUNT).contains(&count_elements(shape)) {
-        return Err(format!("the shape is {shape:?}, expected 1 to {MAX_ELEMENT_COUNT} elements"));
+        return Err(format!(
+            "the shape is {shape:?}, expected 1 to {MAX_ELEMENT_COUNT} elements"
+        ));
     }
     Ok(())
 }
 
 /// Returns the shape that both `left` and `right` broadcast to.
 pub(super) fn broadcast_shapes(left: &[usize], right: &[usize]) -> Result<Vec<usize>, String> {
-    let (longer, shorter) = if left.len() < right.len() { (right, left) } else { (left, right) };
+    let (longer, shorter) = if left.len() < right.len() {
+        (right, left)
+    } else {
+        (left, right)
+    };
     let mut shape = longer.to_vec();
     for (count, &other) in shape.iter_mut().rev().zip(shorter.iter().rev()) {
         if *count != other && *count != 1 && other != 1 {
-            return Err(format!("the shapes {left:?} and {right:?} do not broadcast"));
+            return Err(format!(
+                "the shapes {left:?} and {right:?} do not broadcast"
+            ));
         }
         *count = other.max(*count);
     }
@@ -35,13 +46,19 @@ pub(super) fn broadcast_shapes(left: &[usize], right: &[usize]) -> Result<Vec<us
 
 /// Returns `(count, stride)` of each axis of `shape`.
 pub(super) fn list_axes(shape: &[usize]) -> Vec<(usize, usize)> {
-    (0..shape.len()).map(|axis| (shape[axis], count_elements(&shape[axis + 1..]))).collect()
+    (0..shape.len())
+        .map(|axis| (shape[axis], count_elements(&shape[axis + 1..])))
+        .collect()
 }
 
 /// Returns `(count, stride)` of each axis of `target`, in an array of `shape` that broadcasts to it.
 pub(super) fn list_broadcast_axes(shape: &[usize], target: &[usize]) -> Vec<(usize, usize)> {
     let mut axes: Vec<_> = target.iter().map(|&count| (count, 0)).collect();
-    for (axis, source) in axes.iter_mut().rev().zip(list_axes(shape).into_iter().rev()) {
+    for (axis, source) in axes
+        .iter_mut()
+        .rev()
+        .zip(list_axes(shape).into_iter().rev())
+    {
         if source.0 > 1 {
             *axis = source;
         }
@@ -64,7 +81,8 @@ pub(super) struct MatrixProductShape {
 
 impl MatrixProductShape {
     pub fn new(left: &[usize], right: &[usize]) -> Result<Self, String> {
-        let describe_mismatch = || format!("the shapes {left:?} and {right:?} have no matrix product");
+        let describe_mismatch =
+            || format!("the shapes {left:?} and {right:?} have no matrix product");
         let (left_batch, row_count, inner_count) = match left {
             [] => return Err(describe_mismatch()),
             [inner] => (&[][..], None, *inner),
@@ -76,14 +94,32 @@ impl MatrixProductShape {
             _ => return Err(describe_mismatch()),
         };
         let batch = broadcast_shapes(left_batch, right_batch)?;
-        let result = batch.iter().copied().chain(row_count).chain(column_count).collect();
+        let result = batch
+            .iter()
+            .copied()
+            .chain(row_count)
+            .chain(column_count)
+            .collect();
         let (row_count, column_count) = (row_count.unwrap_or(1), column_count.unwrap_or(1));
         let append_matrices = |left: &[usize], right: &[usize]| {
-            [[left, &[row_count, inner_count]].concat(), [right, &[inner_count, column_count]].concat()]
+            [
+                [left, &[row_count, inner_count]].concat(),
+                [right, &[inner_count, column_count]].concat(),
+            ]
         };
         let batched_operands = append_matrices(&batch, &batch);
-        batched_operands.iter().try_for_each(|shape| validate_shape(shape))?;
+        batched_operands
+            .iter()
+            .try_for_each(|shape| validate_shape(shape))?;
         let operands = append_matrices(left_batch, right_batch);
-        Ok(Self { batch, operands, batched_operands, row_count, inner_count, column_count, result })
+        Ok(Self {
+            batch,
+            operands,
+            batched_operands,
+            row_count,
+            inner_count,
+            column_count,
+            result,
+        })
     }
 }

@@ -39,7 +39,9 @@ impl ArrayType {
 
     /// Returns the largest absolute difference of an element and one of `other`.
     pub(super) fn get_max_difference(&self, other: &Self) -> u64 {
-        self.maximum.abs_diff(other.minimum).max(other.maximum.abs_diff(self.minimum))
+        self.maximum
+            .abs_diff(other.minimum)
+            .max(other.maximum.abs_diff(self.minimum))
     }
 
     pub(super) fn require_bits(&self, role: &str) -> Result<(), String> {
@@ -66,7 +68,11 @@ impl ArrayType {
                  2^60-1 in absolute value"
             )
         })?;
-        Ok(Self { shape, minimum: minimum as i64, maximum: maximum as i64 })
+        Ok(Self {
+            shape,
+            minimum: minimum as i64,
+            maximum: maximum as i64,
+        })
     }
 
     fn get_bounds(&self) -> Bounds {
@@ -91,7 +97,9 @@ impl ArrayType {
     fn require_comparable(&self, other: &Self) -> Result<(), String> {
         let difference = self.get_max_difference(other);
         ensure(difference <= MAX_DIFFERENCE, || {
-            format!("the comparison could overflow: elements differ by up to {difference}, expected less than 2^59")
+            format!(
+                "the comparison could overflow: elements differ by up to {difference}, expected less than 2^59"
+            )
         })
     }
 
@@ -99,7 +107,9 @@ impl ArrayType {
         let mut seen_axes = BTreeSet::new();
         axes.iter().try_for_each(|&axis| {
             self.get_axis_length(axis)?;
-            ensure(seen_axes.insert(axis), || format!("axis {axis} is repeated"))
+            ensure(seen_axes.insert(axis), || {
+                format!("axis {axis} is repeated")
+            })
         })
     }
 }
@@ -115,46 +125,83 @@ impl TypeTable {
     /// Checks the next operation and records the type of its array.
     pub fn push_operation(&mut self, operation: &Operation) -> Result<Array, ProgramError> {
         let index = self.types.len();
-        let array_type = self.infer_type(operation).map_err(|cause| operation.build_error(index, cause))?;
+        let array_type = self
+            .infer_type(operation)
+            .map_err(|cause| operation.build_error(index, cause))?;
         self.types.push(array_type);
         Ok(Array(index))
     }
 
     pub fn get_type(&self, array: Array) -> Result<&ArrayType, String> {
-        (self.types.get(array.0)).ok_or_else(|| format!("array {} is not defined before its use", array.0))
+        (self.types.get(array.0))
+            .ok_or_else(|| format!("array {} is not defined before its use", array.0))
     }
 
     fn infer_type(&self, operation: &Operation) -> Result<ArrayType, String> {
         match *operation {
             Operation::Input(ref input) => self.infer_input(input),
             Operation::Presence => ArrayType::new(vec![self.banks.len()], BIT_BOUNDS),
-            Operation::Constant { ref shape, ref values } => {
+            Operation::Constant {
+                ref shape,
+                ref values,
+            } => {
                 validate_shape(shape)?;
                 ensure(values.len() == count_elements(shape), || {
                     format!("{} values do not fill the shape {shape:?}", values.len())
                 })?;
-                ArrayType::new(shape.clone(), find_bounds(values.iter().map(|&value| value.into())))
+                ArrayType::new(
+                    shape.clone(),
+                    find_bounds(values.iter().map(|&value| value.into())),
+                )
             }
-            Operation::Binary { operator, left, right } => {
-                infer_binary(operator, self.get_type(left)?, self.get_type(right)?, left == right)
-            }
-            Operation::Select { condition, if_true, if_false } => {
-                let (condition, if_true, if_false) =
-                    (self.get_type(condition)?, self.get_type(if_true)?, self.get_type(if_false)?);
+            Operation::Binary {
+                operator,
+                left,
+                right,
+            } => infer_binary(
+                operator,
+                self.get_type(left)?,
+                self.get_type(right)?,
+                left == right,
+            ),
+            Operation::Select {
+                condition,
+                if_true,
+                if_false,
+            } => {
+                let (condition, if_true, if_false) = (
+                    self.get_type(condition)?,
+                    self.get_type(if_true)?,
+                    self.get_type(if_false)?,
+                );
                 condition.require_bits("the condition")?;
                 let shape = broadcast_shapes(&if_true.shape, &if_false.shape)?;
-                let bounds = find_bounds(if_true.get_bounds().into_iter().chain(if_false.get_bounds()));
+                let bounds = find_bounds(
+                    if_true
+                        .get_bounds()
+                        .into_iter()
+                        .chain(if_false.get_bounds()),
+                );
                 ArrayType::new(broadcast_shapes(&condition.shape, &shape)?, bounds)
             }
-            Operation::Divide { operand, divisor } => infer_division(self.get_type(operand)?, divisor),
+            Operation::Divide { operand, divisor } => {
+                infer_division(self.get_type(operand)?, divisor)
+            }
             Operation::MatrixProduct { left, right } => {
                 let (left_type, right_type) = (self.get_type(left)?, self.get_type(right)?);
                 let shape = MatrixProductShape::new(&left_type.shape, &right_type.shape)?;
                 let is_square = left == right && left_type.shape.len() == 1;
                 let bounds = multiply_bounds(left_type, right_type, is_square);
-                ArrayType::new(shape.result, bounds.map(|bound| bound.saturating_mul(shape.inner_count as i128)))
+                ArrayType::new(
+                    shape.result,
+                    bounds.map(|bound| bound.saturating_mul(shape.inner_count as i128)),
+                )
             }
-            Operation::Reduce { reduction, operand, ref axes } => infer_reduction(reduction, self.get_type(operand)?, axes),
+            Operation::Reduce {
+                reduction,
+                operand,
+                ref axes,
+            } => infer_reduction(reduction, self.get_type(operand)?, axes),
             Operation::TopKMask { operand, count } => {
                 let length = validate_top_k(self.get_type(operand)?, count, usize::MAX)?;
                 ArrayType::new(vec![length], BIT_BOUNDS)
@@ -170,16 +217,25 @@ impl TypeTable {
             Operation::Reshape { operand, ref shape } => {
                 let operand = self.get_type(operand)?;
                 let result = operand.with_shape(shape.clone())?;
-                ensure(result.get_element_count() == operand.get_element_count(), || {
-                    format!("the shapes {:?} and {shape:?} differ in size", operand.shape)
-                })?;
+                ensure(
+                    result.get_element_count() == operand.get_element_count(),
+                    || {
+                        format!(
+                            "the shapes {:?} and {shape:?} differ in size",
+                            operand.shape
+                        )
+                    },
+                )?;
                 Ok(result)
             }
             Operation::Broadcast { operand, ref shape } => {
                 let operand = self.get_type(operand)?;
                 let result = operand.with_shape(shape.clone())?;
                 ensure(broadcast_shapes(&operand.shape, shape)? == *shape, || {
-                    format!("the shape {:?} does not broadcast to {shape:?}", operand.shape)
+                    format!(
+                        "the shape {:?} does not broadcast to {shape:?}",
+                        operand.shape
+                    )
                 })?;
                 Ok(result)
             }
@@ -187,19 +243,34 @@ impl TypeTable {
                 let operand = self.get_type(operand)?;
                 operand.require_distinct_axes(axes)?;
                 ensure(axes.len() == operand.shape.len(), || {
-                    format!("axes is {axes:?}, expected every axis of the shape {:?}", operand.shape)
+                    format!(
+                        "axes is {axes:?}, expected every axis of the shape {:?}",
+                        operand.shape
+                    )
                 })?;
                 operand.with_shape(axes.iter().map(|&axis| operand.shape[axis]).collect())
             }
-            Operation::Slice { operand, axis, start, end, step } => {
+            Operation::Slice {
+                operand,
+                axis,
+                start,
+                end,
+                step,
+            } => {
                 let operand = self.get_type(operand)?;
                 let length = operand.get_axis_length(axis)?;
                 ensure(start < end && end <= length && step > 0, || {
-                    format!("{start}..{end} with step {step} is not a non-empty part of 0..{length}")
+                    format!(
+                        "{start}..{end} with step {step} is not a non-empty part of 0..{length}"
+                    )
                 })?;
                 operand.with_axis_length(axis, (end - start).div_ceil(step))
             }
-            Operation::Take { operand, axis, ref indices } => {
+            Operation::Take {
+                operand,
+                axis,
+                ref indices,
+            } => {
                 let operand = self.get_type(operand)?;
                 let length = operand.get_axis_length(axis)?;
                 match indices.iter().find(|&&index| index >= length) {
@@ -207,19 +278,35 @@ impl TypeTable {
                     None => operand.with_axis_length(axis, indices.len()),
                 }
             }
-            Operation::Concatenate { ref operands, axis } => self.infer_concatenation(operands, axis),
-            Operation::Circuit { ref circuit, ref operands } => self.infer_circuit(circuit, operands),
+            Operation::Concatenate { ref operands, axis } => {
+                self.infer_concatenation(operands, axis)
+            }
+            Operation::Circuit {
+                ref circuit,
+                ref operands,
+            } => self.infer_circuit(circuit, operands),
         }
     }
 
     fn infer_input(&self, input: &Input) -> Result<ArrayType, String> {
-        let Input { name, bank, minimum, maximum, default, .. } = input;
+        let Input {
+            name,
+            bank,
+            minimum,
+            maximum,
+            default,
+            ..
+        } = input;
         validate_name(name)?;
-        ensure(minimum <= maximum, || format!("the range [{minimum}, {maximum}] is empty"))?;
+        ensure(minimum <= maximum, || {
+            format!("the range [{minimum}, {maximum}] is empty")
+        })?;
         let supplied = ArrayType::new(input.shape.clone(), [*minimum, *maximum].map(i128::from))?;
         supplied.validate_notation(input.notation)?;
         if let Some(default) = default.filter(|value| !(minimum..=maximum).contains(&value)) {
-            return Err(format!("the default is {default}, expected {minimum} to {maximum}"));
+            return Err(format!(
+                "the default is {default}, expected {minimum} to {maximum}"
+            ));
         }
         match bank {
             Some(bank) if self.banks.contains(bank) => Ok(supplied),
@@ -238,18 +325,32 @@ impl TypeTable {
             let mut shape = operand.shape.clone();
             shape[axis] = result.shape[axis];
             ensure(shape == result.shape, || {
-                format!("the shapes {:?} and {:?} differ outside axis {axis}", result.shape, operand.shape)
+                format!(
+                    "the shapes {:?} and {:?} differ outside axis {axis}",
+                    result.shape, operand.shape
+                )
             })?;
             shape[axis] += length;
-            result = ArrayType::new(shape, find_bounds(result.get_bounds().into_iter().chain(operand.get_bounds())))?;
+            result = ArrayType::new(
+                shape,
+                find_bounds(result.get_bounds().into_iter().chain(operand.get_bounds())),
+            )?;
         }
         Ok(result)
     }
 
-    fn infer_circuit(&self, circuit: &BooleanCircuit, operands: &[Array]) -> Result<ArrayType, String> {
+    fn infer_circuit(
+        &self,
+        circuit: &BooleanCircuit,
+        operands: &[Array],
+    ) -> Result<ArrayType, String> {
         circuit.validate()?;
         ensure(operands.len() == circuit.input_widths.len(), || {
-            format!("{} operands, expected {}", operands.len(), circuit.input_widths.len())
+            format!(
+                "{} operands, expected {}",
+                operands.len(),
+                circuit.input_widths.len()
+            )
         })?;
         let mut batch = Vec::new();
         for (&operand, width) in operands.iter().zip(&circuit.input_widths) {
@@ -257,7 +358,12 @@ impl TypeTable {
             operand.require_bits("an operand")?;
             let (_, operand_batch) = (operand.shape.split_last())
                 .filter(|(last, _)| *last == width)
-                .ok_or_else(|| format!("an operand has the shape {:?}, expected a last axis of {width}", operand.shape))?;
+                .ok_or_else(|| {
+                    format!(
+                        "an operand has the shape {:?}, expected a last axis of {width}",
+                        operand.shape
+                    )
+                })?;
             batch = broadcast_shapes(&batch, operand_batch)?;
         }
         validate_shape(&[&batch[..], &[circuit.count_input_wires()]].concat())?;
@@ -268,7 +374,11 @@ impl TypeTable {
 
 impl Operation {
     pub(super) fn build_error(&self, index: usize, cause: String) -> ProgramError {
-        ProgramError::InvalidOperation { index, name: self.get_name(), cause }
+        ProgramError::InvalidOperation {
+            index,
+            name: self.get_name(),
+            cause,
+        }
     }
 }
 
@@ -290,7 +400,12 @@ pub(super) fn ensure(condition: bool, describe: impl FnOnce() -> String) -> Resu
     if condition { Ok(()) } else { Err(describe()) }
 }
 
-fn infer_binary(operator: BinaryOperator, left: &ArrayType, right: &ArrayType, is_same_array: bool) -> Result<ArrayType, String> {
+fn infer_binary(
+    operator: BinaryOperator,
+    left: &ArrayType,
+    right: &ArrayType,
+    is_same_array: bool,
+) -> Result<ArrayType, String> {
     let ([left_low, left_high], [right_low, right_high]) = (left.get_bounds(), right.get_bounds());
     let bounds = match operator {
         BinaryOperator::Add => [left_low + right_low, left_high + right_high],
@@ -309,18 +424,30 @@ fn infer_binary(operator: BinaryOperator, left: &ArrayType, right: &ArrayType, i
 }
 
 fn infer_division(operand: &ArrayType, divisor: i64) -> Result<ArrayType, String> {
-    ensure((1..=MAX_DIVISOR).contains(&divisor), || format!("the divisor is {divisor}, expected 1 to 2^59"))?;
-    let span = operand.maximum.abs_diff(operand.minimum) + operand.minimum.rem_euclid(divisor).unsigned_abs();
+    ensure((1..=MAX_DIVISOR).contains(&divisor), || {
+        format!("the divisor is {divisor}, expected 1 to 2^59")
+    })?;
+    let span = operand.maximum.abs_diff(operand.minimum)
+        + operand.minimum.rem_euclid(divisor).unsigned_abs();
     ensure(span <= MAX_SPAN, || {
         format!(
             "the division could overflow: the operand ranges over {:?}, expected a range narrower than 2^60",
             operand.get_range()
         )
     })?;
-    ArrayType::new(operand.shape.clone(), operand.get_bounds().map(|bound| bound.div_euclid(divisor.into())))
+    ArrayType::new(
+        operand.shape.clone(),
+        operand
+            .get_bounds()
+            .map(|bound| bound.div_euclid(divisor.into())),
+    )
 }
 
-fn infer_reduction(reduction: Reduction, operand: &ArrayType, axes: &[usize]) -> Result<ArrayType, String> {
+fn infer_reduction(
+    reduction: Reduction,
+    operand: &ArrayType,
+    axes: &[usize],
+) -> Result<ArrayType, String> {
     operand.require_distinct_axes(axes)?;
     let kept_axes = (0..operand.shape.len()).filter(|axis| !axes.contains(axis));
     let shape: Vec<_> = kept_axes.map(|axis| operand.shape[axis]).collect();
@@ -335,20 +462,29 @@ fn infer_reduction(reduction: Reduction, operand: &ArrayType, axes: &[usize]) ->
 /// Returns the length of `operand`.
 fn validate_top_k(operand: &ArrayType, count: usize, max_count: usize) -> Result<usize, String> {
     let [length] = operand.shape[..] else {
-        return Err(format!("the shape is {:?}, expected one axis", operand.shape));
+        return Err(format!(
+            "the shape is {:?}, expected one axis",
+            operand.shape
+        ));
     };
     let max_count = max_count.min(length);
-    ensure((1..=max_count).contains(&count), || format!("count is {count}, expected 1 to {max_count}"))?;
+    ensure((1..=max_count).contains(&count), || {
+        format!("count is {count}, expected 1 to {max_count}")
+    })?;
     operand.require_comparable(operand)?;
     Ok(length)
 }
 
 fn multiply_bounds(left: &ArrayType, right: &ArrayType, is_square: bool) -> Bounds {
-    let corners = left.get_bounds().map(|left| right.get_bounds().map(|right| left * right));
+    let corners = left
+        .get_bounds()
+        .map(|left| right.get_bounds().map(|right| left * right));
     let [minimum, maximum] = find_bounds(corners.into_iter().flatten());
     [if is_square { minimum.max(0) } else { minimum }, maximum]
 }
 
 fn find_bounds(values: impl Iterator<Item = i128>) -> Bounds {
-    values.fold([i128::MAX, i128::MIN], |[minimum, maximum], value| [minimum.min(value), maximum.max(value)])
+    values.fold([i128::MAX, i128::MIN], |[minimum, maximum], value| {
+        [minimum.min(value), maximum.max(value)]
+    })
 }

@@ -35,9 +35,13 @@ impl Planner {
     /// Returns whether each element of `value`, up to `max_magnitude` in absolute value, is zero.
     pub fn test_zero(&mut self, value: Vector, max_magnitude: u64) -> Vector {
         let bit_count = count_bits(max_magnitude);
-        self.map_masked(value, 0, 1, get_tree_cost(bit_count), move |builder, masked| {
-            vec![masked.test_zero(builder, bit_count)]
-        })[0]
+        self.map_masked(
+            value,
+            0,
+            1,
+            get_tree_cost(bit_count),
+            move |builder, masked| vec![masked.test_zero(builder, bit_count)],
+        )[0]
     }
 
     /// Returns the bits of `value + offset`, the least significant first. That sum must be from 0
@@ -53,7 +57,12 @@ impl Planner {
     /// Returns `floor(value / divisor)` for elements from `minimum` to `maximum`. The distance from
     /// `maximum` down to the first multiple of `divisor` at or below `minimum` must not exceed
     /// [`MAX_SPAN`].
-    pub fn divide_vector(&mut self, value: Vector, [minimum, maximum]: [i64; 2], divisor: i64) -> Vector {
+    pub fn divide_vector(
+        &mut self,
+        value: Vector,
+        [minimum, maximum]: [i64; 2],
+        divisor: i64,
+    ) -> Vector {
         let least_quotient = minimum.div_euclid(divisor);
         let offset = -least_quotient * divisor;
         let (mut bound, modulus) = ((maximum + offset).unsigned_abs(), divisor.unsigned_abs());
@@ -84,7 +93,8 @@ impl Planner {
         let reciprocal = (1u128 << (value_shift + product_shift)) / u128::from(divisor);
         let leading_bits = self.shift_right(value, 0, value_shift);
         let product = self.combine_vectors(&[(reciprocal as i64, leading_bits)], 0);
-        let reciprocal_error = (u128::from(bound >> value_shift) * u128::from(divisor)) >> product_shift;
+        let reciprocal_error =
+            (u128::from(bound >> value_shift) * u128::from(divisor)) >> product_shift;
         let remainder_bound = (1 << value_shift) - 1 + reciprocal_error as u64 + divisor;
         (self.shift_right(product, 0, product_shift), remainder_bound)
     }
@@ -94,9 +104,13 @@ impl Planner {
         if shift == 0 {
             return self.combine_vectors(&[(1, value)], offset);
         }
-        self.map_masked(value, offset, 1, get_tree_cost(shift), move |builder, masked| {
-            vec![masked.shift_right(builder, shift, NARROW_DIGIT_BIT_COUNT)]
-        })[0]
+        self.map_masked(
+            value,
+            offset,
+            1,
+            get_tree_cost(shift),
+            move |builder, masked| vec![masked.shift_right(builder, shift, NARROW_DIGIT_BIT_COUNT)],
+        )[0]
     }
 
     /// Applies `function` to `value + offset` in masked form, in one task per chunk.
@@ -108,25 +122,38 @@ impl Planner {
         cost: TaskCost,
         function: impl Fn(&mut Builder, MaskedIntegers) -> Vec<NodeId> + Copy + Send + Sync + 'static,
     ) -> Vec<Vector> {
-        let chunk_length = value.length.div_ceil(value.length.div_ceil(MAX_CHUNK_LENGTH));
+        let chunk_length = value
+            .length
+            .div_ceil(value.length.div_ceil(MAX_CHUNK_LENGTH));
         let mut results = vec![Vec::new(); result_count];
         for start in (0..value.length).step_by(chunk_length) {
             let chunk = self.slice_vector(value, start..value.length.min(start + chunk_length));
-            let parts = self.add_task(&[chunk], &vec![chunk.length; result_count], cost, move |builder, nodes| {
-                let value = combine_values(builder, &[(1, nodes[0])], offset);
-                let masked = MaskedIntegers::open_value(builder, value);
-                function(builder, masked)
-            });
+            let parts = self.add_task(
+                &[chunk],
+                &vec![chunk.length; result_count],
+                cost,
+                move |builder, nodes| {
+                    let value = combine_values(builder, &[(1, nodes[0])], offset);
+                    let masked = MaskedIntegers::open_value(builder, value);
+                    function(builder, masked)
+                },
+            );
             for (result, part) in results.iter_mut().zip(parts) {
                 result.push(part);
             }
         }
-        results.iter().map(|parts| self.concatenate_vectors(parts)).collect()
+        results
+            .iter()
+            .map(|parts| self.concatenate_vectors(parts))
+            .collect()
     }
 }
 
 /// Returns the cost of comparing `bit_count` bits of a masked integer with its mask.
 fn get_tree_cost(bit_count: usize) -> TaskCost {
     let digit_count = bit_count.div_ceil(NARROW_DIGIT_BIT_COUNT);
-    TaskCost::new(2 + count_bits(digit_count as u64), MASK_BIT_COUNT + 3 * digit_count)
+    TaskCost::new(
+        2 + count_bits(digit_count as u64),
+        MASK_BIT_COUNT + 3 * digit_count,
+    )
 }

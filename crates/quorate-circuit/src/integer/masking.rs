@@ -55,7 +55,11 @@ impl MaskedIntegers {
             .map(|index| builder.gather_strided(bits, index * length, &[(length, 1)]))
             .collect();
         let mask = compose_bits(builder, &mask_bits);
-        Self { length, masked: builder.publish_masked(value, mask), mask_bits }
+        Self {
+            length,
+            masked: builder.publish_masked(value, mask),
+            mask_bits,
+        }
     }
 
     /// Returns `x` as `c - r`, which saves a second opening if `x` was a sum of products.
@@ -65,7 +69,12 @@ impl MaskedIntegers {
     }
 
     /// Returns `floor(x / 2^shift)`, for `0 <= x < 2^60` and `1 <= shift <= 60`.
-    pub fn shift_right(&self, builder: &mut Builder, shift: usize, digit_bit_count: usize) -> NodeId {
+    pub fn shift_right(
+        &self,
+        builder: &mut Builder,
+        shift: usize,
+        digit_bit_count: usize,
+    ) -> NodeId {
         let wrap = self.compute_wrap(builder);
         let mut orderings = vec![Ordering {
             is_greater: combine_values(builder, &[(-1, wrap)], 1),
@@ -92,7 +101,10 @@ impl MaskedIntegers {
     pub fn test_zero(&self, builder: &mut Builder, bit_count: usize) -> NodeId {
         let mut digits = self.split_digits(builder, 0..bit_count, NARROW_DIGIT_BIT_COUNT);
         digits.push(self.get_top_digit(builder));
-        let orderings: Vec<_> = digits.iter().map(|digit| digit.compare_with_mask(builder)).collect();
+        let orderings: Vec<_> = digits
+            .iter()
+            .map(|digit| digit.compare_with_mask(builder))
+            .collect();
         merge_orderings(builder, &orderings).is_equal
     }
 
@@ -118,16 +130,24 @@ impl MaskedIntegers {
     }
 
     fn compute_wrap(&self, builder: &mut Builder) -> NodeId {
-        self.get_top_digit(builder).evaluate_function(builder, |difference| (difference < 0).into())
+        self.get_top_digit(builder)
+            .evaluate_function(builder, |difference| (difference < 0).into())
     }
 
     fn get_top_digit(&self, builder: &mut Builder) -> Digit {
         self.get_digit(builder, MASK_BIT_COUNT - 1..MASK_BIT_COUNT)
     }
 
-    fn split_digits(&self, builder: &mut Builder, bits: Range<usize>, digit_bit_count: usize) -> Vec<Digit> {
+    fn split_digits(
+        &self,
+        builder: &mut Builder,
+        bits: Range<usize>,
+        digit_bit_count: usize,
+    ) -> Vec<Digit> {
         let starts = bits.clone().step_by(digit_bit_count);
-        starts.map(|start| self.get_digit(builder, start..bits.end.min(start + digit_bit_count))).collect()
+        starts
+            .map(|start| self.get_digit(builder, start..bits.end.min(start + digit_bit_count)))
+            .collect()
     }
 
     fn get_digit(&self, builder: &mut Builder, bits: Range<usize>) -> Digit {
@@ -150,15 +170,23 @@ impl Digit {
     /// Returns `function` of the digit of `c` minus the digit of `r`, without an opening.
     fn evaluate_function(&self, builder: &mut Builder, function: impl Fn(i64) -> i64) -> NodeId {
         let polynomials: Vec<_> = (0..self.mask_monomials.len() as i64)
-            .map(|masked| compute_coefficients(self.bits.len(), |mask| function(masked - mask as i64)))
+            .map(|masked| {
+                compute_coefficients(self.bits.len(), |mask| function(masked - mask as i64))
+            })
             .collect();
         let mut terms = Vec::new();
         for (subset, &monomial) in self.mask_monomials.iter().enumerate() {
-            let table: Vec<u64> = polynomials.iter().map(|polynomial| encode_integer(polynomial[subset])).collect();
+            let table: Vec<u64> = polynomials
+                .iter()
+                .map(|polynomial| encode_integer(polynomial[subset]))
+                .collect();
             terms.push(if table.iter().all(|&entry| entry == table[0]) {
                 Term::Scaled(table[0], monomial)
             } else {
-                let lookup = PublicFunction::Lookup { shift: self.bits.start as u32, table: table.into() };
+                let lookup = PublicFunction::Lookup {
+                    shift: self.bits.start as u32,
+                    table: table.into(),
+                };
                 Term::Product(builder.map_public(self.masked, lookup), monomial)
             });
         }
@@ -172,7 +200,10 @@ fn merge_orderings(builder: &mut Builder, orderings: &[Ordering]) -> Ordering {
         return *ordering;
     }
     let (low, high) = orderings.split_at(orderings.len().div_ceil(2));
-    let (low, high) = (merge_orderings(builder, low), merge_orderings(builder, high));
+    let (low, high) = (
+        merge_orderings(builder, low),
+        merge_orderings(builder, high),
+    );
     Ordering {
         is_greater: builder.multiply_and_add(high.is_equal, low.is_greater, high.is_greater),
         is_equal: builder.multiply_values(high.is_equal, low.is_equal),
@@ -180,6 +211,10 @@ fn merge_orderings(builder: &mut Builder, orderings: &[Ordering]) -> Ordering {
 }
 
 fn compose_bits(builder: &mut Builder, bits: &[NodeId]) -> NodeId {
-    let summands: Vec<_> = bits.iter().enumerate().map(|(index, &bit)| (1 << index, bit)).collect();
+    let summands: Vec<_> = bits
+        .iter()
+        .enumerate()
+        .map(|(index, &bit)| (1 << index, bit))
+        .collect();
     combine_values(builder, &summands, 0)
 }

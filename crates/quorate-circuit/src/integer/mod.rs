@@ -26,7 +26,11 @@ pub(crate) fn encode_integer(value: i64) -> u64 {
 /// Returns the integer of smallest absolute value that `element` stands for.
 pub(crate) fn decode_integer(element: u64) -> i64 {
     let element = (element % PRIME_MODULUS) as i64;
-    if element > MAX_MAGNITUDE { element - PRIME_MODULUS as i64 } else { element }
+    if element > MAX_MAGNITUDE {
+        element - PRIME_MODULUS as i64
+    } else {
+        element
+    }
 }
 
 /// Returns the little-endian field elements of `values`, without an intermediate copy.
@@ -40,15 +44,23 @@ pub(crate) fn encode_integers(values: impl ExactSizeIterator<Item = i64>) -> Vec
 pub(crate) fn decode_integers(elements: &[u8]) -> Option<Vec<i64>> {
     let (elements, rest) = elements.as_chunks();
     let decode_element = |&element| decode_integer(u64::from_le_bytes(element));
-    rest.is_empty().then(|| elements.iter().map(decode_element).collect())
+    rest.is_empty()
+        .then(|| elements.iter().map(decode_element).collect())
 }
 
 /// Returns the sum of the `summands`, each times its coefficient, plus `constant`.
-pub(crate) fn combine_values(builder: &mut Builder, summands: &[(i64, NodeId)], constant: i64) -> NodeId {
+pub(crate) fn combine_values(
+    builder: &mut Builder,
+    summands: &[(i64, NodeId)],
+    constant: i64,
+) -> NodeId {
     let length = builder.get_length(summands[0].1);
     let constant = (constant, builder.create_constant(1, length));
     let terms = summands.iter().chain([&constant]);
-    builder.sum_terms(length, terms.map(|&(coefficient, value)| Term::Scaled(encode_integer(coefficient), value)))
+    builder.sum_terms(
+        length,
+        terms.map(|&(coefficient, value)| Term::Scaled(encode_integer(coefficient), value)),
+    )
 }
 
 /// Returns a public row-major matrix with `get_entry(row, column)` in each entry.
@@ -58,12 +70,18 @@ pub(crate) fn create_matrix(
     column_count: usize,
     get_entry: impl Fn(usize, usize) -> i64,
 ) -> NodeId {
-    let entries = (0..row_count * column_count).map(|index| get_entry(index / column_count, index % column_count));
+    let entries = (0..row_count * column_count)
+        .map(|index| get_entry(index / column_count, index % column_count));
     builder.create_literal(encode_integers(entries).into())
 }
 
 /// Returns the product of two row-major matrices with the common dimension `inner_count`.
-fn multiply_matrix(builder: &mut Builder, left: NodeId, inner_count: usize, right: NodeId) -> NodeId {
+fn multiply_matrix(
+    builder: &mut Builder,
+    left: NodeId,
+    inner_count: usize,
+    right: NodeId,
+) -> NodeId {
     let shape = MatrixShape {
         batch_count: 1,
         row_count: builder.get_length(left) / inner_count,

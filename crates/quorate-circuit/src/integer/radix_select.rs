@@ -7,7 +7,8 @@
 
 use super::masking::MaskedIntegers;
 use super::{
-    combine_values, compute_coefficients, compute_monomials, count_bits, create_matrix, multiply_matrix,
+    combine_values, compute_coefficients, compute_monomials, count_bits, create_matrix,
+    multiply_matrix,
 };
 use crate::Builder;
 use crate::planner::{Planner, TaskCost, Vector};
@@ -22,13 +23,22 @@ const LOW_BIT_COUNT: usize = 3;
 const COUNT_DIGIT_BIT_COUNT: usize = 4;
 
 /// Four rounds. The count of intermediate vectors includes an allowance for comparing the counts.
-const DIGIT_COST: TaskCost = TaskCost { layer_count: 8, intermediate_count: 48, multiplication_count: 0 };
+const DIGIT_COST: TaskCost = TaskCost {
+    layer_count: 8,
+    intermediate_count: 48,
+    multiplication_count: 0,
+};
 
 impl Planner {
     /// Returns 1 for the `count` largest elements of `value` and 0 for the others. Of equal
     /// elements, the earlier ones are selected. `count` must be from 1 to the length, and the
     /// elements from `minimum` to `maximum`, at most [`super::MAX_SPAN`] apart.
-    pub fn mark_largest(&mut self, value: Vector, [minimum, maximum]: [i64; 2], count: usize) -> Vector {
+    pub fn mark_largest(
+        &mut self,
+        value: Vector,
+        [minimum, maximum]: [i64; 2],
+        count: usize,
+    ) -> Vector {
         let length = value.length;
         if count == length {
             return self.create_constant(1, length);
@@ -41,11 +51,20 @@ impl Planner {
         ];
         for digit_bits in bits.rchunks(HIGH_BIT_COUNT + LOW_BIT_COUNT) {
             let operands = [&state, digit_bits].concat();
-            state = self.add_task(&operands, &[length, length, 1], DIGIT_COST, |builder, nodes| {
-                let selection = Selection { is_active: nodes[0], is_above: nodes[1], remaining_count: nodes[2] };
-                let next = selection.process_digit(builder, &nodes[3..]);
-                vec![next.is_active, next.is_above, next.remaining_count]
-            });
+            state = self.add_task(
+                &operands,
+                &[length, length, 1],
+                DIGIT_COST,
+                |builder, nodes| {
+                    let selection = Selection {
+                        is_active: nodes[0],
+                        is_above: nodes[1],
+                        remaining_count: nodes[2],
+                    };
+                    let next = selection.process_digit(builder, &nodes[3..]);
+                    vec![next.is_active, next.is_above, next.remaining_count]
+                },
+            );
         }
         let is_selected_tie = self.keep_first_flags(state[0], state[2]);
         self.combine_vectors(&[(1, state[1]), (1, is_selected_tie)], 0)
@@ -78,28 +97,41 @@ impl Selection {
         let low_reaches = compute_indicators(builder, &monomials, |half, v| half >= v);
 
         // Per digit `(u, v)`, the number of active elements that reach it, minus `remaining_count`.
-        let transposed = builder.gather_strided(low_reaches, 0, &[(length, 1), (low_radix, length)]);
+        let transposed =
+            builder.gather_strided(low_reaches, 0, &[(length, 1), (low_radix, length)]);
         let equal_counts = multiply_matrix(builder, high_equals, length, transposed);
         let high_counts = builder.sum_axis(high_equals, length, 1);
-        let greater_counts =
-            apply_matrix(builder, radix, high_counts, |digit, u| (u > digit / low_radix).into());
+        let greater_counts = apply_matrix(builder, radix, high_counts, |digit, u| {
+            (u > digit / low_radix).into()
+        });
         let remaining_counts = builder.gather_strided(self.remaining_count, 0, &[(radix, 0)]);
         let count_bit_count = count_bits(length as u64);
         let bias = 1 << count_bit_count;
-        let summands = [(1, equal_counts), (1, greater_counts), (-1, remaining_counts)];
+        let summands = [
+            (1, equal_counts),
+            (1, greater_counts),
+            (-1, remaining_counts),
+        ];
         let surpluses = combine_values(builder, &summands, bias);
         let surpluses = MaskedIntegers::open_value(builder, surpluses);
-        let threshold_reaches = surpluses.shift_right(builder, count_bit_count, COUNT_DIGIT_BIT_COUNT);
+        let threshold_reaches =
+            surpluses.shift_right(builder, count_bit_count, COUNT_DIGIT_BIT_COUNT);
 
         // Returns `function(row, digit)` of the threshold's digit, for each of `row_count` rows.
         let mut evaluate_at_threshold = |row_count, function: &dyn Fn(usize, usize) -> i64| {
             apply_matrix(builder, row_count, threshold_reaches, |row, digit| {
-                function(row, digit) - digit.checked_sub(1).map_or(0, |previous| function(row, previous))
+                function(row, digit)
+                    - digit
+                        .checked_sub(1)
+                        .map_or(0, |previous| function(row, previous))
             })
         };
-        let is_next_digit = evaluate_at_threshold(radix + 1, &|next, digit| (next == digit + 1).into());
-        let equal_high_weights = evaluate_at_threshold(high_radix, &|u, digit| (u == digit / low_radix).into());
-        let greater_high_weights = evaluate_at_threshold(high_radix, &|u, digit| (u > digit / low_radix).into());
+        let is_next_digit =
+            evaluate_at_threshold(radix + 1, &|next, digit| (next == digit + 1).into());
+        let equal_high_weights =
+            evaluate_at_threshold(high_radix, &|u, digit| (u == digit / low_radix).into());
+        let greater_high_weights =
+            evaluate_at_threshold(high_radix, &|u, digit| (u > digit / low_radix).into());
         let get_greater_weight = |v: usize, digit: usize| i64::from(v == digit % low_radix + 1);
         let greater_low_weights = evaluate_at_threshold(low_radix, &get_greater_weight);
         let equal_low_weights = evaluate_at_threshold(low_radix, &|v, digit| {
@@ -107,7 +139,8 @@ impl Selection {
         });
 
         let has_equal_high = multiply_matrix(builder, equal_high_weights, high_radix, high_equals);
-        let has_greater_high = multiply_matrix(builder, greater_high_weights, high_radix, high_equals);
+        let has_greater_high =
+            multiply_matrix(builder, greater_high_weights, high_radix, high_equals);
         let has_equal_low = multiply_matrix(builder, equal_low_weights, low_radix, low_reaches);
         let has_greater_low = multiply_matrix(builder, greater_low_weights, low_radix, low_reaches);
         let is_above = builder.add_values(&[self.is_above, has_greater_high]);
@@ -124,11 +157,18 @@ impl Selection {
 }
 
 /// Returns `[row][element]`: whether `predicate(half, row)` holds for the element's half digit.
-fn compute_indicators(builder: &mut Builder, monomials: &[NodeId], predicate: impl Fn(usize, usize) -> bool) -> NodeId {
+fn compute_indicators(
+    builder: &mut Builder,
+    monomials: &[NodeId],
+    predicate: impl Fn(usize, usize) -> bool,
+) -> NodeId {
     let bit_count = monomials.len().ilog2() as usize;
     let compute_row = |row| {
         let coefficients = compute_coefficients(bit_count, |half| predicate(half, row).into());
-        let summands: Vec<_> = coefficients.into_iter().zip(monomials.iter().copied()).collect();
+        let summands: Vec<_> = coefficients
+            .into_iter()
+            .zip(monomials.iter().copied())
+            .collect();
         combine_values(builder, &summands, 0)
     };
     let rows: Vec<_> = (0..monomials.len()).map(compute_row).collect();
@@ -136,7 +176,12 @@ fn compute_indicators(builder: &mut Builder, monomials: &[NodeId], predicate: im
 }
 
 /// Returns the product of a public matrix of `row_count` rows and the column vector `value`.
-fn apply_matrix(builder: &mut Builder, row_count: usize, value: NodeId, get_entry: impl Fn(usize, usize) -> i64) -> NodeId {
+fn apply_matrix(
+    builder: &mut Builder,
+    row_count: usize,
+    value: NodeId,
+    get_entry: impl Fn(usize, usize) -> i64,
+) -> NodeId {
     let column_count = builder.get_length(value);
     let matrix = create_matrix(builder, row_count, column_count, get_entry);
     multiply_matrix(builder, matrix, column_count, value)

@@ -25,7 +25,11 @@ impl Planner {
             self.compact_flagged(flags, value, count)
         };
         let ranks = self.compute_ranks(values, range[1].abs_diff(range[0]));
-        Ranking { values, indices, ranks }
+        Ranking {
+            values,
+            indices,
+            ranks,
+        }
     }
 
     /// Returns the values and the indices of `ranking` in the order of the ranks.
@@ -40,7 +44,8 @@ impl Planner {
             has_rank = self.concatenate_vectors(&[without_bit, with_bit]);
         }
         let permutation = self.slice_vector(has_rank, 0..count * count);
-        [ranking.values, ranking.indices].map(|column| self.multiply_matrices(permutation, column, [1, count, count, 1]))
+        [ranking.values, ranking.indices]
+            .map(|column| self.multiply_matrices(permutation, column, [1, count, count, 1]))
     }
 
     fn compute_ranks(&mut self, values: Vector, max_difference: u64) -> Vector {
@@ -51,7 +56,9 @@ impl Planner {
         }
         let get_pair_index = |earlier: usize, later: usize| later * (later - 1) / 2 + earlier;
         let pair_count = get_pair_index(0, count);
-        let earlier = self.gather_list(values, pair_count, move || (1..count).flat_map(|later| 0..later));
+        let earlier = self.gather_list(values, pair_count, move || {
+            (1..count).flat_map(|later| 0..later)
+        });
         let later = self.gather_list(values, pair_count, move || {
             (1..count).flat_map(|later| std::iter::repeat_n(later, later))
         });

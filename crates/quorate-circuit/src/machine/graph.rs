@@ -8,7 +8,9 @@ use quorate_math::Field;
 
 use super::Secret;
 use super::gather::StridedView;
-use crate::stage::{PublicFunction, Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, Term};
+use crate::stage::{
+    Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term,
+};
 
 /// Values in topological order. A [`NodeId`] inside the graph is an index into `values`.
 pub(super) struct Graph {
@@ -236,7 +238,10 @@ impl Graph {
                 });
                 Kind::Concatenate(parts.collect())
             }
-            Operation::Map { source, ref function } => Kind::Map(self.resolve_node(source), function.clone()),
+            Operation::Map {
+                source,
+                ref function,
+            } => Kind::Map(self.resolve_node(source), function.clone()),
             Operation::SumAxis { count: 0, .. } => Kind::Constant(0),
             Operation::SumAxis {
                 source,

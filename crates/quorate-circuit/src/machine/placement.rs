@@ -2,7 +2,7 @@
 
 use super::graph::{Graph, Kind};
 use super::pass::{Pass, Timing};
-use crate::stage::{PublicFunction, NodeId, Term};
+use crate::stage::{NodeId, PublicFunction, Term};
 
 /// Bounds the recursion of a read, and the number of tiles that it holds at once.
 const MAX_FUSION_DEPTH: usize = 12;

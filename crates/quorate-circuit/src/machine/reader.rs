@@ -242,7 +242,9 @@ impl<'a> Reader<'a> {
                 self.graph.field.add_scalar(output, scalar);
             }
             Kind::Sum(ref terms) => self.write_sum(terms, start, output),
-            Kind::Map(source, ref function) => function.write_elements(&self.read_range(source, range), output),
+            Kind::Map(source, ref function) => {
+                function.write_elements(&self.read_range(source, range), output)
+            }
             Kind::Pack(source) => {
                 pack_bits(output, &self.read_range(source, scale_range(&range, 8)))
             }

@@ -40,7 +40,11 @@ pub(crate) struct TaskCost {
 
 impl TaskCost {
     pub fn new(layer_count: usize, intermediate_count: usize) -> Self {
-        Self { layer_count, intermediate_count, multiplication_count: 0 }
+        Self {
+            layer_count,
+            intermediate_count,
+            multiplication_count: 0,
+        }
     }
 }
 
@@ -102,7 +106,11 @@ impl Planner {
         recipe: impl Fn(&mut Builder, &ProgramContext) -> NodeId + Send + Sync + 'static,
     ) -> Vector {
         let result = self.push_vector(length, is_public);
-        self.push_view(&[], result, Box::new(move |builder, _, context| vec![recipe(builder, context)]))
+        self.push_view(
+            &[],
+            result,
+            Box::new(move |builder, _, context| vec![recipe(builder, context)]),
+        )
     }
 
     /// Adds a rearrangement of `operands`, which each stage that needs it builds with `recipe`.
@@ -113,7 +121,11 @@ impl Planner {
         recipe: impl Fn(&mut Builder, &[NodeId]) -> NodeId + Send + Sync + 'static,
     ) -> Vector {
         let result = self.push_vector(length, operands.iter().all(|operand| operand.is_public));
-        self.push_view(operands, result, Box::new(move |builder, nodes, _| vec![recipe(builder, nodes)]))
+        self.push_view(
+            operands,
+            result,
+            Box::new(move |builder, nodes, _| vec![recipe(builder, nodes)]),
+        )
     }
 
     /// Adds a computation with one result per entry of `lengths`.
@@ -124,9 +136,14 @@ impl Planner {
         cost: TaskCost,
         recipe: impl Fn(&mut Builder, &[NodeId]) -> Vec<NodeId> + Send + Sync + 'static,
     ) -> Vec<Vector> {
-        let results: Vec<_> = lengths.iter().map(|&length| self.push_vector(length, false)).collect();
+        let results: Vec<_> = lengths
+            .iter()
+            .map(|&length| self.push_vector(length, false))
+            .collect();
         let vectors = operands.iter().chain(&results);
-        let size_bytes = vectors.map(|vector| self.get_size_bytes(vector.length)).sum::<u64>()
+        let size_bytes = vectors
+            .map(|vector| self.get_size_bytes(vector.length))
+            .sum::<u64>()
             + cost.intermediate_count as u64 * self.get_size_bytes(operands[0].length);
         self.multiplication_count += cost.multiplication_count;
         self.push_task(Task {
@@ -151,7 +168,11 @@ impl Planner {
 
     fn push_vector(&mut self, length: usize, is_public: bool) -> Vector {
         self.producers.push(self.tasks.len());
-        Vector { index: self.producers.len() - 1, length, is_public }
+        Vector {
+            index: self.producers.len() - 1,
+            length,
+            is_public,
+        }
     }
 
     fn push_view(&mut self, operands: &[Vector], result: Vector, recipe: Box<Recipe>) -> Vector {

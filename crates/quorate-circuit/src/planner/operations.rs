@@ -13,7 +13,9 @@ use crate::stage::NodeId;
 impl Planner {
     /// Returns `length` copies of `value`.
     pub fn create_constant(&mut self, value: i64, length: usize) -> Vector {
-        self.add_source(length, true, move |builder, _| builder.create_constant(encode_integer(value), length))
+        self.add_source(length, true, move |builder, _| {
+            builder.create_constant(encode_integer(value), length)
+        })
     }
 
     /// Returns a public row-major matrix of integers, with `get_entry(row, column)` in each entry.
@@ -29,12 +31,22 @@ impl Planner {
     }
 
     /// Returns a strided view of `source`; `axes` has `(count, stride)`, the outermost axis first.
-    pub fn gather_strided(&mut self, source: Vector, offset: usize, axes: &[(usize, usize)]) -> Vector {
+    pub fn gather_strided(
+        &mut self,
+        source: Vector,
+        offset: usize,
+        axes: &[(usize, usize)],
+    ) -> Vector {
         if offset == 0 && count_contiguous_elements(axes) == Some(source.length) {
             return source;
         }
-        let (axes, length) = (axes.to_vec(), axes.iter().map(|&(count, _)| count).product());
-        self.add_view(&[source], length, move |builder, nodes| builder.gather_strided(nodes[0], offset, &axes))
+        let (axes, length) = (
+            axes.to_vec(),
+            axes.iter().map(|&(count, _)| count).product(),
+        );
+        self.add_view(&[source], length, move |builder, nodes| {
+            builder.gather_strided(nodes[0], offset, &axes)
+        })
     }
 
     /// Returns the elements of `source` at the `length` indices that `list_indices` yields.
@@ -78,32 +90,59 @@ impl Planner {
     /// Returns the sum of the `summands`, each times its coefficient, plus `constant`.
     pub fn combine_vectors(&mut self, summands: &[(i64, Vector)], constant: i64) -> Vector {
         let (coefficients, operands): (Vec<i64>, Vec<Vector>) = summands.iter().copied().unzip();
-        self.add_computation(&operands, operands[0].length, TaskCost::default(), move |builder, nodes| {
-            let summands: Vec<_> = coefficients.iter().copied().zip(nodes.iter().copied()).collect();
-            combine_values(builder, &summands, constant)
-        })
+        self.add_computation(
+            &operands,
+            operands[0].length,
+            TaskCost::default(),
+            move |builder, nodes| {
+                let summands: Vec<_> = coefficients
+                    .iter()
+                    .copied()
+                    .zip(nodes.iter().copied())
+                    .collect();
+                combine_values(builder, &summands, constant)
+            },
+        )
     }
 
     /// Returns the element-wise product.
     pub fn multiply_vectors(&mut self, left: Vector, right: Vector) -> Vector {
-        self.add_computation(&[left, right], left.length, get_product_cost(left, right), |builder, nodes| {
-            builder.multiply_values(nodes[0], nodes[1])
-        })
+        self.add_computation(
+            &[left, right],
+            left.length,
+            get_product_cost(left, right),
+            |builder, nodes| builder.multiply_values(nodes[0], nodes[1]),
+        )
     }
 
     /// Returns `if_true` where `condition` is 1, and `if_false` where it is 0.
-    pub fn select_elements(&mut self, condition: Vector, if_true: Vector, if_false: Vector) -> Vector {
+    pub fn select_elements(
+        &mut self,
+        condition: Vector,
+        if_true: Vector,
+        if_false: Vector,
+    ) -> Vector {
         let operands = [condition, if_true, if_false];
-        self.add_computation(&operands, condition.length, TaskCost::new(1, 0), |builder, nodes| {
-            let difference = combine_values(builder, &[(1, nodes[1]), (-1, nodes[2])], 0);
-            builder.multiply_and_add(nodes[0], difference, nodes[2])
-        })
+        self.add_computation(
+            &operands,
+            condition.length,
+            TaskCost::new(1, 0),
+            |builder, nodes| {
+                let difference = combine_values(builder, &[(1, nodes[1]), (-1, nodes[2])], 0);
+                builder.multiply_and_add(nodes[0], difference, nodes[2])
+            },
+        )
     }
 
     /// Returns `[batch_count]` products of `[row_count][inner_count]` and `[inner_count][column_count]`.
     pub fn multiply_matrices(&mut self, left: Vector, right: Vector, counts: [usize; 4]) -> Vector {
         let [batch_count, row_count, inner_count, column_count] = counts;
-        let shape = MatrixShape { batch_count, row_count, inner_count, column_count };
+        let shape = MatrixShape {
+            batch_count,
+            row_count,
+            inner_count,
+            column_count,
+        };
         let length = batch_count * row_count * column_count;
         let cost = TaskCost {
             multiplication_count: length as u64 * inner_count as u64,
@@ -116,9 +155,12 @@ impl Planner {
 
     /// Sums `source`, as an array `[outer][count][inner]`, over the middle axis.
     pub fn sum_axis(&mut self, source: Vector, count: usize, inner: usize) -> Vector {
-        self.add_computation(&[source], source.length / count, TaskCost::default(), move |builder, nodes| {
-            builder.sum_axis(nodes[0], count, inner)
-        })
+        self.add_computation(
+            &[source],
+            source.length / count,
+            TaskCost::default(),
+            move |builder, nodes| builder.sum_axis(nodes[0], count, inner),
+        )
     }
 
     fn add_computation(
@@ -128,7 +170,9 @@ impl Planner {
         cost: TaskCost,
         recipe: impl Fn(&mut Builder, &[NodeId]) -> NodeId + Send + Sync + 'static,
     ) -> Vector {
-        self.add_task(operands, &[length], cost, move |builder, nodes| vec![recipe(builder, nodes)])[0]
+        self.add_task(operands, &[length], cost, move |builder, nodes| {
+            vec![recipe(builder, nodes)]
+        })[0]
     }
 }
 

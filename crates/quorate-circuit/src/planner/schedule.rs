@@ -29,7 +29,12 @@ impl StagePlan {
         for vector in views.iter_mut().flatten() {
             if planner.get_producer(*vector).reads_source {
                 let copy_operands = |_: &mut Builder, nodes: &[NodeId]| nodes.to_vec();
-                *vector = planner.add_task(&[*vector], &[vector.length], TaskCost::default(), copy_operands)[0];
+                *vector = planner.add_task(
+                    &[*vector],
+                    &[vector.length],
+                    TaskCost::default(),
+                    copy_operands,
+                )[0];
             }
         }
         let mut plan = Self {
@@ -103,7 +108,12 @@ impl StagePlan {
     }
 
     /// Returns the node of each vector that the stage computes or reads.
-    fn build_tasks(&self, builder: &mut Builder, context: &ProgramContext, stage_index: usize) -> Vec<NodeId> {
+    fn build_tasks(
+        &self,
+        builder: &mut Builder,
+        context: &ProgramContext,
+        stage_index: usize,
+    ) -> Vec<NodeId> {
         let tasks = &self.planner.tasks;
         let mut is_read = vec![false; self.last_stages.len()];
         for vector in self.views.iter().flatten() {
@@ -120,8 +130,16 @@ impl StagePlan {
         let mut nodes = vec![NodeId(u32::MAX); is_read.len()];
         for (task, is_built) in tasks.iter().zip(is_built) {
             if is_built {
-                let operands: Vec<_> = task.operands.iter().map(|vector| nodes[vector.index]).collect();
-                for (vector, node) in task.results.iter().zip((task.recipe)(builder, &operands, context)) {
+                let operands: Vec<_> = task
+                    .operands
+                    .iter()
+                    .map(|vector| nodes[vector.index])
+                    .collect();
+                for (vector, node) in task
+                    .results
+                    .iter()
+                    .zip((task.recipe)(builder, &operands, context))
+                {
                     nodes[vector.index] = node;
                 }
             } else {
@@ -151,25 +169,40 @@ impl StagePlan {
             self.last_stages[vector.index] = Some(self.stage_count);
         }
         for (task, &stage) in self.planner.tasks.iter().zip(&self.task_stages).rev() {
-            let result_stages = task.results.iter().map(|vector| self.last_stages[vector.index]);
+            let result_stages = task
+                .results
+                .iter()
+                .map(|vector| self.last_stages[vector.index]);
             let last_stage = result_stages.max().flatten();
-            let reading_stage = if task.is_view { last_stage } else { last_stage.and(stage) };
+            let reading_stage = if task.is_view {
+                last_stage
+            } else {
+                last_stage.and(stage)
+            };
             for operand in &task.operands {
-                self.last_stages[operand.index] = self.last_stages[operand.index].max(reading_stage);
+                self.last_stages[operand.index] =
+                    self.last_stages[operand.index].max(reading_stage);
             }
         }
     }
 
     /// Fills one stage after another in the order of depth, so that independent tasks share rounds.
     fn assign_stages(&mut self) {
-        let Planner { tasks, producers, .. } = &self.planner;
+        let Planner {
+            tasks, producers, ..
+        } = &self.planner;
         let mut depths = Vec::<usize>::with_capacity(tasks.len());
         for task in tasks {
-            let operand_depths = task.operands.iter().map(|operand| depths[producers[operand.index]]);
+            let operand_depths = task
+                .operands
+                .iter()
+                .map(|operand| depths[producers[operand.index]]);
             depths.push(operand_depths.max().unwrap_or(0) + task.layer_count);
         }
         let is_read = |vector: &Vector| self.last_stages[vector.index].is_some();
-        let mut order: Vec<_> = (0..tasks.len()).filter(|&index| tasks[index].results.iter().any(is_read)).collect();
+        let mut order: Vec<_> = (0..tasks.len())
+            .filter(|&index| tasks[index].results.iter().any(is_read))
+            .collect();
         order.sort_by_key(|&index| depths[index]);
 
         self.task_stages = vec![None; tasks.len()];
@@ -178,11 +211,17 @@ impl StagePlan {
         let (mut stage, mut stage_bytes) = (0, 0);
         for index in order {
             let task = &tasks[index];
-            let operand_ends = task.operands.iter().map(|operand| ends[producers[operand.index]]);
+            let operand_ends = task
+                .operands
+                .iter()
+                .map(|operand| ends[producers[operand.index]]);
             let mut layer = operand_ends.fold((stage, 0), Ord::max).1;
             if !task.is_view {
-                let is_too_deep = task.layer_count > 0 && layer + task.layer_count > MAX_STAGE_LAYER_COUNT;
-                if stage_bytes > 0 && (is_too_deep || stage_bytes + task.size_bytes > MAX_STAGE_BYTES) {
+                let is_too_deep =
+                    task.layer_count > 0 && layer + task.layer_count > MAX_STAGE_LAYER_COUNT;
+                if stage_bytes > 0
+                    && (is_too_deep || stage_bytes + task.size_bytes > MAX_STAGE_BYTES)
+                {
                     (stage, stage_bytes, layer) = (stage + 1, 0, 0);
                 }
                 stage_bytes += task.size_bytes;

@@ -35,14 +35,21 @@ pub(crate) fn build_step(
 ) -> Result<Step, ProgramError> {
     match parameters.algorithm {
         TopKAlgorithm::Shuffle => stages::build_step(parameters, context, revealed),
-        TopKAlgorithm::RadixSelect => Ok(radix::plan_stages(parameters, context)?.build_step(context, revealed.len())),
+        TopKAlgorithm::RadixSelect => {
+            Ok(radix::plan_stages(parameters, context)?.build_step(context, revealed.len()))
+        }
     }
 }
 
 /// Returns the typical cost of one run.
-pub(crate) fn estimate_cost(parameters: &ReportParameters, context: &ProgramContext) -> Result<CostEstimate, ProgramError> {
+pub(crate) fn estimate_cost(
+    parameters: &ReportParameters,
+    context: &ProgramContext,
+) -> Result<CostEstimate, ProgramError> {
     match parameters.algorithm {
         TopKAlgorithm::Shuffle => cost::estimate_cost(parameters, context),
-        TopKAlgorithm::RadixSelect => Ok(radix::plan_stages(parameters, context)?.compute_cost(context)),
+        TopKAlgorithm::RadixSelect => {
+            Ok(radix::plan_stages(parameters, context)?.compute_cost(context))
+        }
     }
 }

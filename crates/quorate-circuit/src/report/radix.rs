@@ -25,20 +25,33 @@ const SELECTED_BIAS: i64 = 1 << 59;
 const MAX_SUMMAND_COUNT: usize = 8;
 
 pub(super) fn get_input_layout(parameters: &ReportParameters) -> Vec<InputPart> {
-    vec![InputPart { kind: InputKind::Integers, length: parameters.counterparty_count }]
+    vec![InputPart {
+        kind: InputKind::Integers,
+        length: parameters.counterparty_count,
+    }]
 }
 
 pub(super) fn encode_amounts(parameters: &ReportParameters, amounts: &[i64]) -> Zeroizing<Vec<u8>> {
     let least_amount = get_least_amount(parameters);
-    Zeroizing::new(encode_integers(amounts.iter().map(|&amount| amount.max(least_amount))))
+    Zeroizing::new(encode_integers(
+        amounts.iter().map(|&amount| amount.max(least_amount)),
+    ))
 }
 
-pub(super) fn plan_stages(parameters: &ReportParameters, context: &ProgramContext) -> Result<StagePlan, ProgramError> {
+pub(super) fn plan_stages(
+    parameters: &ReportParameters,
+    context: &ProgramContext,
+) -> Result<StagePlan, ProgramError> {
     context.validate()?;
     let mut planner = Planner::new(Field::Prime);
-    let totals = sum_amounts(&mut planner, &context.included_banks, parameters.counterparty_count);
+    let totals = sum_amounts(
+        &mut planner,
+        &context.included_banks,
+        parameters.counterparty_count,
+    );
     let bank_count = context.included_banks.len() as i64;
-    let range = [get_least_amount(parameters), AMOUNT_LIMIT_HUNDREDTHS - 1].map(|amount| amount * bank_count);
+    let range = [get_least_amount(parameters), AMOUNT_LIMIT_HUNDREDTHS - 1]
+        .map(|amount| amount * bank_count);
     let row_count = parameters.get_result_row_count();
     if !parameters.is_sorted_by_parties() {
         let is_selected = planner.mark_largest(totals, range, row_count);
@@ -49,13 +62,22 @@ pub(super) fn plan_stages(parameters: &ReportParameters, context: &ProgramContex
     let ranking = planner.rank_largest(totals, range, row_count);
     let unit = parameters.rounding_unit_hundredths as i64;
     let shifted_totals = planner.combine_vectors(&[(1, ranking.values)], unit / 2);
-    let rounded_totals = planner.divide_vector(shifted_totals, range.map(|total| total + unit / 2), unit);
+    let rounded_totals =
+        planner.divide_vector(shifted_totals, range.map(|total| total + unit / 2), unit);
     let mut views = vec![vec![ranking.ranks, ranking.indices, rounded_totals]];
-    views.extend(parameters.has_ranks_view.then(|| vec![ranking.ranks, ranking.indices]));
+    views.extend(
+        parameters
+            .has_ranks_view
+            .then(|| vec![ranking.ranks, ranking.indices]),
+    );
     Ok(StagePlan::new(planner, views))
 }
 
-pub(super) fn decode_rows(parameters: &ReportParameters, view: ReportView, elements: &[u8]) -> Option<Vec<ReportRow>> {
+pub(super) fn decode_rows(
+    parameters: &ReportParameters,
+    view: ReportView,
+    elements: &[u8],
+) -> Option<Vec<ReportRow>> {
     let integers = decode_integers(elements)?;
     let rows = match parameters.is_sorted_by_parties() {
         true => decode_ranked_rows(parameters, view, &integers)?,
@@ -65,15 +87,25 @@ pub(super) fn decode_rows(parameters: &ReportParameters, view: ReportView, eleme
 }
 
 fn decode_marked_rows(parameters: &ReportParameters, integers: &[i64]) -> Option<Vec<ReportRow>> {
-    let selected = integers.iter().enumerate().filter(|&(_, &value)| value != 0);
+    let selected = integers
+        .iter()
+        .enumerate()
+        .filter(|&(_, &value)| value != 0);
     let mut rows: Vec<_> = selected
-        .map(|(counterparty_index, value)| ReportRow { counterparty_index, total_hundredths: Some(value - SELECTED_BIAS) })
+        .map(|(counterparty_index, value)| ReportRow {
+            counterparty_index,
+            total_hundredths: Some(value - SELECTED_BIAS),
+        })
         .collect();
     rows.sort_by_key(|row| Reverse(row.total_hundredths));
     (integers.len() == parameters.counterparty_count).then_some(rows)
 }
 
-fn decode_ranked_rows(parameters: &ReportParameters, view: ReportView, integers: &[i64]) -> Option<Vec<ReportRow>> {
+fn decode_ranked_rows(
+    parameters: &ReportParameters,
+    view: ReportView,
+    integers: &[i64],
+) -> Option<Vec<ReportRow>> {
     let row_count = parameters.get_result_row_count();
     let has_totals = view == ReportView::Totals;
     if integers.len() != (2 + usize::from(has_totals)) * row_count {
@@ -82,19 +114,26 @@ fn decode_ranked_rows(parameters: &ReportParameters, view: ReportView, integers:
     let (mut rows, mut indices) = (vec![None; row_count], BTreeSet::new());
     for entry in 0..row_count {
         let read_index = |column: usize| usize::try_from(integers[column * row_count + entry]).ok();
-        let counterparty_index =
-            read_index(1).filter(|&index| index < parameters.counterparty_count && indices.insert(index))?;
+        let counterparty_index = read_index(1)
+            .filter(|&index| index < parameters.counterparty_count && indices.insert(index))?;
         let total_hundredths = match integers.get(2 * row_count + entry) {
             Some(total) => Some(total.checked_mul(parameters.rounding_unit_hundredths as i64)?),
             None => None,
         };
-        *rows.get_mut(read_index(0)?)? = Some(ReportRow { counterparty_index, total_hundredths });
+        *rows.get_mut(read_index(0)?)? = Some(ReportRow {
+            counterparty_index,
+            total_hundredths,
+        });
     }
     rows.into_iter().collect()
 }
 
 fn get_least_amount(parameters: &ReportParameters) -> i64 {
-    if parameters.is_floored { 0 } else { 1 - AMOUNT_LIMIT_HUNDREDTHS }
+    if parameters.is_floored {
+        0
+    } else {
+        1 - AMOUNT_LIMIT_HUNDREDTHS
+    }
 }
 
 fn sum_amounts(planner: &mut Planner, banks: &[usize], length: usize) -> Vector {
@@ -103,7 +142,12 @@ fn sum_amounts(planner: &mut Planner, banks: &[usize], length: usize) -> Vector 
         let mut summands = vec![(1, totals)];
         for &bank in group {
             let source = InputId { bank, part: 0 };
-            summands.push((1, planner.add_source(length, false, move |builder, _| builder.read_input(source, 0, length))));
+            summands.push((
+                1,
+                planner.add_source(length, false, move |builder, _| {
+                    builder.read_input(source, 0, length)
+                }),
+            ));
         }
         totals = planner.combine_vectors(&summands, 0);
     }

@@ -27,7 +27,6 @@ pub(super) const DIGITS: VariableId = VariableId(6);
 /// Shuffle layers between two checkpoints. An odd count fills the rounds of a stage.
 const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
 
-
 /// Builds the step after the stages whose outputs are `revealed`.
 pub(crate) fn build_step(
     parameters: &ReportParameters,

@@ -78,7 +78,11 @@ fn comparisons_are_exact_at_the_limits_of_every_width() -> TestResult {
 fn division_is_exact_next_to_multiples_of_the_divisor() -> TestResult {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for bit_count in 1..=59 {
-        for divisor in [1 << bit_count, (1 << bit_count) - 1, (1 << (bit_count - 1)) + 1] {
+        for divisor in [
+            1 << bit_count,
+            (1 << bit_count) - 1,
+            (1 << (bit_count - 1)) + 1,
+        ] {
             let minimum = -(rng.random_range(0..=MAX_MAGNITUDE) / divisor * divisor);
             let maximum = minimum + MAX_MAGNITUDE;
             let mut values = vec![minimum, maximum];
@@ -102,7 +106,10 @@ fn top_k_prefers_the_earlier_of_equal_elements() -> TestResult {
     let mask = example.builder.mark_top_k(values, 4)?;
     let (largest, indices) = example.builder.find_top_k(values, 4)?;
     let expected: [&[i64]; 3] = [&[1, 0, 1, 1, 0, 1, 0], &[9, 9, 5, 5], &[2, 5, 0, 3]];
-    assert_eq!(example.evaluate_arrays(&[mask, largest, indices])?, expected);
+    assert_eq!(
+        example.evaluate_arrays(&[mask, largest, indices])?,
+        expected
+    );
     Ok(())
 }
 
@@ -111,11 +118,17 @@ fn top_k_equals_a_sort_for_many_lengths_and_widths() -> TestResult {
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     for length in (1..=20).chain([63, 64, 65, 257, 1000, 15_000]) {
         let limit = 1 << rng.random_range(0..59);
-        let values = Vec::from_iter((0..length).map(|_| rng.random_range(-limit..limit) >> rng.random_range(0..60)));
+        let values = Vec::from_iter(
+            (0..length).map(|_| rng.random_range(-limit..limit) >> rng.random_range(0..60)),
+        );
         let mut example = Example::new();
         let values = example.add_input(&[length], &values)?;
-        let (largest, indices) = example.builder.find_top_k(values, rng.random_range(1..=length.min(40)))?;
-        let mask = example.builder.mark_top_k(values, rng.random_range(1..=length))?;
+        let (largest, indices) = example
+            .builder
+            .find_top_k(values, rng.random_range(1..=length.min(40)))?;
+        let mask = example
+            .builder
+            .mark_top_k(values, rng.random_range(1..=length))?;
         example.evaluate_arrays(&[mask, largest, indices])?;
     }
     Ok(())
@@ -129,7 +142,13 @@ fn sixty_layers_of_products_take_31_rounds_and_one_opening_each() -> TestResult 
     for _ in 0..60 {
         products = example.builder.multiply_arrays(products, factors)?;
     }
-    assert_eq!(compute_cost(&example, products)?, CostEstimate { round_count: 31, opened_bytes: 60 * 8000 });
+    assert_eq!(
+        compute_cost(&example, products)?,
+        CostEstimate {
+            round_count: 31,
+            opened_bytes: 60 * 8000
+        }
+    );
     example.evaluate_arrays(&[products])?;
     Ok(())
 }
@@ -143,7 +162,13 @@ fn a_comparison_takes_5_rounds_and_a_sum_of_products_opens_one_element() -> Test
     assert_eq!(compute_cost(&example, is_less)?.round_count, 5);
     let products = example.builder.multiply_arrays(left, right)?;
     let sum = example.builder.sum_axes(products, &[0])?;
-    assert_eq!(compute_cost(&example, sum)?, CostEstimate { round_count: 1, opened_bytes: 8 });
+    assert_eq!(
+        compute_cost(&example, sum)?,
+        CostEstimate {
+            round_count: 1,
+            opened_bytes: 8
+        }
+    );
     Ok(())
 }
 
@@ -161,7 +186,9 @@ fn a_program_over_a_million_values_is_small_and_its_stages_are_bounded() -> Test
     for stage_index in 0..stage_count {
         let revealed = vec![bytes::Bytes::new(); stage_index];
         let step = program.build_step(&create_context(vec![0, 1, 2]), &revealed)?;
-        assert!(matches!(step, quorate_circuit::stage::Step::Stage(stage) if stage.estimate_memory_bytes() < 256 << 20));
+        assert!(
+            matches!(step, quorate_circuit::stage::Step::Stage(stage) if stage.estimate_memory_bytes() < 256 << 20)
+        );
     }
     Ok(())
 }

@@ -17,7 +17,10 @@ fn every_kind_of_gate_is_evaluated_over_a_broadcast_batch() -> TestResult {
     let single = example.add_input(&[2], &[0, 1])?;
     let circuit = Arc::new(BooleanCircuit::from_bristol(CIRCUIT)?);
     let outputs = example.builder.apply_circuit(circuit, &[batch, single])?;
-    let expected: [&[i64]; 2] = [&[0, 0, 0, 0, 0, 1, 0, 1], &[1, 1, 0, 0, 1, 0, 0, 1, 0, 1, 1, 0]];
+    let expected: [&[i64]; 2] = [
+        &[0, 0, 0, 0, 0, 1, 0, 1],
+        &[1, 1, 0, 0, 1, 0, 0, 1, 0, 1, 1, 0],
+    ];
     assert_eq!(example.evaluate_arrays(&outputs)?, expected);
     Ok(())
 }
@@ -48,6 +51,9 @@ fn arithmetic_beside_a_circuit_is_refused() -> TestResult {
     let circuit = Arc::new(BooleanCircuit::from_bristol(CIRCUIT)?);
     let outputs = example.builder.apply_circuit(circuit, &[bits, product])?;
     let error = example.build_program(&outputs).unwrap_err().to_string();
-    assert!(error.contains("operation 1 (multiply): a program with a circuit"), "{error}");
+    assert!(
+        error.contains("operation 1 (multiply): a program with a circuit"),
+        "{error}"
+    );
     Ok(())
 }

@@ -35,8 +35,16 @@ fn both_forms_match_their_snapshots() -> TestResult {
 fn an_edited_file_is_validated_again() {
     for (valid, invalid, expected) in [
         ("\"version\":1", "\"version\":2", "version 2, expected"),
-        ("\"right\":0", "\"right\":1", "operation 1 (multiply): array 1 is not defined"),
-        ("\"maximum\":9", "\"maximum\":2000000000", "operation 1 (multiply): the result could overflow"),
+        (
+            "\"right\":0",
+            "\"right\":1",
+            "operation 1 (multiply): array 1 is not defined",
+        ),
+        (
+            "\"maximum\":9",
+            "\"maximum\":2000000000",
+            "operation 1 (multiply): the result could overflow",
+        ),
         ("\"default\":0", "\"default\":10", "the default is 10"),
         ("\"binary\"", "\"open\"", "unknown variant `open`"),
         ("\"axes\"", "\"axis\"", "unknown field `axis`"),
@@ -58,8 +66,11 @@ fn a_corrupted_encoding_is_refused_or_has_valid_stages() -> TestResult {
         let encoded = postcard::to_stdvec(&Program::Custom(program))?;
         for _ in 0..20 {
             let mut corrupted = encoded.clone();
-            corrupted[rng.random_range(1..encoded.len())] = rng.random::<u8>() >> rng.random_range(0..8);
-            let Ok(program) = postcard::from_bytes::<Program>(&corrupted) else { continue };
+            corrupted[rng.random_range(1..encoded.len())] =
+                rng.random::<u8>() >> rng.random_range(0..8);
+            let Ok(program) = postcard::from_bytes::<Program>(&corrupted) else {
+                continue;
+            };
             accepted_count += 1;
             match program.build_step(&create_context(vec![0, 1, 2]), &[])? {
                 quorate_circuit::stage::Step::Stage(stage) => stage.validate()?,

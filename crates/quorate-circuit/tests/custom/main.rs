@@ -20,24 +20,42 @@ type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 const BANKS: [&str; 3] = ["bank-01", "bank-02", "bank-03"];
 
 fn create_context(included_banks: Vec<usize>) -> ProgramContext {
-    ProgramContext { threshold: 1, fresh_banks: included_banks.clone(), included_banks }
+    ProgramContext {
+        threshold: 1,
+        fresh_banks: included_banks.clone(),
+        included_banks,
+    }
 }
 
 /// Runs the compiled stages, compares each view with the reference evaluator, and returns the
 /// values of all outputs.
-fn evaluate_both_ways(program: &CustomProgram, inputs: &BTreeMap<usize, BankInput>) -> TestResult<Vec<Vec<i64>>> {
+fn evaluate_both_ways(
+    program: &CustomProgram,
+    inputs: &BTreeMap<usize, BankInput>,
+) -> TestResult<Vec<Vec<i64>>> {
     let expected = program.evaluate_outputs(inputs)?;
     let mut parts = BTreeMap::new();
     for (&bank, arrays) in inputs {
-        parts.insert(bank, program.encode_input(bank, &program.flatten_input(bank, arrays)?)?);
+        parts.insert(
+            bank,
+            program.encode_input(bank, &program.flatten_input(bank, arrays)?)?,
+        );
     }
     let context = create_context(inputs.keys().copied().collect());
     let views = evaluate_cleartext(&Program::Custom(program.clone()), &context, &parts)?;
     assert_eq!(views.len(), program.get_recipients().len());
     for (view, elements) in views.iter().enumerate() {
         let mut expected = expected.clone();
-        expected.retain(|array| program.iter_outputs(view).any(|output| output.name == array.name));
-        assert!(program.decode_output(view, elements) == Ok(expected), "{}", program.to_json());
+        expected.retain(|array| {
+            program
+                .iter_outputs(view)
+                .any(|output| output.name == array.name)
+        });
+        assert!(
+            program.decode_output(view, elements) == Ok(expected),
+            "{}",
+            program.to_json()
+        );
     }
     Ok(expected.into_iter().map(|array| array.values).collect())
 }
@@ -50,15 +68,21 @@ struct Example {
 
 impl Example {
     fn new() -> Self {
-        Self { builder: ProgramBuilder::new(BANKS), arrays: BankInput::new() }
+        Self {
+            builder: ProgramBuilder::new(BANKS),
+            arrays: BankInput::new(),
+        }
     }
 
     /// Declares an input whose range is that of `values`.
     fn add_input(&mut self, shape: &[usize], values: &[i64]) -> TestResult<Array> {
         let name = format!("input_{}", self.arrays.len());
-        let range = *values.iter().min().ok_or("no value")?..=*values.iter().max().ok_or("no value")?;
+        let range =
+            *values.iter().min().ok_or("no value")?..=*values.iter().max().ok_or("no value")?;
         self.arrays.insert(name.clone(), values.to_vec());
-        Ok(self.builder.declare_input(Input::new(&name, shape, range).with_bank(BANKS[0]))?)
+        Ok(self
+            .builder
+            .declare_input(Input::new(&name, shape, range).with_bank(BANKS[0]))?)
     }
 
     fn build_program(&self, outputs: &[Array]) -> TestResult<CustomProgram> {
@@ -70,7 +94,10 @@ impl Example {
     }
 
     fn evaluate_arrays(&self, outputs: &[Array]) -> TestResult<Vec<Vec<i64>>> {
-        evaluate_both_ways(&self.build_program(outputs)?, &BTreeMap::from([(0, self.arrays.clone())]))
+        evaluate_both_ways(
+            &self.build_program(outputs)?,
+            &BTreeMap::from([(0, self.arrays.clone())]),
+        )
     }
 }
 
@@ -82,11 +109,19 @@ fn random_programs_agree_with_the_reference_and_reveal_nothing() -> TestResult {
     for seed in 0..seed_count {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let program = generate_program(&banks, "risk-desk", rng.random_range(1..25), &mut rng)?;
-        assert_eq!(CustomProgram::from_json(program.to_json().as_bytes())?, program);
+        assert_eq!(
+            CustomProgram::from_json(program.to_json().as_bytes())?,
+            program
+        );
         let absent_bank = rng.random_range(0..2 * BANKS.len());
-        let included_banks: Vec<_> = (0..BANKS.len()).filter(|&bank| bank != absent_bank).collect();
-        let inputs = included_banks.iter().map(|&bank| (bank, generate_input(&program, bank, &mut rng)));
-        evaluate_both_ways(&program, &inputs.collect()).map_err(|error| format!("seed {seed}: {error}"))?;
+        let included_banks: Vec<_> = (0..BANKS.len())
+            .filter(|&bank| bank != absent_bank)
+            .collect();
+        let inputs = included_banks
+            .iter()
+            .map(|&bank| (bank, generate_input(&program, bank, &mut rng)));
+        evaluate_both_ways(&program, &inputs.collect())
+            .map_err(|error| format!("seed {seed}: {error}"))?;
 
         max_stage_count = max_stage_count.max(program.get_stage_count());
         let (program, context) = (Program::Custom(program), create_context(included_banks));
@@ -110,9 +145,17 @@ fn each_recipient_gets_only_its_outputs() -> TestResult {
     builder.declare_output("presence", presence, ["risk-desk", "bank-02"])?;
     let program = builder.build_program()?;
     assert_eq!(program.get_recipients(), ["bank-02", "risk-desk"]);
-    assert!(program.iter_outputs(0).map(|output| &output.name).eq(["presence"]));
+    assert!(
+        program
+            .iter_outputs(0)
+            .map(|output| &output.name)
+            .eq(["presence"])
+    );
     let create_input = |amount| BankInput::from([("amount".to_owned(), vec![amount])]);
     let inputs = BTreeMap::from([(0, create_input(4)), (2, create_input(9))]);
-    assert_eq!(evaluate_both_ways(&program, &inputs)?, [vec![13], vec![1, 0, 1]]);
+    assert_eq!(
+        evaluate_both_ways(&program, &inputs)?,
+        [vec![13], vec![1, 0, 1]]
+    );
     Ok(())
 }

@@ -6,7 +6,9 @@ mod radix;
 use bytes::Bytes;
 use job::Job;
 use quorate_circuit::cleartext::CleartextError;
-use quorate_circuit::report::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView, TopKAlgorithm};
+use quorate_circuit::report::{
+    AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView, TopKAlgorithm,
+};
 use quorate_circuit::stage::Step;
 use quorate_circuit::{Program, ProgramError, evaluate_cleartext};
 use rand::{Rng, SeedableRng};

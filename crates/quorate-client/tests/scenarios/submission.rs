@@ -192,7 +192,9 @@ async fn nothing_is_sent_for_a_job_outside_the_policy_or_for_invalid_values() {
     let mut for_other_bank = build_parameters("recipient");
     for_other_bank.recipients = vec!["bank-02".to_owned()];
     let mut all_totals = build_parameters("totals");
-    let Program::Report(report) = &mut all_totals.program;
+    let Program::Report(report) = &mut all_totals.program else {
+        panic!("expected a report")
+    };
     report.top_count = 1001;
     let valid = cluster
         .create_job(&build_parameters("valid"))

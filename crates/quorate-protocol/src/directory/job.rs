@@ -12,7 +12,7 @@ use super::slot::{Candidate, Certainty, Slot};
 use super::specification::JobInstance;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
-use crate::ids::Digest;
+use crate::ids::{Digest, PartyId};
 use crate::time::Timestamp;
 
 /// How long a client's upload may still be in flight before the party fetches the blob itself.
@@ -121,10 +121,18 @@ impl Job {
 
     /// Returns whether the job has stopped collecting inputs at time `now`.
     pub(super) fn should_close(&self, now: Timestamp) -> bool {
-        let has_input = |slot: &Slot| slot.find_end(Certainty::Probable).fresh_count > 0;
+        let has_input = |bank: PartyId| {
+            let slot = self.slots.get(bank.to_index());
+            slot.is_none_or(|slot| slot.find_end(Certainty::Probable).fresh_count > 0)
+        };
         now >= self.instance.get_deadline()
             || self.get_decided_closing().is_some()
-            || self.slots.iter().all(has_input)
+            || self
+                .instance
+                .get_specification()
+                .suppliers
+                .iter()
+                .all(has_input)
     }
 
     /// Returns the plan if every register that it depends on has a value of this `certainty`.

@@ -57,7 +57,7 @@ pub use self::request::{
 use self::retention::Retention;
 pub use self::share_repair::RepairMessage;
 pub use self::specification::{
-    Definition, JobInstance, Recipient, Series, Specification, SpecificationError,
+    Definition, JobInstance, Recipient, Series, Specification, SpecificationError, find_suppliers,
 };
 pub use self::statement::{
     BundleStored, InputReceipt, InputSaved, PlanFinished, ProofError, ResultCertificate,

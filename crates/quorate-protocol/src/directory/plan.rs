@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::specification::JobInstance;
 use crate::content::ContentId;
-use crate::ids::Digest;
+use crate::ids::{Digest, PartyId};
 use crate::time::Timestamp;
 
 /// The blobs of one input bundle.
@@ -99,12 +99,12 @@ pub enum JobFailure {
     /// The creator cancelled it.
     #[error("the job was cancelled")]
     Cancelled,
-    /// Fewer than t+2 banks submitted.
+    /// Too few banks submitted.
     #[error("{count} banks submitted an input; at least {required_count} are required")]
     TooFewFreshInputs {
         /// The number of fresh inputs.
         count: usize,
-        /// t+2.
+        /// t+2, or the number of suppliers if that is smaller.
         required_count: usize,
     },
     /// Fewer banks are included than the specification requires.
@@ -135,9 +135,11 @@ impl Plan {
         })
     }
 
-    /// Returns the indices of the banks whose participation is one of `kinds`.
+    /// Returns the indices of the suppliers whose participation is one of `kinds`.
     pub fn find_banks(&self, kinds: &[Participation]) -> Vec<usize> {
+        let suppliers = self.job.get_specification().suppliers;
         (self.iter_participation().enumerate())
+            .filter(|&(bank, _)| suppliers.contains(PartyId(bank as u8)))
             .filter_map(|(bank, kind)| kinds.contains(&kind).then_some(bank))
             .collect()
     }
@@ -147,12 +149,12 @@ impl Plan {
         self.find_banks(&[Participation::Fresh, Participation::Stale])
     }
 
-    /// Returns the time of the last input if every bank submitted, and otherwise the deadline.
+    /// Returns the time of the last input if every supplier submitted, and otherwise the deadline.
     pub fn get_due_time(&self) -> Timestamp {
         let deadline = self.job.get_deadline();
-        if self
-            .iter_participation()
-            .any(|kind| kind != Participation::Fresh)
+        if !self
+            .find_banks(&[Participation::Stale, Participation::Absent])
+            .is_empty()
         {
             return deadline;
         }
@@ -168,13 +170,14 @@ impl Plan {
             return Err(JobFailure::Cancelled);
         };
         let fresh_count = self.find_banks(&[Participation::Fresh]).len();
-        if fresh_count < threshold + 2 {
+        let required_count = self.job.get_specification().get_min_fresh_count(threshold);
+        if fresh_count < required_count {
             return Err(JobFailure::TooFewFreshInputs {
                 count: fresh_count,
-                required_count: threshold + 2,
+                required_count,
             });
         }
-        let count = self.inputs.iter().flatten().count();
+        let count = self.get_included_banks().len();
         let required_count = self.job.get_specification().min_bank_count;
         if count < required_count {
             return Err(JobFailure::TooFewBanks {

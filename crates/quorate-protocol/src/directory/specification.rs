@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quorate_circuit::Program;
+use quorate_circuit::custom::CustomProgram;
 use quorate_circuit::report::ReportView;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use super::limits::{
     MAX_COUNTERPARTY_LIST_BYTES, MAX_DURATION, MAX_PROGRAM_BYTES, MAX_RECIPIENT_COUNT, MIN_PERIOD,
 };
 use crate::content::ContentId;
-use crate::ids::{Digest, MemberId};
+use crate::ids::{Digest, MemberId, PartySet};
 use crate::roster::Roster;
 use crate::signed::{Signable, Signed};
 use crate::time::Timestamp;
@@ -28,6 +29,8 @@ pub struct Specification {
     pub counterparties: Option<ContentId>,
     /// The only members that get the result.
     pub recipients: Vec<Recipient>,
+    /// The banks that have an input in the program. For a report, those are all banks.
+    pub suppliers: PartySet,
     /// The time from the opening of the job to its deadline.
     pub deadline: Duration,
     /// The job fails with fewer inputs, carried ones included.
@@ -112,7 +115,7 @@ pub enum SpecificationError {
     #[error("the period of a series must be at least 1 s and at least its deadline")]
     Period,
     /// The job could never run.
-    #[error("the minimum of {0} banks exceeds the number of banks in the roster")]
+    #[error("the minimum of {0} banks exceeds the number of banks that have an input")]
     BankCount(usize),
     /// The currency is not three capital letters.
     #[error("the currency must be an ISO 4217 code of three capital letters")]
@@ -132,6 +135,12 @@ impl Specification {
     pub fn find_view(&self, member: MemberId) -> Option<usize> {
         let mut recipients = self.recipients.iter();
         Some(recipients.find(|entry| entry.member == member)?.view)
+    }
+
+    /// Returns the number of fresh inputs below which the job fails: t+2, or all suppliers if
+    /// there are fewer.
+    pub fn get_min_fresh_count(&self, threshold: usize) -> usize {
+        self.suppliers.len().min(threshold + 2)
     }
 
     /// Checks everything that does not need the program's content.
@@ -158,7 +167,7 @@ impl Specification {
         }
         ensure(longest <= MAX_DURATION, SpecificationError::DurationTooLong)?;
         ensure(
-            self.min_bank_count <= roster.get_parties().len(),
+            self.min_bank_count <= (self.suppliers & roster.get_parties()).len(),
             SpecificationError::BankCount(self.min_bank_count),
         )?;
         let is_code =
@@ -180,9 +189,15 @@ impl Specification {
         program
             .validate()
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
+        if let Program::Custom(custom) = &program {
+            check_bank_names(custom, roster)?;
+        }
+        if self.suppliers != find_suppliers(&program, roster) {
+            let cause = "the banks with an input are not those of the specification";
+            return Err(SpecificationError::Program(cause.to_owned()));
+        }
         for recipient in &self.recipients {
-            let is_bank = roster.get_party(recipient.member).is_some();
-            if !is_view_allowed(&program, recipient.view, is_bank) {
+            if !is_view_allowed(&program, roster, recipient) {
                 let member = roster.get_member(recipient.member);
                 let name = member.map(|member| member.name.clone()).unwrap_or_default();
                 return Err(SpecificationError::View(name));
@@ -192,10 +207,42 @@ impl Specification {
     }
 }
 
-/// A bank gets ranks without totals: a total with two holders tells each the other's amount.
-fn is_view_allowed(program: &Program, view: usize, is_bank: bool) -> bool {
+/// Returns the banks of `roster` that have an input in `program`.
+pub fn find_suppliers(program: &Program, roster: &Roster) -> PartySet {
     match program {
+        Program::Report(_) => roster.get_parties(),
+        Program::Custom(custom) => (roster.get_parties().iter())
+            .filter(|bank| custom.iter_inputs(bank.to_index()).next().is_some())
+            .collect(),
+    }
+}
+
+/// A program addresses inputs by index, so its banks must be the roster's, in the same order.
+fn check_bank_names(program: &CustomProgram, roster: &Roster) -> Result<(), SpecificationError> {
+    let banks = &roster.get_members()[..roster.get_parties().len()];
+    let expected: Vec<_> = banks.iter().map(|bank| bank.name.as_str()).collect();
+    let actual = &program.get_definition().banks;
+    if *actual == expected {
+        return Ok(());
+    }
+    Err(SpecificationError::Program(format!(
+        "its banks are {actual:?}, expected the roster's {expected:?}"
+    )))
+}
+
+fn is_view_allowed(
+    program: &Program,
+    roster: &Roster,
+    &Recipient { member, view }: &Recipient,
+) -> bool {
+    match program {
+        Program::Custom(custom) => {
+            let name = custom.get_recipients().get(view);
+            name.and_then(|name| roster.find_by_name(name)) == Some(member)
+        }
+        // A bank gets ranks without totals: a total with two holders tells each the other's amount.
         Program::Report(parameters) => {
+            let is_bank = roster.get_party(member).is_some();
             (view == ReportView::Totals.get_index() && !is_bank)
                 || (view == ReportView::Ranks.get_index() && parameters.has_ranks_view)
         }

@@ -19,6 +19,7 @@ fn build_plan() -> Plan {
             member: MemberId(4),
             view: 1,
         }],
+        suppliers: (0..2).map(crate::ids::PartyId).collect(),
         deadline: Duration::from_secs(600),
         min_bank_count: 3,
         currency: Some("EUR".to_owned()),
@@ -112,7 +113,7 @@ fn register_keys_and_values_keep_their_format() {
             plan.job.compute_digest(),
             plan.compute_digest()
         ),
-        "cf59c51c82a534aa 69afc9080c7602b4"
+        "61a65204b429fbea a024e3b7e03830d4"
     );
 }
 

@@ -1,0 +1,44 @@
+//! Connects users' programs to jobs, inputs and results.
+
+use quorate_circuit::Program;
+use quorate_circuit::custom::{CustomProgram, OutputArray};
+use quorate_protocol::ids::{Digest, encode_value};
+
+use crate::error::ClientError;
+use crate::job::Job;
+use crate::result::JobResult;
+
+/// Returns the digest by which a bank approves `program`. It covers the banks, the operations and
+/// the recipients, and does not depend on the spacing of a program file.
+pub fn compute_program_digest(program: &CustomProgram) -> Digest {
+    Digest::from_bytes(&encode_value(&Program::Custom(program.clone())))
+}
+
+impl Job {
+    /// Returns the user's program that the job runs, or `None` for a report.
+    pub fn get_custom_program(&self) -> Option<&CustomProgram> {
+        match &*self.program {
+            Program::Custom(program) => Some(program),
+            Program::Report(_) => None,
+        }
+    }
+
+    /// Returns the job with the bank's approval of the program with this `digest`, in addition to
+    /// those of [`crate::Policy::programs`]. The digest must come from a copy that the bank has
+    /// reviewed, not from the job.
+    pub fn with_approval(self, digest: Digest) -> Self {
+        Self {
+            approved_program: Some(digest),
+            ..self
+        }
+    }
+}
+
+impl JobResult {
+    /// Decodes the outputs that a user's program gives to this recipient.
+    pub fn to_outputs(&self) -> Result<Vec<OutputArray>, ClientError> {
+        let program = self.job.get_custom_program();
+        let program = program.ok_or_else(|| ClientError::NotCustomProgram(self.job.get_id()))?;
+        Ok(program.decode_output(self.view, &self.output)?)
+    }
+}
