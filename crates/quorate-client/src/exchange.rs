@@ -220,6 +220,10 @@ impl<'a, E: Environment> Exchange<'a, E> {
                     + estimate_transfer_time(self.get_upload_size_bytes() as u64) / 10;
                 self.repeat_request(party, delay);
             }
+            // A tombstone is final. The parties that answered before it reached them never refuse.
+            ChannelEvent::Response(_, ResponseBody::Refused(refusal @ Refusal::DeletedJob(_))) => {
+                return Err(refusal.into());
+            }
             ChannelEvent::Response(party, ResponseBody::Refused(refusal)) => {
                 // A party that lags learns of the job soon, and a quorum may need its answer.
                 if matches!(refusal, Refusal::UnknownJob(_)) {

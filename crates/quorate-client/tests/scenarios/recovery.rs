@@ -143,6 +143,26 @@ async fn retention_deletes_a_job_everywhere_and_its_id_is_never_reused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_deletion_is_reported_although_no_quorum_refuses() {
+    let config = DirectoryConfig {
+        retention: Duration::from_secs(5),
+        ..DirectoryConfig::default()
+    };
+    let cluster = Cluster::start_with(4, 1, config).await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    sleep_seconds(20).await;
+    cluster.stop_parties([0, 1]);
+    assert_eq!(
+        get_refusal(cluster.wait_for_result(&job).await),
+        Refusal::DeletedJob(job.get_id())
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_storage_receipt_holds_across_restarts_until_the_job_closes() {
     let config = DirectoryConfig {
         retention: Duration::from_secs(2),
