@@ -56,6 +56,16 @@ impl<E: Environment> Client<E> {
         self.member
     }
 
+    /// Returns the roster name of the organization that the client acts for.
+    pub fn get_name(&self) -> &str {
+        &self.roster.get_members()[usize::from(self.member.0)].name
+    }
+
+    /// Returns the names of all banks, in roster order.
+    pub fn get_bank_names(&self) -> Vec<String> {
+        get_bank_names(&self.roster, 0..self.roster.get_parties().len())
+    }
+
     /// Checks `job` against this bank's policy, as every submission does.
     pub fn check_policy(&self, job: &Job) -> Result<(), ClientError> {
         (self.policy.check_job(&self.roster, job))

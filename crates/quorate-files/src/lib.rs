@@ -16,4 +16,4 @@ pub use counterparties::{Counterparty, CounterpartyList, Groups, MAX_COUNTERPART
 pub use error::{FileError, FileErrorKind};
 pub use exposures::Exposures;
 pub use report::{OutputFormat, Report, ReportRow, UnknownFormatError};
-pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT};
+pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT, matches_column};

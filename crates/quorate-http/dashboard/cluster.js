@@ -36,7 +36,7 @@ function createSummary(status, organization) {
     slack < 0
       ? `Jobs resume with ${formatCount(-slack, "more party", "more parties")}`
       : `${formatCount(slack, "more party", "more parties")} can fail without a pause`;
-  const [state, stateNote] = slack < 0 ? ["Below quorum", "Jobs are paused"] : ["Quorate", "Jobs are running"];
+  const [state, stateNote] = slack < 0 ? ["No quorum", "As seen from here"] : ["Operational", "Jobs can run"];
   const responsiveTone = responsiveCount === parties.length ? "good" : "warning";
   return [
     createCard("state", "Cluster", slack < 0 ? "bad" : "good", state, `${stateNote}; a quorum is ${quorumSize}`),
@@ -99,7 +99,7 @@ export function renderCluster(status, organization) {
     for (const id of ["summary", "parties", "links"]) replaceContent(id);
     return;
   }
-  const headings = [">#", "Party", "State", ">Response ms", ">Peers", ">Active jobs", ">Missing blobs", "Safe to stop"];
+  const headings = [">#", "Party", "State", ">Response ms", ">Peers", ">Jobs", ">Missing blobs", "May stop"];
   const rows = status.parties.map((party, index) => createPartyRow(party, index, organization));
   replaceContent("summary", ...createSummary(status, organization));
   replaceContent("parties", createTable(headings, rows));

@@ -147,8 +147,8 @@ impl<const N: usize> TableReader<'_, N> {
         let mut indices = [None; N];
         let mut duplicate_name = None;
         for (column, index) in self.columns.iter().zip(&mut indices) {
-            let mut matches = (0..cells.len())
-                .filter(|&index| normalize_name(cells[index].text).eq(normalize_name(column.name)));
+            let mut matches =
+                (0..cells.len()).filter(|&index| matches_column(cells[index].text, column.name));
             *index = matches.next();
             if index.is_none() && column.is_required {
                 return Ok(None);
@@ -172,6 +172,11 @@ fn count_used_cells(cells: &[Cell<'_>]) -> usize {
         .iter()
         .rposition(|cell| !cell.text.is_empty())
         .map_or(0, |index| index + 1)
+}
+
+/// Returns whether the header cell `heading` names the column `name`.
+pub fn matches_column(heading: &str, name: &str) -> bool {
+    normalize_name(heading).eq(normalize_name(name))
 }
 
 /// Ignores letter case and word separators. A unit, as in `exposure (%)`, makes another name.

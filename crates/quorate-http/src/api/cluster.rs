@@ -40,11 +40,10 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
     (status = 200, description = "The organization.", body = Organization), ErrorResponses))]
 async fn get_organization(State(state): State<ApiState>) -> Json<Organization> {
     let (roster, member) = (state.client.get_roster(), state.client.get_member());
-    let banks = roster.get_members().iter().take(roster.get_parties().len());
     Json(Organization {
-        name: roster.get_members()[usize::from(member.0)].name.clone(),
+        name: state.client.get_name().to_owned(),
         is_bank: roster.get_party(member).is_some(),
-        banks: banks.map(|bank| bank.name.clone()).collect(),
+        banks: state.client.get_bank_names(),
         threshold: roster.get_parameters().threshold,
         roster_fingerprint: roster.get_fingerprint().to_string(),
         version: env!("CARGO_PKG_VERSION"),
