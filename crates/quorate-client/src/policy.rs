@@ -11,7 +11,7 @@ const RISK_DESK_NAME: &str = "risk-desk";
 
 /// The `[policy]` table of a bank's `client.toml`. It is checked before any input leaves the bank.
 ///
-/// The defaults accept no two reports whose difference isolates one bank's amounts
+/// The defaults refuse the jobs whose results, subtracted from each other, isolate a bank
 /// (`journal/disclosure-defaults.md`).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
