@@ -205,6 +205,24 @@ fn a_job_runs_when_four_of_its_seven_holders_are_exchanged_for_the_others() -> T
     expect_results(&mut simulation)
 }
 
+/// Three wiped parties and four that were away form a quorum in which nobody knows the job.
+#[test]
+fn wiped_parties_do_not_help_to_forget_a_job() -> TestResult {
+    let (mut simulation, outage) = save_inputs_at_seven_parties()?;
+    let freeze = simulation.start_fault(FaultKind::Freeze, select_parties(3..7));
+    let loss = simulation.start_fault(FaultKind::LostDisk, select_parties(0..3));
+    simulation.end_fault(loss);
+    simulation.end_fault(outage);
+    simulation.start_job(JobScript {
+        deadline: Duration::from_secs(5),
+        submissions: Vec::new(),
+        ..build_job("job")
+    });
+    simulation.run_for(Duration::from_secs(15));
+    simulation.end_fault(freeze);
+    expect_results(&mut simulation)
+}
+
 #[test]
 fn a_different_quorum_resumes_after_a_total_power_loss() -> TestResult {
     let mut simulation = start_cluster(build_config(), 4)?;
