@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use quorate_circuit::{CostEstimate, ProgramContext};
 use quorate_client::{Job, JobResult, StoredInput};
-use quorate_protocol::directory::JobId;
+use quorate_protocol::directory::{JobId, find_suppliers};
+use quorate_protocol::ids::PartyId;
 
 use crate::testbed::Testbed;
 use crate::workload::Workload;
@@ -42,12 +43,14 @@ impl BenchJob {
         testbed: &Testbed,
         name: &str,
         workload: Box<dyn Workload>,
-        bank_indices: Vec<usize>,
+        mut bank_indices: Vec<usize>,
         deadline: Option<Duration>,
     ) -> anyhow::Result<Self> {
         let id: JobId = name.parse()?;
         let mut parameters = workload.build_parameters(id.clone())?;
         parameters.deadline = deadline.unwrap_or(parameters.deadline);
+        let suppliers = find_suppliers(&parameters.program, testbed.cluster.get_roster());
+        bank_indices.retain(|&index| suppliers.contains(PartyId(index as u8)));
         let cost = parameters.program.estimate_cost(&ProgramContext {
             threshold: testbed.cluster.get_roster().get_parameters().threshold,
             included_banks: bank_indices.clone(),
@@ -57,10 +60,11 @@ impl BenchJob {
             .desk
             .create_job(&parameters, testbed.desk.compute_deadline(CALL_TIMEOUT))
             .await?;
+        let digest = job.instance.get_specification().program.digest;
         Ok(Self {
             id,
             cost,
-            job,
+            job: job.with_approval(digest),
             workload,
             bank_indices,
             created_at: Instant::now(),

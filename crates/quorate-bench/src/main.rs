@@ -7,6 +7,7 @@ mod hundred;
 mod jobs;
 mod measurement;
 mod options;
+mod programs;
 mod resume;
 mod round;
 mod scenarios;

@@ -69,6 +69,12 @@ pub enum Scenario {
     Resume,
     /// 300 jobs of 500 to 400,000 counterparties, in bursts
     Mixed,
+    /// One job of 4 million integer multiplications, 60 layers deep, without a bandwidth cap
+    Multiply,
+    /// 30 of those due at once
+    MultiplyBurst,
+    /// One job of 40,000 comparisons of 54-bit integers, without a bandwidth cap
+    Compare,
     /// One job at 100 parties: without faults, with 33 down, and with random 2 s freezes
     Hundred,
     /// The burst at 31 parties, while every party in turn is killed and restarted

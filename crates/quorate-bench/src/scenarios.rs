@@ -12,6 +12,7 @@ use crate::faults::{Faults, Outage, draw_outages, draw_victims, start_outages};
 use crate::jobs::BenchJob;
 use crate::measurement::{Measurement, Summary};
 use crate::options::{Options, Scenario};
+use crate::programs::ProgramWorkload;
 use crate::resume;
 use crate::round::{PreparedJobs, measure_jobs, measure_round, measure_usage};
 use crate::testbed::{BANDWIDTH_MBIT, Testbed};
@@ -33,7 +34,7 @@ const MIXED_SIZE_SHAPE: f64 = 0.7;
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Summary> {
     let scenario = options.scenario;
     let round_count = options.rounds.unwrap_or(match scenario {
-        Scenario::Single | Scenario::LateBank => 3,
+        Scenario::Single | Scenario::LateBank | Scenario::Multiply | Scenario::Compare => 3,
         Scenario::FourDown => 6,
         _ => 1,
     });
@@ -95,7 +96,12 @@ pub async fn run_round(
             .committee_size
             .get_or_insert((parameters.get_quorum_size() + 1).min(parameters.party_count));
     }
-    let testbed = Testbed::start_cluster(&options, Some(BANDWIDTH_MBIT), seed)?;
+    let has_bandwidth_cap = !matches!(
+        options.scenario,
+        Scenario::Multiply | Scenario::MultiplyBurst | Scenario::Compare
+    );
+    let testbed =
+        Testbed::start_cluster(&options, has_bandwidth_cap.then_some(BANDWIDTH_MBIT), seed)?;
     let mut round = Round {
         options: &options,
         testbed: &testbed,
@@ -257,15 +263,33 @@ impl Round<'_> {
     async fn prepare_jobs(&mut self) -> anyhow::Result<PreparedJobs> {
         let is_single = matches!(
             self.options.scenario,
-            Scenario::Single | Scenario::FourDown | Scenario::LateBank | Scenario::Hundred
+            Scenario::Single
+                | Scenario::FourDown
+                | Scenario::LateBank
+                | Scenario::Hundred
+                | Scenario::Multiply
+                | Scenario::Compare
         );
         let job_count = self
             .options
             .jobs
             .map_or(if is_single { 1 } else { BURST_JOB_COUNT }, usize::from);
+        let bank_count = self.testbed.cluster.get_parties().len();
+        let generate_workload = |_| -> anyhow::Result<Box<dyn Workload>> {
+            Ok(match self.options.scenario {
+                Scenario::Multiply | Scenario::MultiplyBurst => Box::new(
+                    ProgramWorkload::generate_multiplications(bank_count, &mut self.random)?,
+                ),
+                Scenario::Compare => Box::new(ProgramWorkload::generate_comparisons(
+                    bank_count,
+                    &mut self.random,
+                )?),
+                _ => self.generate_workload(self.options.counterparties),
+            })
+        };
         let workloads = (0..job_count)
-            .map(|_| self.generate_workload(self.options.counterparties))
-            .collect();
+            .map(generate_workload)
+            .collect::<anyhow::Result<_>>()?;
         PreparedJobs::prepare_jobs(self.testbed, "job", workloads).await
     }
 

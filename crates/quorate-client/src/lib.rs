@@ -16,6 +16,7 @@ mod network;
 mod options;
 mod policy;
 mod program;
+mod program_summary;
 mod reconstruction;
 mod relay;
 mod report;
@@ -37,6 +38,7 @@ pub use network::{ClientConfig, NetworkChannel, NetworkClient, NetworkEnvironmen
 pub use options::JobOptions;
 pub use policy::{FloorRule, Policy, PolicyViolation};
 pub use program::compute_program_digest;
+pub use program_summary::{ArraySummary, ProgramSummary};
 pub use quorate_protocol::directory::{InputReceipt, JobId, JobState, ResultCertificate, Series};
 pub use report::ReportOptions;
 pub use result::JobResult;

@@ -2,11 +2,16 @@
 
 use quorate_circuit::Program;
 use quorate_circuit::custom::{CustomProgram, OutputArray};
+use quorate_files::{InputFile, ProgramResult};
+use quorate_protocol::directory::Refusal;
 use quorate_protocol::ids::{Digest, encode_value};
 
+use crate::client::Client;
+use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::job::Job;
 use crate::result::JobResult;
+use crate::status::format_time;
 
 /// Returns the digest by which a bank approves `program`. It covers the banks, the operations and
 /// the recipients, and does not depend on the spacing of a program file.
@@ -34,11 +39,41 @@ impl Job {
     }
 }
 
+impl<E: Environment> Client<E> {
+    /// Returns the values that this bank submits to `program`, from its input `file`.
+    pub fn read_program_values(
+        &self,
+        program: &CustomProgram,
+        file: &InputFile,
+    ) -> Result<Vec<i64>, ClientError> {
+        let bank = self
+            .roster
+            .get_party(self.member)
+            .ok_or(Refusal::NotBank)?
+            .to_index();
+        Ok(program.flatten_input(bank, &file.parse_arrays(program, bank)?)?)
+    }
+}
+
 impl JobResult {
     /// Decodes the outputs that a user's program gives to this recipient.
     pub fn to_outputs(&self) -> Result<Vec<OutputArray>, ClientError> {
         let program = self.job.get_custom_program();
         let program = program.ok_or_else(|| ClientError::NotCustomProgram(self.job.get_id()))?;
         Ok(program.decode_output(self.view, &self.output)?)
+    }
+
+    /// Returns those outputs with the facts that qualify them, ready to be rendered.
+    pub fn to_program_result(&self) -> Result<ProgramResult, ClientError> {
+        let instance = &self.job.instance;
+        Ok(ProgramResult {
+            job_id: instance.get_id().to_string(),
+            currency: instance.get_specification().currency.clone(),
+            as_of: instance.get_as_of_time().map(format_time),
+            outputs: self.to_outputs()?,
+            included_banks: self.included_banks.clone(),
+            absent_banks: self.absent_banks.clone(),
+            stale_banks: self.stale_banks.clone(),
+        })
     }
 }

@@ -71,30 +71,59 @@ pub fn parse_amount(text: &str) -> Result<i64, AmountError> {
 
 /// Formats `hundredths` with exactly two decimal places.
 pub fn format_amount(hundredths: i128) -> String {
-    let sign = if hundredths < 0 { "-" } else { "" };
-    let magnitude = hundredths.unsigned_abs();
-    format!("{sign}{}.{:02}", magnitude / 100, magnitude % 100)
+    format_decimal(hundredths, 2)
+}
+
+/// Formats `value / 10^place_count` with exactly `place_count` decimal places, at most 38.
+pub fn format_decimal(value: i128, place_count: u8) -> String {
+    if place_count == 0 {
+        return value.to_string();
+    }
+    let sign = if value < 0 { "-" } else { "" };
+    let (magnitude, unit) = (value.unsigned_abs(), 10u128.pow(place_count.into()));
+    format!(
+        "{sign}{}.{:02$}",
+        magnitude / unit,
+        magnitude % unit,
+        place_count.into()
+    )
 }
 
 /// Parses an amount of a file into hundredths.
 pub(crate) fn scan_amount(text: &str) -> Result<(i64, MarkEvidence), AmountError> {
+    scan_decimal(text, 2, None)
+}
+
+/// Parses `text` into units of `10^-place_count`. `1,234` is read as thousands unless its mark is
+/// the `known_mark` of its file.
+pub(crate) fn scan_decimal(
+    text: &str,
+    place_count: u8,
+    known_mark: Option<DecimalMark>,
+) -> Result<(i64, MarkEvidence), AmountError> {
+    let place_count = usize::from(place_count);
     let (sign, magnitude) = split_sign(text.trim());
-    let magnitude = expand_exponent(magnitude.trim())?;
-    let (integer, fraction, evidence) = split_fraction(&magnitude);
+    let magnitude = expand_exponent(magnitude.trim(), place_count)?;
+    let (integer, fraction, evidence) = split_fraction(&magnitude, known_mark);
     let is_integer_valid = is_digits(integer) || is_grouped(integer);
     if !is_integer_valid || !is_digits(fraction) || integer.len() + fraction.len() == 0 {
         return Err(AmountError::Malformed);
     }
-    if fraction.trim_end_matches('0').len() > 2 {
+    if fraction.trim_end_matches('0').len() > place_count {
         return Err(AmountError::TooManyDecimals);
     }
-    let hundredths = (integer.bytes().filter(u8::is_ascii_digit))
-        .chain(fraction.bytes().chain(*b"00").take(2))
+    let unit_count = (integer.bytes().filter(u8::is_ascii_digit))
+        .chain(
+            fraction
+                .bytes()
+                .chain(std::iter::repeat(b'0'))
+                .take(place_count),
+        )
         .try_fold(0i64, |value, digit| {
             value.checked_mul(10)?.checked_add((digit - b'0').into())
         })
         .ok_or(AmountError::OutOfRange)?;
-    Ok((sign * hundredths, evidence))
+    Ok((sign * unit_count, evidence))
 }
 
 fn split_sign(text: &str) -> (i64, &str) {
@@ -109,8 +138,8 @@ fn split_sign(text: &str) -> (i64, &str) {
     }
 }
 
-/// Rewrites `1.23456E+03` as `1234.56`, if the mantissa has every digit down to the hundredths.
-fn expand_exponent(text: &str) -> Result<Cow<'_, str>, AmountError> {
+/// Rewrites `1.23456E+03` as `1234.56`, if the mantissa has all of `place_count` decimal places.
+fn expand_exponent(text: &str, place_count: usize) -> Result<Cow<'_, str>, AmountError> {
     let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else {
         return Ok(Cow::Borrowed(text));
     };
@@ -121,7 +150,7 @@ fn expand_exponent(text: &str) -> Result<Cow<'_, str>, AmountError> {
         return Err(AmountError::Malformed);
     }
     let decimal_count = (fraction.len().checked_add_signed(-isize::from(exponent)))
-        .filter(|&count| count >= 2)
+        .filter(|&count| count >= place_count)
         .ok_or(AmountError::RoundedExponent)?;
     let mark = if mantissa.contains(',') { ',' } else { '.' };
     // The leading zero keeps the mark from being read as a thousands separator.
@@ -131,7 +160,7 @@ fn expand_exponent(text: &str) -> Result<Cow<'_, str>, AmountError> {
 }
 
 /// Splits at the last point or comma, unless that is a thousands separator.
-fn split_fraction(text: &str) -> (&str, &str, MarkEvidence) {
+fn split_fraction(text: &str, known_mark: Option<DecimalMark>) -> (&str, &str, MarkEvidence) {
     let Some(index) = text.rfind(['.', ',']) else {
         return (text, "", MarkEvidence::Neutral);
     };
@@ -142,7 +171,7 @@ fn split_fraction(text: &str) -> (&str, &str, MarkEvidence) {
     };
     if integer.contains(character) {
         (text, "", MarkEvidence::Proves(other_mark))
-    } else if fraction.len() == 3 && is_grouped(text) {
+    } else if fraction.len() == 3 && is_grouped(text) && known_mark != Some(mark) {
         (text, "", MarkEvidence::Requires(other_mark))
     } else {
         (integer, fraction, MarkEvidence::Proves(mark))

@@ -96,6 +96,9 @@ pub enum FileErrorKind {
         /// The line of the first.
         first_line: usize,
     },
+    /// A row does not fit the inputs that a program declares, or one is missing.
+    #[error("{0}")]
+    ProgramInput(String),
     /// A list has no counterparty.
     #[error("the counterparty list is empty")]
     EmptyList,

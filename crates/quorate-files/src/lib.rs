@@ -1,4 +1,4 @@
-//! Counterparty lists, exposure files and result tables.
+//! Counterparty lists, exposure files, the inputs of programs, and result tables.
 //!
 //! Input is CSV or xlsx as banks export it. A file gives the same result as its clean form, or an error
 //! with the file, the line and the cause. `docs/files.md` lists the accepted forms and the limits.
@@ -7,13 +7,22 @@ mod amount;
 mod counterparties;
 mod error;
 mod exposures;
+mod input_file;
 mod output;
+mod program_input;
+mod program_result;
 mod report;
 mod table;
 
-pub use amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, format_amount, parse_amount};
+pub use amount::{
+    AMOUNT_LIMIT_HUNDREDTHS, AmountError, format_amount, format_decimal, parse_amount,
+};
 pub use counterparties::{Counterparty, CounterpartyList, Groups, MAX_COUNTERPARTY_COUNT};
 pub use error::{FileError, FileErrorKind};
 pub use exposures::Exposures;
+pub use input_file::InputFile;
+pub use program_input::parse_program_input;
+pub use program_result::ProgramResult;
 pub use report::{OutputFormat, Report, ReportRow, UnknownFormatError};
 pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT, matches_column};
+pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT, parse_file};

@@ -91,20 +91,11 @@ impl Report {
 
     /// Returns the lines that qualify the rows: the occurrence, currency, time and missing inputs.
     pub fn list_notes(&self) -> Vec<String> {
-        let join_names = |banks: &[String]| (!banks.is_empty()).then(|| banks.join(", "));
-        let notes = [
-            (
-                "job",
-                self.job_id.contains('@').then(|| self.job_id.clone()),
-            ),
-            ("currency", self.currency.clone()),
-            ("as of", self.as_of.clone()),
-            ("absent banks", join_names(&self.absent_banks)),
-            ("stale banks", join_names(&self.stale_banks)),
-        ];
-        (notes.into_iter())
-            .filter_map(|(label, text)| Some(format!("{label}: {}", text?)))
-            .collect()
+        list_notes(
+            &self.job_id,
+            [&self.currency, &self.as_of],
+            [&self.absent_banks, &self.stale_banks],
+        )
     }
 
     /// Returns the CSV form, with a last column `name` if `has_names`.
@@ -146,6 +137,24 @@ impl Report {
         table.extend(self.list_notes().into_iter().map(|note| note + "\n"));
         table
     }
+}
+
+pub(crate) fn list_notes(
+    job_id: &str,
+    [currency, as_of]: [&Option<String>; 2],
+    [absent_banks, stale_banks]: [&[String]; 2],
+) -> Vec<String> {
+    let join_names = |banks: &[String]| (!banks.is_empty()).then(|| banks.join(", "));
+    let notes = [
+        ("job", job_id.contains('@').then(|| job_id.to_owned())),
+        ("currency", currency.clone()),
+        ("as of", as_of.clone()),
+        ("absent banks", join_names(absent_banks)),
+        ("stale banks", join_names(stale_banks)),
+    ];
+    (notes.into_iter())
+        .filter_map(|(label, text)| Some(format!("{label}: {}", text?)))
+        .collect()
 }
 
 fn format_total(row: &ReportRow) -> String {

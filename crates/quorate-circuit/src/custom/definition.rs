@@ -113,6 +113,14 @@ pub enum Notation {
 impl Notation {
     /// Plain integers.
     pub const INTEGER: Self = Self::Decimal(0);
+
+    /// Returns how many consecutive elements of an array of `shape` one value of a file spells.
+    pub fn get_group_length(self, shape: &[usize]) -> usize {
+        match self {
+            Self::Decimal(_) => 1,
+            Self::Hexadecimal => shape.last().copied().unwrap_or(1),
+        }
+    }
 }
 
 /// An element-wise operation on two arrays. A comparison gives 1 or 0.

@@ -47,8 +47,8 @@ impl<'a> Cell<'a> {
     }
 }
 
-/// Reads `path` and passes its name and content to `parse`.
-pub(crate) fn parse_file<T>(
+/// Reads `path`, up to [`MAX_FILE_BYTES`], and passes its name and content to `parse`.
+pub fn parse_file<T>(
     path: &Path,
     parse: impl FnOnce(&str, &[u8]) -> Result<T, FileError>,
 ) -> Result<T, FileError> {

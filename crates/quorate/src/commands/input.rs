@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quorate_client::{AuditDocument, Job, format_time};
-use quorate_files::{CounterpartyList, Exposures, format_amount};
+use quorate_client::{AuditDocument, Job, NetworkClient, format_time};
+use quorate_files::{CounterpartyList, Exposures, InputFile, format_amount};
 use quorate_protocol::directory::JobId;
+use quorate_protocol::ids::Digest;
 use serde::Serialize;
 
 use super::audit::AuditFile;
@@ -16,9 +17,9 @@ use super::table::format_record;
 /// A command of the `input` group.
 #[derive(clap::Subcommand)]
 pub enum InputCommand {
-    /// Secret-share an exposure file and wait until it is saved and in the job's plan
+    /// Secret-share an input file and wait until it is saved and in the job's plan
     Submit(SubmitCommand),
-    /// Validate an exposure file without sending it, and print its row count and total
+    /// Validate an input file without sending it, and print its row count and total
     #[command(allow_missing_positional = true)]
     Check(CheckCommand),
 }
@@ -28,7 +29,7 @@ pub enum InputCommand {
 pub struct SubmitCommand {
     /// The job; the ID of a series names the occurrence that opened last
     id: JobId,
-    /// The exposures, with the columns counterparty_id and exposure
+    /// The columns are counterparty_id and exposure for a report, and input and value for a program
     file: PathBuf,
     /// Replace an earlier input with other amounts, if the job has not closed
     #[arg(long)]
@@ -36,6 +37,8 @@ pub struct SubmitCommand {
     /// Save the signed receipt in this file or directory
     #[arg(long, value_name = "PATH")]
     receipt: Option<PathBuf>,
+    #[command(flatten)]
+    approval: ApprovalOption,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -46,11 +49,13 @@ pub struct CheckCommand {
     /// Also check the IDs against this job's list, and the job against the bank's policy
     #[arg(requires = "config")]
     id: Option<JobId>,
-    /// The exposures, with the columns counterparty_id and exposure
+    /// The columns are counterparty_id and exposure for a report, and input and value for a program
     file: PathBuf,
     /// Also check the IDs against this counterparty list
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "id")]
     counterparties: Option<PathBuf>,
+    #[command(flatten)]
+    approval: ApprovalOption,
     /// Print a JSON object
     #[arg(long)]
     json: bool,
@@ -62,10 +67,18 @@ pub struct CheckCommand {
     timeout: Duration,
 }
 
+#[derive(clap::Args)]
+struct ApprovalOption {
+    /// Accept the program with this digest, from `program inspect`, although the policy lacks it
+    #[arg(long, value_name = "DIGEST")]
+    approve: Option<Digest>,
+}
+
 #[derive(Serialize)]
-struct FileSummary {
-    row_count: usize,
-    total: String,
+#[serde(untagged)]
+enum FileSummary {
+    Exposures { row_count: usize, total: String },
+    Arrays { element_count: usize },
 }
 
 impl InputCommand {
@@ -80,19 +93,21 @@ impl InputCommand {
 
 impl SubmitCommand {
     fn run(self) -> anyhow::Result<()> {
-        let exposures = Exposures::read_file(&self.file)?;
+        let file = InputFile::read_file(&self.file)?;
         let receipt_file = self.receipt.as_deref().map(AuditFile::create).transpose()?;
         self.connection.run_with_client(async |client, deadline| {
-            let job = client.get_job(&self.id, deadline).await?;
-            let values = job.compute_values(&exposures)?;
+            let job = self
+                .approval
+                .apply_to(client.get_job(&self.id, deadline).await?);
+            let (values, summary) = read_values(client, &job, file)?;
             let receipt = client
                 .submit_input(&job, values, self.replace, deadline)
                 .await?;
-            let row_count = exposures.get_row_count();
-            print_progress(format_args!(
-                "Saved {row_count} rows for {}",
-                describe_job(&job)
-            ));
+            let content = match summary {
+                FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
+                FileSummary::Arrays { element_count } => format!("{element_count} elements"),
+            };
+            print_progress(format_args!("Saved {content} for {}", describe_job(&job)));
             receipt_file.map_or(Ok(()), |file| {
                 file.save_document(&AuditDocument::from_receipt(client.get_roster(), &receipt))
             })
@@ -102,32 +117,66 @@ impl SubmitCommand {
 
 impl CheckCommand {
     fn run(self) -> anyhow::Result<()> {
-        let exposures = Exposures::read_file(&self.file)?;
-        if let Some(path) = &self.counterparties {
-            exposures.compute_net_amounts(&CounterpartyList::read_file(path)?)?;
-        }
-        if let Some((id, config)) = self.id.zip(self.config) {
+        let file = InputFile::read_file(&self.file)?;
+        let summary = if let Some((id, config)) = self.id.zip(self.config) {
             let timeout = self.timeout;
             ConnectionOptions { config, timeout }.run_with_client(async |client, deadline| {
-                let job = client.get_job(&id, deadline).await?;
-                job.compute_values(&exposures)?;
+                let job = self.approval.apply_to(client.get_job(&id, deadline).await?);
+                let (_, summary) = read_values(client, &job, file)?;
                 client.check_policy(&job)?;
                 print_progress(format_args!(
                     "The file and the policy fit {}",
                     describe_job(&job)
                 ));
-                Ok(())
-            })?;
-        } else if self.counterparties.is_none() {
-            print_progress(
-                "The IDs are not compared with a list; name a job or pass --counterparties",
-            );
-        }
-        let summary = FileSummary {
-            row_count: exposures.get_row_count(),
-            total: format_amount(exposures.get_total()),
+                Ok(summary)
+            })?
+        } else {
+            let exposures = file.into_exposures()?;
+            match &self.counterparties {
+                Some(path) => {
+                    drop(exposures.compute_net_amounts(&CounterpartyList::read_file(path)?)?)
+                }
+                None => print_progress(
+                    "The IDs are not compared with a list; name a job or pass --counterparties",
+                ),
+            }
+            summarize_exposures(&exposures)
         };
         Ok(print_result(&format_record(&summary, self.json)?)?)
+    }
+}
+
+impl ApprovalOption {
+    fn apply_to(&self, job: Job) -> Job {
+        match self.approve {
+            Some(digest) => job.with_approval(digest),
+            None => job,
+        }
+    }
+}
+
+/// Returns the values that `file` contributes to `job`.
+fn read_values(
+    client: &NetworkClient,
+    job: &Job,
+    file: InputFile,
+) -> anyhow::Result<(Vec<i64>, FileSummary)> {
+    if let Some(program) = job.get_custom_program() {
+        let values = client.read_program_values(program, &file)?;
+        let element_count = values.len();
+        return Ok((values, FileSummary::Arrays { element_count }));
+    }
+    let exposures = file.into_exposures()?;
+    Ok((
+        job.compute_values(&exposures)?,
+        summarize_exposures(&exposures),
+    ))
+}
+
+fn summarize_exposures(exposures: &Exposures) -> FileSummary {
+    FileSummary::Exposures {
+        row_count: exposures.get_row_count(),
+        total: format_amount(exposures.get_total()),
     }
 }
 

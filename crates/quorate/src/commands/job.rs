@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use quorate_client::{
-    AuditDocument, JobDescription, JobStatus, JobSummary, ReportSummary, format_time,
+    AuditDocument, ClientError, JobDescription, JobStatus, JobSummary, ReportSummary, format_time,
 };
 use quorate_files::OutputFormat;
 use quorate_protocol::directory::JobId;
@@ -18,10 +18,16 @@ use super::table::{format_list, format_record, format_table};
 /// A command of the `job` group.
 #[derive(clap::Subcommand)]
 pub enum JobCommand {
-    /// Create a concentration report or a series of them; repeating the command is a success
+    /// Create a job or a series of them; repeating the command is a success
     Create(Box<CreateCommand>),
     /// Show the specification of a job
-    Show(JobQuery),
+    Show {
+        #[command(flatten)]
+        query: JobQuery,
+        /// Print the job's program file instead, to review it
+        #[arg(long, conflicts_with = "json")]
+        program: bool,
+    },
     /// Show the state and the progress of a job
     Status(JobQuery),
     /// Fetch the result of a job, as its recipient
@@ -95,12 +101,20 @@ impl JobCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Create(command) => command.run(),
-            Self::Show(query) => query.connection.run_with_client(async |client, deadline| {
-                let job = client.get_job(&query.id, deadline).await?;
-                let JobDescription { job, report } = job.build_description(client.get_roster());
-                let description = FlatDescription { job, report };
-                Ok(print_result(&format_record(&description, query.json)?)?)
-            }),
+            Self::Show { query, program } => {
+                query.connection.run_with_client(async |client, deadline| {
+                    let job = client.get_job(&query.id, deadline).await?;
+                    if program {
+                        let program = job
+                            .get_custom_program()
+                            .ok_or(ClientError::NotCustomProgram(query.id.clone()))?;
+                        return Ok(print_result(&program.to_json())?);
+                    }
+                    let JobDescription { job, report } = job.build_description(client.get_roster());
+                    let description = FlatDescription { job, report };
+                    Ok(print_result(&format_record(&description, query.json)?)?)
+                })
+            }
             Self::Status(query) => query.connection.run_with_client(async |client, deadline| {
                 let status = client.get_status(&query.id, deadline).await?;
                 Ok(print_result(&format_record(&status, query.json)?)?)
@@ -132,7 +146,13 @@ impl ResultCommand {
             }
             let job = client.get_job(&id, deadline).await?;
             let result = client.get_result(&job, self.wait, deadline).await?;
-            let report = result.to_report()?;
+            let (text, notes) = if job.get_custom_program().is_some() {
+                let outputs = result.to_program_result()?;
+                (outputs.render(self.format), outputs.list_notes())
+            } else {
+                let report = result.to_report()?;
+                (report.render(self.format), report.list_notes())
+            };
             if let Some(file) = certificate_file {
                 let roster = client.get_roster();
                 file.save_document(&AuditDocument::from_certificate(
@@ -140,9 +160,9 @@ impl ResultCommand {
                     &result.certificate,
                 ))?;
             }
-            print_result(&report.render(self.format))?;
+            print_result(&text)?;
             if self.format == OutputFormat::Csv {
-                report.list_notes().iter().for_each(print_progress);
+                notes.iter().for_each(print_progress);
             }
             Ok(())
         })

@@ -9,6 +9,7 @@ use quorate_protocol::directory::JobId;
 
 use super::connection::ConnectionOptions;
 use super::output::print_progress;
+use super::program::read_program;
 
 /// The arguments of `job create`.
 #[derive(clap::Args)]
@@ -36,6 +37,9 @@ pub struct CreateCommand {
     /// The UTC time that the amounts refer to, such as 2027-01-06T17:00:00Z; it advances in a series
     #[arg(long, value_name = "TIME")]
     as_of: Option<String>,
+    /// Run this program file instead of the concentration report
+    #[arg(long, value_name = "FILE", conflicts_with = "ReportArguments")]
+    program: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionOptions,
     #[command(flatten)]
@@ -47,8 +51,8 @@ pub struct CreateCommand {
 #[command(next_help_heading = "Report")]
 struct ReportArguments {
     /// The counterparty list: counterparty_id, name and, to add up connected ones, group_id
-    #[arg(long, value_name = "FILE")]
-    counterparties: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "program")]
+    counterparties: Option<PathBuf>,
     /// Number of rows of the result [default: 200]
     #[arg(long, value_name = "K")]
     top: Option<usize>,
@@ -79,8 +83,13 @@ impl CreateCommand {
             round_to: self.report.round_to,
             floor: self.report.floor,
         };
-        let counterparties = CounterpartyList::read_file(&self.report.counterparties)?;
-        let parameters = options.build_report(self.id.clone(), counterparties)?;
+        let parameters = match (self.program, self.report.counterparties) {
+            (Some(path), _) => options.build_program(self.id.clone(), read_program(&path)?)?,
+            (None, path) => options.build_report(
+                self.id.clone(),
+                CounterpartyList::read_file(&path.unwrap_or_default())?,
+            )?,
+        };
         self.connection.run_with_client(async |client, deadline| {
             let job = client.create_job(&parameters, deadline).await?;
             let kind = if self.every.is_some() {

@@ -13,6 +13,7 @@ mod job_creation;
 mod key;
 mod output;
 mod party;
+mod program;
 mod roster;
 mod serve;
 mod table;
@@ -43,9 +44,12 @@ pub enum Command {
     /// Create jobs and fetch their status and results
     #[command(subcommand)]
     Job(job::JobCommand),
-    /// Check and submit a bank's exposures
+    /// Check and submit a bank's inputs
     #[command(subcommand)]
     Input(input::InputCommand),
+    /// Inspect, evaluate and import users' own programs
+    #[command(subcommand)]
+    Program(program::ProgramCommand),
     /// Verify receipts and certificates
     #[command(subcommand)]
     Audit(audit::AuditCommand),
@@ -66,6 +70,7 @@ impl Command {
             Self::Party(command) => command.run(),
             Self::Job(command) => command.run(),
             Self::Input(command) => command.run(),
+            Self::Program(command) => command.run(),
             Self::Audit(command) => command.run(),
             Self::Serve(command) => command.run(),
         }

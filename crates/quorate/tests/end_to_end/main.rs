@@ -14,4 +14,5 @@ mod http;
 mod http_server;
 mod lifecycle;
 mod options;
+mod programs;
 mod results;

@@ -1,0 +1,240 @@
+//! A bank's input to a user's program: one row per element, with the columns `input` and `value`.
+
+use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
+
+use crate::amount::{AmountError, DecimalMark, MarkEvidence, format_decimal, scan_decimal};
+use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
+use crate::table::{Cell, Column, read_table};
+
+const COLUMNS: [Column; 3] = [
+    Column {
+        name: "input",
+        is_required: true,
+    },
+    Column {
+        name: "index",
+        is_required: false,
+    },
+    Column {
+        name: "value",
+        is_required: true,
+    },
+];
+
+/// Marks an element that no row has set. It is outside the range of every input.
+const UNSET: i64 = i64::MIN;
+
+/// Returns whether `bytes` is a table with the columns of a program's input.
+pub(crate) fn has_program_header(bytes: &[u8]) -> bool {
+    let mut has_row = false;
+    let outcome = read_table(bytes, &COLUMNS, |_, _| {
+        has_row = true;
+        Ok(())
+    });
+    has_row || outcome.is_ok()
+}
+
+/// Returns the arrays of the zero-based `bank` from a CSV file or a workbook named `file_name`.
+///
+/// The rows of an input are its elements in row-major order, unless the column `index` numbers them
+/// from zero. Every element must have exactly one row and be within the input's range.
+pub fn parse_program_input(
+    file_name: &str,
+    bytes: &[u8],
+    program: &CustomProgram,
+    bank: usize,
+) -> Result<BankInput, FileError> {
+    let read_rows = |proven_mark| {
+        let arrays = program.iter_inputs(bank).map(ArrayReader::new).collect();
+        let mut reader = InputReader {
+            arrays,
+            proven_mark,
+            ambiguity: None,
+        };
+        read_table(bytes, &COLUMNS, |line, cells| reader.read_row(line, cells)).map(|()| reader)
+    };
+    let read_file = || {
+        let mut reader = read_rows(None)?;
+        // A later value may have shown what an earlier `1,234` means.
+        if reader.ambiguity.is_some() && reader.proven_mark.is_some() {
+            reader = read_rows(reader.proven_mark)?;
+        }
+        match reader.ambiguity {
+            Some(error) => Err(error),
+            None => reader
+                .arrays
+                .into_iter()
+                .map(ArrayReader::finish_array)
+                .collect(),
+        }
+    };
+    read_file().map_err(|error: LineError| error.attach_file(file_name))
+}
+
+struct InputReader<'a> {
+    arrays: Vec<ArrayReader<'a>>,
+    /// The decimal mark of the file, and the first line that proves it.
+    proven_mark: Option<(DecimalMark, usize)>,
+    /// The first value that depends on a decimal mark which was not yet known.
+    ambiguity: Option<LineError>,
+}
+
+struct ArrayReader<'a> {
+    input: &'a Input,
+    /// The number of elements that one row sets.
+    row_width: usize,
+    row_count: usize,
+    values: Vec<i64>,
+}
+
+impl InputReader<'_> {
+    fn read_row(
+        &mut self,
+        line: usize,
+        [name, index, value]: [Cell<'_>; 3],
+    ) -> Result<(), FileErrorKind> {
+        let is_named = |array: &ArrayReader| array.input.name.eq_ignore_ascii_case(name.text);
+        let Some(position) = self.arrays.iter().position(is_named) else {
+            let names: Vec<_> = self.arrays.iter().map(|array| &array.input.name).collect();
+            let cause = format!(
+                "unknown input {:?}: this bank's inputs are {names:?}",
+                truncate_cell(name.text)
+            );
+            return Err(FileErrorKind::ProgramInput(cause));
+        };
+        let input = self.arrays[position].input;
+        let describe_value = |cause: &str| {
+            FileErrorKind::ProgramInput(format!(
+                "{} {:?} {cause}",
+                input.name,
+                truncate_cell(value.text)
+            ))
+        };
+        let Notation::Decimal(place_count) = input.notation else {
+            let bits = self.arrays[position].claim_elements(index.text)?;
+            write_hexadecimal(value, bits).map_err(|cause| describe_value(&cause))?;
+            let is_in_range = bits
+                .iter()
+                .all(|bit| (input.minimum..=input.maximum).contains(bit));
+            return is_in_range
+                .then_some(())
+                .ok_or_else(|| describe_value("has a bit outside the input's range"));
+        };
+        let number = match self.parse_decimal(line, value, place_count) {
+            Ok(number) if (input.minimum..=input.maximum).contains(&number) => number,
+            Ok(_) | Err(AmountError::OutOfRange) => {
+                let [minimum, maximum] = [input.minimum, input.maximum]
+                    .map(|bound| format_decimal(bound.into(), place_count));
+                return Err(describe_value(&format!(
+                    "is out of range: expected {minimum} to {maximum}"
+                )));
+            }
+            Err(AmountError::Ambiguous) => {
+                let cause = "is ambiguous: no other value shows whether its mark separates thousands or decimal places";
+                self.ambiguity
+                    .get_or_insert_with(|| describe_value(cause).attach_line(line));
+                input.minimum
+            }
+            Err(AmountError::TooManyDecimals) => {
+                return Err(describe_value(&format!(
+                    "has more than {place_count} decimal places"
+                )));
+            }
+            Err(AmountError::RoundedExponent) => {
+                return Err(describe_value(
+                    "may be rounded: its exponent form omits digits",
+                ));
+            }
+            Err(cause) => return Err(describe_value(&cause.to_string())),
+        };
+        self.arrays[position].claim_elements(index.text)?[0] = number;
+        Ok(())
+    }
+
+    fn parse_decimal(
+        &mut self,
+        line: usize,
+        value: Cell<'_>,
+        place_count: u8,
+    ) -> Result<i64, AmountError> {
+        if value.is_number {
+            return Ok(scan_decimal(value.text, place_count, Some(DecimalMark::Point))?.0);
+        }
+        let known_mark = self.proven_mark.map(|(mark, _)| mark);
+        let (number, evidence) = scan_decimal(value.text, place_count, known_mark)?;
+        match evidence {
+            MarkEvidence::Requires(_) if known_mark.is_none() => Err(AmountError::Ambiguous),
+            MarkEvidence::Proves(mark) => match *self.proven_mark.get_or_insert((mark, line)) {
+                (proven_mark, _) if proven_mark == mark => Ok(number),
+                (_, other_line) => Err(AmountError::MixedDecimalMarks { other_line }),
+            },
+            MarkEvidence::Requires(_) | MarkEvidence::Neutral => Ok(number),
+        }
+    }
+}
+
+impl<'a> ArrayReader<'a> {
+    fn new(input: &'a Input) -> Self {
+        let row_width = input.notation.get_group_length(&input.shape);
+        Self {
+            input,
+            row_width,
+            row_count: 0,
+            values: vec![UNSET; input.get_element_count()],
+        }
+    }
+
+    /// Returns the elements of the row with this `index` cell, which is empty for the next row.
+    fn claim_elements(&mut self, index: &str) -> Result<&mut [i64], FileErrorKind> {
+        let (name, expected_count) = (&self.input.name, self.values.len() / self.row_width);
+        let row = if index.is_empty() {
+            Some(self.row_count)
+        } else {
+            index.parse().ok()
+        };
+        self.row_count += 1;
+        let cause = match row.and_then(|row| self.values.chunks_mut(self.row_width).nth(row)) {
+            Some(elements) if elements[0] == UNSET => return Ok(elements),
+            Some(_) => format!("this index of {name} already has a value"),
+            None if index.is_empty() => format!("{name} has more than {expected_count} values"),
+            None => format!(
+                "the index of {name} is {:?}, expected 0 to {}",
+                truncate_cell(index),
+                expected_count - 1
+            ),
+        };
+        Err(FileErrorKind::ProgramInput(cause))
+    }
+
+    fn finish_array(self) -> Result<(String, Vec<i64>), LineError> {
+        let (name, expected_count) = (self.input.name.clone(), self.values.len() / self.row_width);
+        if self.row_count < expected_count {
+            let cause = format!(
+                "{name} has {} values, expected {expected_count}",
+                self.row_count
+            );
+            return Err(FileErrorKind::ProgramInput(cause).into());
+        }
+        Ok((name, self.values))
+    }
+}
+
+/// Writes the bits of a hexadecimal number with all its digits, the least significant first.
+fn write_hexadecimal(value: Cell<'_>, bits: &mut [i64]) -> Result<(), String> {
+    let digit_count = bits.len().div_ceil(4);
+    let text = value.text.strip_prefix("0x").unwrap_or(value.text);
+    let digits: Option<Vec<u32>> = text.chars().rev().map(|digit| digit.to_digit(16)).collect();
+    let digits = digits
+        .filter(|digits| digits.len() == digit_count && !value.is_number)
+        .filter(|digits| digits[digit_count - 1] >> (bits.len() - 4 * (digit_count - 1)) == 0)
+        .ok_or_else(|| {
+            format!(
+                "is malformed: expected text with {} bits in {digit_count} hexadecimal digits",
+                bits.len()
+            )
+        })?;
+    for (index, bit) in bits.iter_mut().enumerate() {
+        *bit = (digits[index / 4] >> (index % 4) & 1).into();
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! The outputs of a user's program, as a table, CSV or JSON.
+
+use std::borrow::Cow;
+
+use quorate_circuit::custom::{Notation, OutputArray};
+use serde::{Serialize, Serializer};
+
+use crate::amount::format_decimal;
+use crate::output::write_csv;
+use crate::report::{OutputFormat, list_notes};
+
+const COLUMN_NAMES: [&str; 3] = ["output", "index", "value"];
+
+/// One recipient's outputs of a job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ProgramResult {
+    /// The job, with the occurrence of a series.
+    pub job_id: String,
+    /// The ISO 4217 code of all amounts.
+    pub currency: Option<String>,
+    /// The time that the amounts refer to, in RFC 3339.
+    pub as_of: Option<String>,
+    /// In JSON, each has its `name`, its `shape` and its row-major `values` as strings.
+    #[serde(serialize_with = "serialize_outputs")]
+    pub outputs: Vec<OutputArray>,
+    /// The banks whose inputs were used.
+    pub included_banks: Vec<String>,
+    /// The banks whose inputs took their defaults.
+    pub absent_banks: Vec<String>,
+    /// The banks whose inputs were carried forward.
+    pub stale_banks: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct FormattedOutput<'a> {
+    name: &'a str,
+    shape: &'a [usize],
+    values: Vec<String>,
+}
+
+impl ProgramResult {
+    /// Returns the result in `format`, ending in a line break. A table and CSV have one row per
+    /// value, with its row-major index.
+    pub fn render(&self, format: OutputFormat) -> String {
+        let rows = self.outputs.iter().map(format_output).flat_map(|output| {
+            let values = output.values.into_iter().enumerate();
+            values.map(move |(index, value)| {
+                [
+                    Cow::from(output.name),
+                    index.to_string().into(),
+                    value.into(),
+                ]
+            })
+        });
+        match format {
+            OutputFormat::Json => {
+                serde_json::to_string_pretty(self).expect("a result has no maps") + "\n"
+            }
+            OutputFormat::Csv => write_csv(&COLUMN_NAMES, rows),
+            OutputFormat::Table => {
+                let rows: Vec<_> = std::iter::once(COLUMN_NAMES.map(Cow::from))
+                    .chain(rows)
+                    .collect();
+                let [name_width, index_width, value_width] = [0, 1, 2]
+                    .map(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+                let lines = rows.iter().map(|[name, index, value]| {
+                    format!("{name:<name_width$}  {index:>index_width$}  {value:>value_width$}")
+                });
+                lines
+                    .chain(self.list_notes())
+                    .map(|line| line + "\n")
+                    .collect()
+            }
+        }
+    }
+
+    /// Returns the lines that qualify the outputs: the occurrence, currency, time and missing inputs.
+    pub fn list_notes(&self) -> Vec<String> {
+        list_notes(
+            &self.job_id,
+            [&self.currency, &self.as_of],
+            [&self.absent_banks, &self.stale_banks],
+        )
+    }
+}
+
+fn serialize_outputs<S: Serializer>(
+    outputs: &[OutputArray],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(outputs.iter().map(format_output))
+}
+
+fn format_output(output: &OutputArray) -> FormattedOutput<'_> {
+    let groups = output
+        .values
+        .chunks(output.notation.get_group_length(&output.shape));
+    let (shape, values) = match output.notation {
+        Notation::Decimal(place_count) => (
+            &output.shape[..],
+            groups
+                .map(|group| format_decimal(group[0].into(), place_count))
+                .collect(),
+        ),
+        Notation::Hexadecimal => (
+            &output.shape[..output.shape.len().saturating_sub(1)],
+            groups.map(format_hexadecimal).collect(),
+        ),
+    };
+    FormattedOutput {
+        name: &output.name,
+        shape,
+        values,
+    }
+}
+
+fn format_hexadecimal(bits: &[i64]) -> String {
+    let format_digit = |bits: &[i64]| {
+        format!(
+            "{:x}",
+            bits.iter().rev().fold(0, |digit, bit| 2 * digit + bit)
+        )
+    };
+    bits.chunks(4).rev().map(format_digit).collect()
+}
