@@ -11,6 +11,7 @@
 mod cluster;
 mod files;
 mod fixture;
+mod programs;
 mod wire;
 #[allow(dead_code, reason = "shared with the client's scenario tests")]
 #[path = "../../quorate-client/tests/scenarios/world.rs"]
@@ -27,7 +28,7 @@ pub struct Target {
 }
 
 /// All targets.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     files::TABLE,
     files::WORKBOOK,
     files::ROSTER,
@@ -36,7 +37,8 @@ pub const TARGETS: [Target; 9] = [
     wire::MESSAGE,
     wire::REQUEST,
     wire::RESPONSE,
-    wire::CONTENT,
+    programs::CONTENT,
+    programs::PROGRAM,
 ];
 
 /// Returns the target with this `name`.

@@ -3,15 +3,13 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use quorate_circuit::Program;
-use quorate_files::CounterpartyList;
 use quorate_protocol::directory::{Request, RequestBody, Response, ResponseBody};
-use quorate_protocol::ids::{ClientId, MemberId, encode_value};
+use quorate_protocol::ids::{ClientId, MemberId};
 use quorate_protocol::message::Message;
 use quorate_protocol::signed::Signed;
 
 use crate::Target;
-use crate::cluster::{Cluster, build_parameters};
+use crate::cluster::Cluster;
 use crate::fixture::{RECORDING, create_fixture, create_runtime};
 use crate::world::Packet;
 
@@ -87,28 +85,6 @@ pub const RESPONSE: Target = Target {
         _ => {}
     },
     build_seeds: || RECORDING.responses.clone(),
-};
-
-/// The blobs of a job: its program and its counterparty list.
-pub const CONTENT: Target = Target {
-    name: "content",
-    run_input: |input| {
-        if let Ok(program) = postcard::from_bytes::<Program>(input)
-            && program.validate().is_ok()
-        {
-            program.get_input_layout(0);
-        }
-        if let Ok(list) = postcard::from_bytes::<CounterpartyList>(input) {
-            assert_eq!(list.get_groups().indices.len(), list.len());
-        }
-    },
-    build_seeds: || {
-        let parameters = build_parameters("job");
-        vec![
-            encode_value(&parameters.program),
-            encode_value(&parameters.counterparties.unwrap()),
-        ]
-    },
 };
 
 /// Signs what the member could sign, so that mutations pass the signature checks.
