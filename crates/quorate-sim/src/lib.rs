@@ -17,6 +17,7 @@ mod network;
 mod observer;
 pub mod oracle;
 mod process;
+pub mod random_program;
 mod scenario;
 mod schedule;
 mod simulation;
@@ -24,7 +25,7 @@ mod workload;
 
 pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
-pub use scenario::{FIRST_DEALT_SEED, Scenario};
+pub use scenario::{FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, Scenario};
 pub use schedule::ScheduledFault;
 pub use simulation::{RunError, Simulation};
 pub use workload::{JobScript, SubmissionScript};

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checker::Oracle;
 use crate::history::InputSeed;
+use crate::random_program::RandomProgram;
 
 /// The size of a report.
 #[derive(Clone, Copy, Debug)]
@@ -20,13 +21,16 @@ pub struct ReportShape {
     pub top_count: usize,
 }
 
-/// Knows the shape of each job by its ID.
+/// Knows by its ID the shape of each job's report, or the program that the job runs instead.
 #[derive(Clone, Debug, Default)]
-pub struct ReportOracle(pub BTreeMap<String, ReportShape>);
+pub struct JobOracle(pub BTreeMap<String, (ReportShape, Option<RandomProgram>)>);
 
-impl Oracle for ReportOracle {
+impl Oracle for JobOracle {
     fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
-        let shape = self.0[job];
+        let (shape, program) = self.0[job];
+        if let Some(program) = program {
+            return program.compute_output(inputs);
+        }
         let mut rows: Vec<(usize, i64)> = (0..shape.counterparty_count)
             .map(|index| (index, 0))
             .collect();

@@ -31,28 +31,39 @@ impl RandomProgram {
     /// Returns the program. Every bank has an input, and may be absent.
     pub fn build_program(self) -> CustomProgram {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
-        let banks = Vec::from_iter((0..self.bank_count).map(|bank| PartyId(bank as u8).to_string()));
+        let banks =
+            Vec::from_iter((0..self.bank_count).map(|bank| PartyId(bank as u8).to_string()));
         let operation_count = random.random_range(1..=MAX_OPERATION_COUNT);
-        let tagged_program = generate_program(&banks, "risk-desk", operation_count, &mut random).and_then(|program| {
-            let mut definition = program.get_definition().clone();
-            definition.operations.push(Operation::Input(Input::new(TAG_NAME, [64], 0..=1).with_default(0)));
-            definition.try_into()
-        });
+        let tagged_program = generate_program(&banks, "risk-desk", operation_count, &mut random)
+            .and_then(|program| {
+                let mut definition = program.get_definition().clone();
+                definition.operations.push(Operation::Input(
+                    Input::new(TAG_NAME, [64], 0..=1).with_default(0),
+                ));
+                definition.try_into()
+            });
         tagged_program.expect("a generated program is within the limits")
     }
 
     /// Returns the values that `input` names for `bank`.
     pub fn generate_values(self, bank: PartyId, input: InputSeed) -> Vec<i64> {
         let program = self.build_program();
-        let values = program.flatten_input(bank.to_index(), &generate_arrays(&program, bank, input));
+        let values =
+            program.flatten_input(bank.to_index(), &generate_arrays(&program, bank, input));
         values.expect("generated arrays fit their program")
     }
 
     /// Returns the digest of the outputs that the reference evaluator computes from `inputs`.
     pub fn compute_output(self, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
         let program = self.build_program();
-        let arrays = inputs.iter().map(|(&bank, &input)| (bank.to_index(), generate_arrays(&program, bank, input)));
-        compute_outputs_digest(&program.evaluate_outputs(&arrays.collect()).expect("every input has a default"))
+        let arrays = inputs
+            .iter()
+            .map(|(&bank, &input)| (bank.to_index(), generate_arrays(&program, bank, input)));
+        compute_outputs_digest(
+            &program
+                .evaluate_outputs(&arrays.collect())
+                .expect("every input has a default"),
+        )
     }
 }
 
@@ -63,7 +74,14 @@ pub fn compute_outputs_digest(outputs: &[OutputArray]) -> Digest {
 }
 
 fn generate_arrays(program: &CustomProgram, bank: PartyId, input: InputSeed) -> BankInput {
-    let mut arrays = generate_input(program, bank.to_index(), &mut ChaCha8Rng::seed_from_u64(input.0));
-    arrays.insert(TAG_NAME.to_owned(), (0..64).map(|bit| (input.0 >> bit & 1) as i64).collect());
+    let mut arrays = generate_input(
+        program,
+        bank.to_index(),
+        &mut ChaCha8Rng::seed_from_u64(input.0),
+    );
+    arrays.insert(
+        TAG_NAME.to_owned(),
+        (0..64).map(|bit| (input.0 >> bit & 1) as i64).collect(),
+    );
     arrays
 }

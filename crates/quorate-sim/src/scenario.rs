@@ -12,6 +12,7 @@ use crate::checker::measure_job_times;
 use crate::config::ClusterConfig;
 use crate::history::{History, InputSeed};
 use crate::oracle::ReportShape;
+use crate::random_program::RandomProgram;
 use crate::schedule::{ScheduleBuilder, ScheduledFault};
 use crate::simulation::{RunError, Simulation};
 use crate::workload::{JobScript, SubmissionScript};
@@ -37,6 +38,9 @@ const CLUSTER_SIZES: [(usize, usize); 16] = [
 ];
 /// The seeds from this one on use dealt randomness.
 pub const FIRST_DEALT_SEED: u64 = 1_000_000_000;
+/// The jobs of the seeds from this one on run random programs, and so do those of the seeds that
+/// exceed [`FIRST_DEALT_SEED`] by as much.
+pub const FIRST_PROGRAM_SEED: u64 = FIRST_DEALT_SEED / 2;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Everything that a run depends on.
@@ -99,6 +103,14 @@ impl Scenario {
         let mut jobs: Vec<_> = (0..job_count)
             .map(|index| generate_job(index, party_count, focus, random))
             .collect();
+        if seed % FIRST_DEALT_SEED >= FIRST_PROGRAM_SEED {
+            for job in &mut jobs {
+                job.program = Some(RandomProgram {
+                    seed: random.random(),
+                    bank_count: party_count,
+                });
+            }
+        }
         // Equal inputs make a mask that two jobs have in common visible.
         if job_count > 1 && random.random_bool(0.3) {
             jobs[1] = JobScript {
@@ -108,11 +120,14 @@ impl Scenario {
         }
         if !is_timed && job_count > 1 && random.random_bool(0.3) {
             let JobScript {
-                shape, deadline, ..
+                shape,
+                program,
+                deadline,
+                ..
             } = jobs[0];
             for (job, occurrence) in jobs.iter_mut().zip(1..) {
-                (job.id, job.shape, job.deadline) =
-                    (format!("series@{occurrence}"), shape, deadline);
+                (job.id, job.shape, job.program, job.deadline) =
+                    (format!("series@{occurrence}"), shape, program, deadline);
             }
         }
         let (start_seconds, end_seconds) = match focus {

@@ -20,7 +20,7 @@ use crate::fault::Fault;
 use crate::history::{EventKind, History};
 use crate::network::{Endpoint, Network};
 use crate::observer::Observer;
-use crate::oracle::ReportOracle;
+use crate::oracle::JobOracle;
 use crate::process::{Machine, ProcessEvent};
 use crate::workload::{JobScript, Workload};
 
@@ -45,7 +45,7 @@ pub struct Simulation {
     pub(crate) clients: ClientRuntime,
     pub(crate) faults: Vec<Fault>,
     pub(crate) observer: Observer,
-    oracle: ReportOracle,
+    oracle: JobOracle,
 }
 
 /// Why a run has failed.
@@ -81,7 +81,7 @@ impl Simulation {
             queue: EventQueue::default(),
             faults: Vec::new(),
             observer: Observer::default(),
-            oracle: ReportOracle::default(),
+            oracle: JobOracle::default(),
             config,
             random,
         };
@@ -114,7 +114,9 @@ impl Simulation {
 
     /// Starts the clients of a job.
     pub fn start_job(&mut self, script: JobScript) {
-        self.oracle.0.insert(script.id.clone(), script.shape);
+        self.oracle
+            .0
+            .insert(script.id.clone(), (script.shape, script.program));
         self.clients.spawn_task(self.get_workload().run_job(script));
     }
 

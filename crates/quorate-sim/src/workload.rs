@@ -6,12 +6,13 @@ use std::time::Duration;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, ReportView};
 use quorate_client::{
-    Channel, Client, ClientError, Environment, JobId, JobParameters, JobState, Policy, Series,
+    Channel, Client, ClientError, Environment, JobId, JobParameters, JobResult, JobState, Policy,
+    Series,
 };
 use quorate_files::{Counterparty, CounterpartyList};
 use quorate_protocol::directory::{Refusal, RequestBody};
 use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{MemberId, PartyId};
+use quorate_protocol::ids::{Digest, MemberId, PartyId};
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
 
@@ -19,6 +20,7 @@ use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
 use crate::event::START_TIMESTAMP;
 use crate::history::{EventKind, InputSeed, Submission, SubmitOutcome};
 use crate::oracle::{ReportShape, compute_report_digest, generate_amounts};
+use crate::random_program::{RandomProgram, compute_outputs_digest};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -35,6 +37,8 @@ pub struct JobScript {
     pub id: String,
     /// The size of the report.
     pub shape: ReportShape,
+    /// If set, the job runs this program instead of the report.
+    pub program: Option<RandomProgram>,
     /// The time until the risk desk creates the job.
     pub delay: Duration,
     /// The time from creation to the deadline.
@@ -80,6 +84,7 @@ impl JobScript {
         Self {
             id: id.to_owned(),
             shape,
+            program: None,
             delay: Duration::ZERO,
             deadline: Duration::from_secs(60),
             creator_lifetime: None,
@@ -133,8 +138,11 @@ impl Workload {
             no_fault_time: script.no_fault_time,
         });
         for submission in script.submissions {
-            self.runtime
-                .spawn_task(self.clone().submit_input(job.get_id(), submission));
+            self.runtime.spawn_task(self.clone().submit_input(
+                job.get_id(),
+                script.program,
+                submission,
+            ));
         }
         self.runtime
             .spawn_task(self.clone().poll_status(job.get_id()));
@@ -176,18 +184,6 @@ impl Workload {
                         });
                     }
                 }
-                let Program::Report(parameters) = &*job.program else {
-                    unreachable!("the workload has only reports")
-                };
-                let rows = parameters.decode_output(ReportView::Totals, &result.output);
-                let rows: Vec<_> = (rows.unwrap_or_default().iter())
-                    .map(|row| {
-                        (
-                            row.counterparty_index,
-                            row.total_hundredths.unwrap_or_default(),
-                        )
-                    })
-                    .collect();
                 let find_party =
                     |name: &String| self.roster.get_party(self.roster.find_by_name(name)?);
                 EventKind::ResultReceived {
@@ -198,7 +194,7 @@ impl Workload {
                         .iter()
                         .filter_map(find_party)
                         .collect(),
-                    output: compute_report_digest(&rows),
+                    output: compute_result_digest(&result),
                 }
             }
             Err(error) => EventKind::JobFailed {
@@ -209,7 +205,12 @@ impl Workload {
         self.runtime.record_event(event);
     }
 
-    async fn submit_input(self, id: JobId, script: SubmissionScript) {
+    async fn submit_input(
+        self,
+        id: JobId,
+        program: Option<RandomProgram>,
+        script: SubmissionScript,
+    ) {
         self.runtime.sleep_for(script.delay).await;
         let mut lifetime = script.lifetime;
         for _ in 0..if script.is_retried {
@@ -236,7 +237,12 @@ impl Workload {
             self.runtime
                 .record_event(EventKind::SubmitStarted(submission.clone()));
             let row_count = job.counterparties.as_ref().map_or(0, |list| list.len());
-            let values = generate_amounts(script.input, row_count);
+            let values = match program {
+                Some(program) => program.generate_values(script.bank, script.input),
+                None => generate_amounts(script.input, row_count),
+            };
+            let digest = job.instance.get_specification().program.digest;
+            let job = job.with_approval(digest);
             let command = client.submit_input(&job, values, script.is_replacement, deadline);
             let end = self.runtime.get_time() + lifetime.take().unwrap_or(2 * COMMAND_TIMEOUT);
             let result = self.runtime.run_until(end, command).await;
@@ -332,18 +338,40 @@ fn build_parameters(script: &JobScript) -> JobParameters {
         group_id: None,
     };
     let list = CounterpartyList::new((0..counterparty_count).map(build_counterparty).collect());
-    let program = Program::Report(ReportParameters::new(counterparty_count, top_count));
+    let (program, counterparties) = match script.program {
+        Some(program) => (Program::Custom(program.build_program()), None),
+        None => (
+            Program::Report(ReportParameters::new(counterparty_count, top_count)),
+            Some(Arc::new(list.expect("the counterparty IDs are distinct"))),
+        ),
+    };
     let id = parse_id(&script.id);
     JobParameters {
         series: id.get_occurrence().map(|_| Series {
             period: script.deadline,
             max_input_age: 2 * script.deadline,
         }),
-        counterparties: Some(Arc::new(list.expect("the counterparty IDs are distinct"))),
+        counterparties,
         deadline: script.deadline,
         min_bank_count: Some(0),
         ..JobParameters::new(id.with_occurrence(None), program)
     }
+}
+
+/// A result that does not decode gets the digest of an empty one, which no oracle computes.
+fn compute_result_digest(result: &JobResult) -> Digest {
+    let Program::Report(parameters) = &*result.job.program else {
+        return compute_outputs_digest(&result.to_outputs().unwrap_or_default());
+    };
+    let rows = parameters.decode_output(ReportView::Totals, &result.output);
+    let rows = rows.unwrap_or_default().into_iter();
+    let rows = rows.map(|row| {
+        (
+            row.counterparty_index,
+            row.total_hundredths.unwrap_or_default(),
+        )
+    });
+    compute_report_digest(&Vec::from_iter(rows))
 }
 
 fn parse_id(id: &str) -> JobId {

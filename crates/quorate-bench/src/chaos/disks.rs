@@ -139,7 +139,7 @@ mod tests {
             counterparty_count: 300,
             top_count: 20,
         };
-        let values = shape.generate_values(InputSeed(7));
+        let values = shape.generate_values(quorate_protocol::ids::PartyId(0), InputSeed(7));
         let parts = ReportParameters::new(300, 20).encode_input(&values, &mut rand::rng());
         let searcher = build_searcher(11).unwrap();
         assert!(searcher.is_match(&parts.unwrap()[0][..]));

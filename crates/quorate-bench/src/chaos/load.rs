@@ -100,7 +100,8 @@ pub fn draw_duration(max_duration: Duration, random: &mut impl Rng) -> Duration 
 async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
     let random = &mut run.create_random(number + 1);
     sleep(draw_duration(MAX_CREATION_DELAY, random)).await;
-    let shape = JobShape::draw_shape(number, run.options.chaos.scale, random);
+    let bank_count = run.testbed.cluster.get_parties().len();
+    let shape = JobShape::draw_shape(number, run.options.chaos.scale, bank_count, random);
     let parameters = JobParameters {
         deadline: Duration::from_secs(*DEADLINES_SECONDS.choose(random).context("no deadline")?),
         ..shape.build_parameters(build_job_id(number)?)?

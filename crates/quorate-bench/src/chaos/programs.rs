@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorate::dataset::Dataset;
+use quorate_circuit::{Program, ProgramContext};
 use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
 use quorate_protocol::directory::JobId;
@@ -10,6 +11,7 @@ use quorate_protocol::ids::{Digest, PartyId};
 use quorate_sim::checker::Oracle;
 use quorate_sim::history::InputSeed;
 use quorate_sim::oracle::generate_amounts;
+use quorate_sim::random_program::{RandomProgram, compute_outputs_digest};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,10 @@ use serde::{Deserialize, Serialize};
 const COUNTERPARTY_COUNTS: [usize; 15] = [
     10_000, 300, 1, 1000, 300, 40, 3000, 300, 1000, 40, 300, 3000, 1000, 300, 300,
 ];
+/// One job in this many runs a random program.
+const PROGRAM_INTERVAL: u64 = 4;
+/// Exceeds the size of any report.
+const FIRST_PROGRAM_CLASS: usize = 10_000_000;
 const TOP_COUNTS: [usize; 4] = [1, 20, 200, 200];
 
 /// Every bank's amount for the first counterparty, so that its multiples are totals.
@@ -31,11 +37,18 @@ pub enum JobShape {
         counterparty_count: usize,
         top_count: usize,
     },
+    Custom(RandomProgram),
 }
 
 impl JobShape {
     /// Returns the program of the job with this `number`.
-    pub fn draw_shape(number: u64, scale: f64, random: &mut impl Rng) -> Self {
+    pub fn draw_shape(number: u64, scale: f64, bank_count: usize, random: &mut impl Rng) -> Self {
+        if (number + 1).is_multiple_of(PROGRAM_INTERVAL) {
+            return Self::Custom(RandomProgram {
+                seed: random.random(),
+                bank_count,
+            });
+        }
         let size = COUNTERPARTY_COUNTS[number as usize % COUNTERPARTY_COUNTS.len()];
         Self::Report {
             counterparty_count: (size as f64 * scale).ceil() as usize,
@@ -43,19 +56,39 @@ impl JobShape {
         }
     }
 
-    /// Jobs of one class share their no-fault time.
+    /// Jobs of one class share their no-fault time: reports of one size, and programs with one
+    /// number of rounds.
     pub fn get_class(self) -> usize {
-        let Self::Report {
-            counterparty_count, ..
-        } = self;
-        counterparty_count
+        match self {
+            Self::Report {
+                counterparty_count, ..
+            } => counterparty_count,
+            Self::Custom(program) => {
+                let banks = Vec::from_iter(0..program.bank_count);
+                let context = ProgramContext {
+                    threshold: 1,
+                    included_banks: banks.clone(),
+                    fresh_banks: banks,
+                };
+                let cost = Program::Custom(program.build_program()).estimate_cost(&context);
+                FIRST_PROGRAM_CLASS + cost.unwrap_or_default().round_count
+            }
+        }
     }
 
     pub fn build_parameters(self, id: JobId) -> anyhow::Result<JobParameters> {
-        let Self::Report {
-            counterparty_count,
-            top_count,
-        } = self;
+        let (counterparty_count, top_count) = match self {
+            Self::Report {
+                counterparty_count,
+                top_count,
+            } => (counterparty_count, top_count),
+            Self::Custom(program) => {
+                return Ok(JobParameters::new(
+                    id,
+                    Program::Custom(program.build_program()),
+                ));
+            }
+        };
         let text = Dataset::from_fn(1, counterparty_count, |_, _| 0).format_counterparties();
         let list = CounterpartyList::parse_bytes("counterparties", text.as_bytes())?;
         let options = ReportOptions {
@@ -65,11 +98,14 @@ impl JobShape {
         Ok(JobParameters::new_report(id, list, &options)?)
     }
 
-    /// Returns the values that `input` names.
-    pub fn generate_values(self, input: InputSeed) -> Vec<i64> {
-        let Self::Report {
-            counterparty_count, ..
-        } = self;
+    /// Returns the values that `input` names for `bank`.
+    pub fn generate_values(self, bank: PartyId, input: InputSeed) -> Vec<i64> {
+        let counterparty_count = match self {
+            Self::Report {
+                counterparty_count, ..
+            } => counterparty_count,
+            Self::Custom(program) => return program.generate_values(bank, input),
+        };
         let mut amounts = generate_amounts(input, counterparty_count);
         // The last amount keeps the inputs of different seeds distinct.
         let planted_count = (8 * PLANTED_BITS.len()).min(counterparty_count - 1);
@@ -85,6 +121,9 @@ impl JobShape {
 
     /// Returns the digest that [`ShapeOracle`] computes for a correct `result`.
     pub fn compute_result_digest(self, result: &JobResult) -> anyhow::Result<Digest> {
+        if let Self::Custom(_) = self {
+            return Ok(compute_outputs_digest(&result.to_outputs()?));
+        }
         let rows = result.to_report()?.rows.into_iter();
         Ok(compute_rows_digest(
             rows.map(|row| (row.counterparty_id, row.total_exposure)),
@@ -100,8 +139,13 @@ impl Oracle for ShapeOracle<'_> {
         let Some(&shape) = self.0.get(job) else {
             return Digest::default();
         };
-        let JobShape::Report { top_count, .. } = shape;
-        let amounts = inputs.values().map(|&input| shape.generate_values(input));
+        let top_count = match shape {
+            JobShape::Report { top_count, .. } => top_count,
+            JobShape::Custom(program) => return program.compute_output(inputs),
+        };
+        let amounts = inputs
+            .iter()
+            .map(|(&bank, &input)| shape.generate_values(bank, input));
         let dataset = Dataset {
             amounts: amounts.collect(),
         };

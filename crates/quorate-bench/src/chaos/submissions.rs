@@ -111,7 +111,8 @@ impl Submitter {
         let deadline = client.compute_deadline(CALL_TIMEOUT);
         let submission = async {
             let job = client.get_job(&self.job.job.get_id(), deadline).await?;
-            let values = self.job.shape.generate_values(input);
+            let job = job.with_approval(self.job.job.instance.get_specification().program.digest);
+            let values = self.job.shape.generate_values(self.bank, input);
             (client.submit_input(&job, values, is_replacement, deadline)).await
         };
         let outcome = match submission.await {
