@@ -41,6 +41,13 @@ impl<'a> Combination<'a> {
             is_accumulating: true,
         }
     }
+
+    /// Returns whether the coefficients of the first output, as binary elements, are all one.
+    #[cfg(target_arch = "x86_64")]
+    fn is_binary_sum(&self) -> bool {
+        let indices = (0..self.inputs.len()).map(|input| input * self.input_stride);
+        indices.fold(0, |bits, index| bits | (self.coefficients[index] ^ 1)) == 0
+    }
 }
 
 /// The kernels of a level that this CPU supports.

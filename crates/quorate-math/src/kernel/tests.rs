@@ -80,6 +80,53 @@ fn combinations_match() {
     }
 }
 
+/// Returns elements of the subfield GF(16), of which one is sometimes replaced by any byte.
+fn sample_subfield_bytes(rng: &mut ChaCha8Rng, size_bytes: usize) -> Vec<u8> {
+    let elements = &crate::binary::EVALUATION_POINTS[..15];
+    let mut bytes: Vec<_> = (0..size_bytes)
+        .map(|_| elements.get(rng.random_range(0..16)).copied().unwrap_or(0))
+        .collect();
+    if let Some(byte) = bytes.get_mut(rng.random_range(0..=40 * size_bytes)) {
+        *byte = rng.random();
+    }
+    bytes
+}
+
+#[test]
+fn large_combinations_and_sums_match() {
+    compare_levels(400, |kernels, rng| {
+        let (size_bytes, input_count) = (rng.random_range(1..450), rng.random_range(1..150));
+        let output_count = rng.random_range(0..11).max(1);
+        let sample_input = [sample_bytes, sample_subfield_bytes][rng.random_range(0..2)];
+        let inputs: Vec<_> = (0..input_count)
+            .map(|_| sample_input(rng, size_bytes))
+            .collect();
+        let inputs: Vec<_> = inputs.iter().map(Vec::as_slice).collect();
+        let mut coefficients = sample_bytes(rng, output_count * input_count);
+        if rng.random() {
+            coefficients[..input_count].fill(1);
+        }
+        let mut combination = Combination::new(&coefficients, &inputs);
+        if rng.random() {
+            (combination.output_stride, combination.input_stride) = (1, output_count);
+        }
+        let mut outputs = sample_bytes(rng, output_count * size_bytes);
+        let mut slices: Vec<_> = outputs.chunks_mut(size_bytes).collect();
+        kernels.combine(Field::Binary, &mut slices, combination);
+        outputs
+    });
+}
+
+#[test]
+fn subfield_products_match() {
+    compare_levels(300, |kernels, rng| {
+        let size_bytes = sample_size_bytes(rng, Field::Binary);
+        let [mut output, left, right] = [(); 3].map(|()| sample_subfield_bytes(rng, size_bytes));
+        kernels.add_products(Field::Binary, &mut output, &left, &right);
+        output
+    });
+}
+
 #[test]
 fn products_match() {
     for field in FIELDS {
@@ -100,7 +147,11 @@ fn bit_conversions_match() {
         let [mut packed, plane] = [(); 2].map(|()| sample_bytes(rng, bit_count.div_ceil(8)));
         kernels.add_packed_bits(&mut packed, &bits);
         kernels.expand_bit_planes(&mut bits, rng.random(), [&packed, &plane], rng.random());
-        [packed, bits].concat()
+        let mut sums = bits.clone();
+        let planes = [(); 4].map(|()| sample_bytes(rng, packed.len()));
+        let planes = planes.each_ref().map(Vec::as_slice);
+        kernels.expand_bit_planes(&mut sums, rng.random(), planes, rng.random());
+        [packed, bits, sums].concat()
     });
 }
 

@@ -11,10 +11,18 @@ pub(super) trait Arithmetic<S: Simd>: Copy {
 
     /// Prepares the scalar in the `ELEMENT_BYTES` of `element`.
     fn prepare_factor(self, element: &[u8]) -> Self::Factor;
-    fn open_sum(self, value: S::Vector) -> S::Vector;
     fn add_scaled(self, sum: S::Vector, factor: Self::Factor, value: S::Vector) -> S::Vector;
     fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector;
-    fn close_sum(self, sum: S::Vector) -> S::Vector;
+
+    #[inline(always)]
+    fn open_sum(self, value: S::Vector) -> S::Vector {
+        value
+    }
+
+    #[inline(always)]
+    fn close_sum(self, sum: S::Vector) -> S::Vector {
+        sum
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -30,11 +38,6 @@ impl<S: Simd> Arithmetic<S> for BinaryArithmetic<S> {
     }
 
     #[inline(always)]
-    fn open_sum(self, value: S::Vector) -> S::Vector {
-        value
-    }
-
-    #[inline(always)]
     fn add_scaled(self, sum: S::Vector, factor: S::ByteFactor, value: S::Vector) -> S::Vector {
         self.0.xor(sum, self.0.scale_bytes(factor, value))
     }
@@ -43,10 +46,27 @@ impl<S: Simd> Arithmetic<S> for BinaryArithmetic<S> {
     fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector {
         self.0.xor(sum, self.0.multiply_bytes(left, right))
     }
+}
+
+/// Binary arithmetic for combinations whose coefficients are all one.
+#[derive(Clone, Copy)]
+pub(super) struct XorArithmetic<S>(pub(super) S);
+
+impl<S: Simd> Arithmetic<S> for XorArithmetic<S> {
+    type Factor = ();
+    const ELEMENT_BYTES: usize = 1;
 
     #[inline(always)]
-    fn close_sum(self, sum: S::Vector) -> S::Vector {
-        sum
+    fn prepare_factor(self, _: &[u8]) {}
+
+    #[inline(always)]
+    fn add_scaled(self, sum: S::Vector, (): (), value: S::Vector) -> S::Vector {
+        self.0.xor(sum, value)
+    }
+
+    #[inline(always)]
+    fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector {
+        BinaryArithmetic(self.0).add_product(sum, left, right)
     }
 }
 

@@ -52,6 +52,7 @@ impl<const HAS_VAES: bool> Simd for Avx2<HAS_VAES> {
     type Vector = __m256i;
     type ByteFactor = [__m256i; 2];
     const BYTES: usize = 32;
+    const HAS_BYTE_PRODUCTS: bool = false;
 
     #[inline(always)]
     fn load_partial(self, source: &[u8]) -> __m256i {
@@ -106,6 +107,9 @@ impl<const HAS_VAES: bool> Simd for Avx2<HAS_VAES> {
             self.xor(_mm256_shuffle_epi8(factor[0], low), _mm256_shuffle_epi8(factor[1], high))
         }
         fn multiply_bytes(self, left: __m256i, right: __m256i) -> __m256i {
+            if let Some(product) = super::subfield::multiply_elements(left, right) {
+                return product;
+            }
             // Horner's rule over the bits of `right`, from the top.
             let zero = _mm256_setzero_si256();
             let (mut product, mut bits) = (zero, right);

@@ -23,6 +23,7 @@ impl Simd for Avx512 {
     type Vector = __m512i;
     type ByteFactor = __m512i;
     const BYTES: usize = 64;
+    const HAS_BYTE_PRODUCTS: bool = true;
 
     implement_operations! {
         fn load(self, source: &[u8]) -> __m512i {

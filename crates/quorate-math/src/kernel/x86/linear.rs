@@ -81,6 +81,7 @@ pub(super) unsafe fn combine<S: Simd, A: Arithmetic<S>>(
                     (4, true) => rows.compute_tile::<4, 4>(start, end),
                     (5, true) => rows.compute_tile::<5, 4>(start, end),
                     (_, true) => rows.compute_tile::<6, 4>(start, end),
+                    (1, false) if A::ELEMENT_BYTES == 1 => rows.compute_tile::<1, 4>(start, end),
                     (1, false) => rows.compute_tile::<1, 2>(start, end),
                     (2, false) => rows.compute_tile::<2, 2>(start, end),
                     (3, false) => rows.compute_tile::<3, 2>(start, end),

@@ -13,6 +13,7 @@ mod keystream;
 mod layout;
 mod linear;
 mod simd;
+mod subfield;
 
 pub(crate) use keystream::KeySchedule;
 
@@ -22,7 +23,8 @@ pub(crate) use keystream::KeySchedule;
 macro_rules! define_kernels {
     ($module:ident, $simd:ty, $features:literal) => {
         pub(super) mod $module {
-            use super::arithmetic::{BinaryArithmetic, PrimeArithmetic};
+            use super::arithmetic::{BinaryArithmetic, PrimeArithmetic, XorArithmetic};
+            use super::simd::Simd;
             use super::*;
             use crate::Field;
             use crate::kernel::Combination;
@@ -38,6 +40,15 @@ macro_rules! define_kernels {
                 // SAFETY: the caller has checked the operand sizes.
                 unsafe {
                     match field {
+                        Field::Binary if outputs.len() == 1 && combination.is_binary_sum() => {
+                            linear::combine(simd, XorArithmetic(simd), outputs, combination)
+                        }
+                        Field::Binary
+                            if !<$simd>::HAS_BYTE_PRODUCTS
+                                && subfield::is_combination_large(outputs, combination) =>
+                        {
+                            subfield::add_combination(outputs, combination)
+                        }
                         Field::Binary => {
                             linear::combine(simd, BinaryArithmetic(simd), outputs, combination)
                         }
@@ -73,6 +84,14 @@ macro_rules! define_kernels {
                 planes: [&[u8]; COUNT],
                 is_accumulating: bool,
             ) {
+                let start = match COUNT == 4 && !is_accumulating && !<$simd>::HAS_BYTE_PRODUCTS {
+                    true => subfield::write_plane_sums(output, &weights, &planes),
+                    false => 0,
+                };
+                let (output, planes) = (
+                    &mut output[start..],
+                    planes.map(|plane| &plane[start / 8..]),
+                );
                 layout::expand_bit_planes(<$simd>::new(), output, weights, planes, is_accumulating);
             }
 

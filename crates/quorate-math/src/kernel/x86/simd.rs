@@ -7,6 +7,8 @@ pub(super) trait Simd: Copy {
     type ByteFactor: Copy;
     /// The size of a vector.
     const BYTES: usize;
+    /// Whether one instruction multiplies in GF(2^8).
+    const HAS_BYTE_PRODUCTS: bool;
 
     /// Loads the first `BYTES` of `source`, which must have that many.
     fn load(self, source: &[u8]) -> Self::Vector;
