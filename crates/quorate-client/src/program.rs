@@ -28,6 +28,11 @@ impl Job {
         }
     }
 
+    /// Like [`Self::get_custom_program`], with an error for a report.
+    pub fn require_custom_program(&self) -> Result<&CustomProgram, ClientError> {
+        (self.get_custom_program()).ok_or_else(|| ClientError::NotCustomProgram(self.get_id()))
+    }
+
     /// Returns the job with the bank's approval of the program with this `digest`, in addition to
     /// those of [`crate::Policy::programs`]. The digest must come from a copy that the bank has
     /// reviewed, not from the job.
@@ -58,8 +63,7 @@ impl<E: Environment> Client<E> {
 impl JobResult {
     /// Decodes the outputs that a user's program gives to this recipient.
     pub fn to_outputs(&self) -> Result<Vec<OutputArray>, ClientError> {
-        let program = self.job.get_custom_program();
-        let program = program.ok_or_else(|| ClientError::NotCustomProgram(self.job.get_id()))?;
+        let program = self.job.require_custom_program()?;
         Ok(program.decode_output(self.view, &self.output)?)
     }
 

@@ -112,6 +112,9 @@ impl From<ClientError> for ApiError {
             ClientError::File(error) => return error.into(),
             ClientError::Refused(ref refusal) => ErrorCode::from_refusal(refusal),
             ClientError::Policy(..) => ErrorCode::OutsidePolicy,
+            ClientError::InvalidCounterparties(_) | ClientError::NotCustomProgram(_) => {
+                ErrorCode::Conflict
+            }
             ClientError::JobFailed(..) => ErrorCode::JobFailed,
             ClientError::Unfinished(_) => ErrorCode::Unfinished,
             ClientError::Timeout { .. } => ErrorCode::Timeout,

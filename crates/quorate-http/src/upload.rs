@@ -1,6 +1,7 @@
 //! Reads request bodies within a memory budget, and parses them.
 
 use std::borrow::Cow;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::header;
 use http_body_util::BodyExt;
-use quorate_files::{Counterparty, CounterpartyList, Exposures, MAX_FILE_BYTES};
+use quorate_circuit::custom::CustomProgram;
+use quorate_files::{Counterparty, CounterpartyList, Exposures, InputFile, MAX_FILE_BYTES};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -163,11 +165,21 @@ impl Upload {
         Ok(Exposures::from_typed_rows(FILE_NAME, rows)?)
     }
 
-    fn parse_json<'a, T: Deserialize<'a>>(&'a self) -> Result<Vec<T>, ApiError> {
-        serde_json::from_slice(&self.bytes).map_err(|error| {
-            ApiError::new(ErrorCode::InvalidInput, format!("{FILE_NAME}: {error}"))
-        })
+    pub(crate) fn parse_input_file(&self) -> Result<InputFile, ApiError> {
+        Ok(InputFile::parse_bytes(FILE_NAME, &self.bytes)?)
     }
+
+    pub(crate) fn parse_program(&self) -> Result<CustomProgram, ApiError> {
+        CustomProgram::from_json(&self.bytes).map_err(build_body_error)
+    }
+
+    fn parse_json<'a, T: Deserialize<'a>>(&'a self) -> Result<Vec<T>, ApiError> {
+        serde_json::from_slice(&self.bytes).map_err(build_body_error)
+    }
+}
+
+fn build_body_error(cause: impl Display) -> ApiError {
+    ApiError::new(ErrorCode::InvalidInput, format!("{FILE_NAME}: {cause}"))
 }
 
 #[cfg(test)]

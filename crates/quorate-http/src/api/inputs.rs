@@ -18,10 +18,10 @@ use crate::upload::{ExposureRow, TableFile};
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-struct SubmitQuery {
+pub(super) struct SubmitQuery {
     /// Replaces an earlier input with other amounts, if the job has not closed.
     #[serde(default)]
-    replace: bool,
+    pub replace: bool,
 }
 
 /// An input that is saved and in the job's plan.

@@ -4,14 +4,14 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use quorate_client::{JobDescription, JobOptions, JobStatus};
+use quorate_client::{JobDescription, JobOptions, JobParameters, JobStatus};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiState, CSV_CONTENT_TYPE, ErrorResponses};
 use crate::error::{ApiError, ErrorCode};
 use crate::extract::{JobPath, Parameters, TimeoutQuery};
-use crate::upload::{CounterpartyRow, TableFile};
+use crate::upload::{CounterpartyRow, TableFile, Upload};
 
 pub(super) fn build_router() -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
@@ -44,19 +44,31 @@ async fn list_jobs(
 async fn create_report(
     State(state): State<ApiState>,
     JobPath(id): JobPath,
+    parameters: Parameters<JobOptions>,
+    request: Request,
+) -> Result<Json<JobDescription>, ApiError> {
+    create_job(&state, parameters, request, move |options, upload| {
+        Ok(options.build_report(id, upload.parse_counterparties()?)?)
+    })
+    .await
+}
+
+/// Creates the job that `build_parameters` derives from the query and the body.
+pub(super) async fn create_job(
+    state: &ApiState,
     Parameters {
         query,
         deadline,
         timeout,
     }: Parameters<JobOptions>,
     request: Request,
+    build_parameters: impl FnOnce(JobOptions, &Upload) -> Result<JobParameters, ApiError>
+    + Send
+    + 'static,
 ) -> Result<Json<JobDescription>, ApiError> {
     let upload = state.uploads.read_upload(request, timeout).await?;
-    let build_parameters = move || {
-        let parameters = query.build_report(id, upload.parse_counterparties()?)?;
-        Ok((parameters, upload.into_permit()))
-    };
-    let (parameters, _permit) = state.run_blocking(build_parameters).await?;
+    let parse_upload = move || Ok((build_parameters(query, &upload)?, upload.into_permit()));
+    let (parameters, _permit) = state.run_blocking(parse_upload).await?;
     let job = state.client.create_job(&parameters, deadline).await?;
     Ok(Json(job.build_description(state.client.get_roster())))
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod inputs;
 mod jobs;
+mod programs;
 mod results;
 
 use std::sync::Arc;
@@ -92,6 +93,7 @@ pub(crate) fn build_router(state: ApiState, token: Token) -> Router {
         .merge(jobs::build_router())
         .merge(inputs::build_router())
         .merge(results::build_router())
+        .merge(programs::build_router())
         .route_layer(require_token)
         .merge(monitoring::build_router())
         .split_for_parts();

@@ -18,7 +18,7 @@ use crate::extract::{JobPath, Parameters, TimeoutQuery};
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
-enum ResultFormat {
+pub(super) enum ResultFormat {
     #[default]
     Json,
     Csv,
@@ -27,15 +27,15 @@ enum ResultFormat {
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-struct ResultQuery {
+pub(super) struct ResultQuery {
     /// Waits for an unfinished job, up to the timeout.
     wait: bool,
     /// Takes the newest occurrence of the series that has a result.
     last_finished: bool,
     /// The CSV is that of `quorate job result`.
     #[param(inline)]
-    format: ResultFormat,
-    /// Adds the column `name` to the CSV.
+    pub format: ResultFormat,
+    /// Adds the column `name` to the CSV of a report.
     names: bool,
 }
 
@@ -127,7 +127,7 @@ async fn get_report(
     state.run_blocking(render_report).await
 }
 
-async fn fetch_result(
+pub(super) async fn fetch_result(
     state: &ApiState,
     mut id: JobId,
     query: &ResultQuery,

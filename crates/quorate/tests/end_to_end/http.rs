@@ -7,8 +7,9 @@ use quorate_files::MAX_FILE_BYTES;
 use serde_json::json;
 
 use crate::command::wait_until;
-use crate::harness::{RISK_DESK, TestCluster};
+use crate::harness::{RISK_DESK, TestCluster, to_party};
 use crate::http_server::TestServer;
+use crate::programs::build_limit_program;
 
 const COUNTERPARTIES: &str = "counterparty_id,name\nA,<b>Acme</b>\nB,=1+1\n=C,Plain\n";
 
@@ -125,6 +126,69 @@ fn a_report_runs_through_the_api_and_no_amount_is_logged() {
             assert!(!log.contains(secret), "{secret} is in the log");
         }
     }
+}
+
+#[test]
+fn a_program_runs_through_the_api_once_the_policy_lists_it() {
+    let cluster = TestCluster::start("--parties 3");
+    let [desk, bank] = [RISK_DESK, "bank-02"].map(|member| TestServer::start(&cluster, member));
+    let (create, program) = ("PUT /v1/jobs/limits/program", build_limit_program(3));
+    desk.call_api(create, "{}")
+        .expect_error(422, "invalid_input", "format");
+    let specification = desk.call_api(create, &program).parse_json();
+    let digest = specification["job"]["program_digest"].as_str().unwrap();
+    assert_eq!(
+        bank.call_api("GET /v1/jobs/limits/program", "").body,
+        program
+    );
+
+    let submit = "PUT /v1/jobs/limits/arrays";
+    let input = "input,value\nexposure,1.50\nexposure,-2\nexposure,10\n";
+    bank.call_api(submit, input)
+        .expect_error(403, "outside_policy", digest);
+    let config_path = cluster.get_client_config_path(to_party(2));
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(
+        config_path,
+        config.replace("programs = []", &format!("programs = [{digest:?}]")),
+    )
+    .unwrap();
+    bank.stop_server();
+    let bank = TestServer::start(&cluster, "bank-02");
+    bank.call_api(submit, &input.replace("10", "1001"))
+        .expect_error(422, "invalid_input", "line 4");
+    bank.call_api(submit, input).expect_success();
+    cluster.write_file(
+        "bank-01.csv",
+        &format!("{input}limit,0\nlimit,0\nlimit,0\n"),
+    );
+    cluster.write_file("bank-03.csv", input);
+    for name in ["bank-01", "bank-03"] {
+        cluster
+            .run_as(
+                name,
+                &format!("input submit limits {name}.csv --approve {digest}"),
+            )
+            .expect_success();
+    }
+
+    let result = desk
+        .call_api("GET /v1/jobs/limits/outputs?wait=true", "")
+        .parse_json();
+    assert_eq!(
+        result["outputs"],
+        json!([{"name": "largest", "shape": [2], "values": ["30.00", "4.50"]}])
+    );
+    assert_eq!(result["certificate"]["job"]["program_digest"], digest);
+    assert_eq!(
+        desk.call_api("GET /v1/jobs/limits/outputs?format=csv", "")
+            .body,
+        cluster
+            .run_as(RISK_DESK, "job result limits --format csv")
+            .stdout
+    );
+    desk.call_api("GET /v1/jobs/limits/result", "")
+        .expect_error(409, "conflict", "no counterparty list");
 }
 
 #[test]
@@ -290,7 +354,7 @@ fn every_api_route_needs_the_token_and_the_own_origin() {
         .parse_json();
     let paths = document["paths"].as_object().unwrap().iter();
     let api_paths: Vec<_> = paths.filter(|(path, _)| path.starts_with("/v1/")).collect();
-    assert!(api_paths.len() >= 9);
+    assert!(api_paths.len() >= 13);
     for (path, operations) in api_paths {
         for method in operations.as_object().unwrap().keys() {
             let request_line = format!(

@@ -10,7 +10,7 @@ use crate::harness::{RISK_DESK, TestCluster, to_party};
 
 /// Banks supply exposures, and bank-01 secret limits. The risk desk gets the two largest totals,
 /// and bank-01 learns which limits are breached.
-fn build_limit_program(bank_count: usize) -> String {
+pub fn build_limit_program(bank_count: usize) -> String {
     let mut builder = ProgramBuilder::new((1..=bank_count).map(|bank| to_party(bank).to_string()));
     let create_input =
         |name| Input::new(name, [3], -100_000..=100_000).with_notation(Notation::Decimal(2));

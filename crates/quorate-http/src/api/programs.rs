@@ -1,0 +1,143 @@
+//! Jobs that run users' programs.
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use quorate_client::{AuditDocument, JobDescription, JobOptions};
+use quorate_files::{OutputFormat, ProgramResult};
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::inputs::SubmitQuery;
+use super::jobs::create_job;
+use super::results::{ResultFormat, ResultQuery, fetch_result};
+use super::{ApiState, CSV_CONTENT_TYPE, ErrorResponses};
+use crate::error::ApiError;
+use crate::extract::{JobPath, Parameters, TimeoutQuery};
+use crate::upload::TableFile;
+
+/// Arrays that are saved and in the job's plan.
+#[derive(Serialize, ToSchema)]
+struct SavedArrays {
+    /// The job, with the occurrence.
+    job_id: String,
+    /// The signed receipt, which `quorate audit verify` checks offline.
+    #[schema(value_type = Object)]
+    receipt: AuditDocument,
+}
+
+#[derive(Serialize)]
+struct CertifiedOutputs {
+    #[serde(flatten)]
+    result: ProgramResult,
+    certificate: AuditDocument,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(create_program_job, get_program))
+        .routes(routes!(submit_arrays))
+        .routes(routes!(get_outputs))
+}
+
+/// Create a job that runs a program, or a series of them
+///
+/// The body is the program file. The options of a report and `recipients` are refused.
+#[utoipa::path(put, path = "/v1/jobs/{id}/program", tag = "programs",
+    params(JobPath, JobOptions, TimeoutQuery), request_body = Object,
+    responses((status = 200, description = "The job exists.", body = JobDescription), ErrorResponses))]
+async fn create_program_job(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    parameters: Parameters<JobOptions>,
+    request: Request,
+) -> Result<Json<JobDescription>, ApiError> {
+    create_job(&state, parameters, request, move |options, upload| {
+        Ok(options.build_program(id, upload.parse_program()?)?)
+    })
+    .await
+}
+
+/// Download the program of a job, for review
+#[utoipa::path(get, path = "/v1/jobs/{id}/program", tag = "programs", params(JobPath, TimeoutQuery),
+    responses((status = 200, description = "The program file.", body = Object), ErrorResponses))]
+async fn get_program(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<impl IntoResponse, ApiError> {
+    let job = state.client.get_job(&id, deadline).await?;
+    let encode_program = move || Ok(job.require_custom_program()?.to_json());
+    let text = state.run_blocking(encode_program).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], text))
+}
+
+/// Submit the bank's input to a program
+///
+/// The bank's policy must list the program's digest. The body is the file of `quorate input submit`.
+#[utoipa::path(put, path = "/v1/jobs/{id}/arrays", tag = "programs",
+    params(JobPath, SubmitQuery, TimeoutQuery),
+    request_body(content = TableFile, content_type = "application/octet-stream"),
+    responses((status = 200, description = "The input is saved.", body = SavedArrays), ErrorResponses))]
+async fn submit_arrays(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query,
+        deadline,
+        timeout,
+    }: Parameters<SubmitQuery>,
+    request: Request,
+) -> Result<Json<SavedArrays>, ApiError> {
+    let client = &state.client;
+    let read_job = async { Ok(client.get_job(&id, deadline).await?) };
+    let (upload, job) = tokio::try_join!(state.uploads.read_upload(request, timeout), read_job)?;
+    let owned_client = client.clone();
+    let parse_values = move || {
+        let program = job.require_custom_program()?;
+        let values = owned_client.read_program_values(program, &upload.parse_input_file()?)?;
+        Ok((values, job, upload.into_permit()))
+    };
+    let (values, job, _permit) = state.run_blocking(parse_values).await?;
+    let receipt = client
+        .submit_input(&job, values, query.replace, deadline)
+        .await?;
+    Ok(Json(SavedArrays {
+        job_id: job.get_id().to_string(),
+        receipt: AuditDocument::from_receipt(client.get_roster(), &receipt),
+    }))
+}
+
+/// Fetch the outputs of a program, as one of its recipients
+#[utoipa::path(get, path = "/v1/jobs/{id}/outputs", tag = "programs",
+    params(JobPath, ResultQuery, TimeoutQuery), responses(
+    (status = 200, description = "As `quorate job result` prints it. The JSON also has the `certificate`.",
+        content((Object = "application/json"), (String = "text/csv"))),
+    ErrorResponses))]
+async fn get_outputs(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query, deadline, ..
+    }: Parameters<ResultQuery>,
+) -> Result<Response, ApiError> {
+    let (result, certificate) = fetch_result(&state, id, &query, deadline).await?;
+    let render_outputs = move || {
+        let result = result.to_program_result()?;
+        Ok(match query.format {
+            ResultFormat::Json => Json(CertifiedOutputs {
+                result,
+                certificate,
+            })
+            .into_response(),
+            ResultFormat::Csv => {
+                let headers = [(header::CONTENT_TYPE, CSV_CONTENT_TYPE)];
+                (headers, result.render(OutputFormat::Csv)).into_response()
+            }
+        })
+    };
+    state.run_blocking(render_outputs).await
+}

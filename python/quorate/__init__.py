@@ -1,0 +1,60 @@
+"""Build programs for a Quorate cluster, submit inputs and fetch results."""
+
+import atexit
+
+from quorate import _native
+from quorate.array import Array
+from quorate.builder import ProgramBuilder
+from quorate.client import Client
+from quorate.errors import (
+    ClusterTimeoutError,
+    InvalidInputError,
+    JobFailedError,
+    ProgramError,
+    QuorateError,
+    RefusedError,
+    UnfinishedError,
+)
+from quorate.functions import (
+    broadcast_to,
+    concatenate,
+    find_top_k,
+    mark_top_k,
+    maximum,
+    minimum,
+    stack,
+    where,
+)
+from quorate.program import Program
+from quorate.records import ClusterStatus, JobStatus, ProgramResult, Report, ReportRow
+
+atexit.register(_native.stop_runtime)
+
+__version__ = _native.VERSION
+
+__all__ = [
+    "Array",
+    "Client",
+    "ClusterStatus",
+    "ClusterTimeoutError",
+    "InvalidInputError",
+    "JobFailedError",
+    "JobStatus",
+    "Program",
+    "ProgramBuilder",
+    "ProgramError",
+    "ProgramResult",
+    "QuorateError",
+    "RefusedError",
+    "Report",
+    "ReportRow",
+    "UnfinishedError",
+    "broadcast_to",
+    "concatenate",
+    "find_top_k",
+    "mark_top_k",
+    "maximum",
+    "minimum",
+    "stack",
+    "where",
+]

@@ -1,0 +1,90 @@
+"""Exact conversion between numbers and the integers of a program: 12.50 with 2 places is 1250."""
+
+from decimal import Decimal
+from fractions import Fraction
+from typing import Any, TypeAlias
+
+import numpy as np
+import numpy.typing as npt
+
+from quorate.errors import InvalidInputError
+
+Number: TypeAlias = int | float | Decimal
+# Anything that `numpy.asarray` turns into integers, floats or `Decimal` objects.
+Numbers: TypeAlias = npt.ArrayLike | Decimal | list[Any]
+
+MAX_DECIMAL_PLACES = 18
+_INTEGER_LIMIT = 2**63
+# A float identifies a decimal of at most 15 digits.
+_FLOAT_LIMIT = 1e15
+
+
+def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray[np.int64]:
+    """Returns `values * 10**decimal_places`. It never rounds, and its errors quote no value."""
+    array = np.asarray(values)
+    factor = 10**decimal_places
+    if array.dtype.kind in "biu":
+        limit = _INTEGER_LIMIT // factor
+        _require_all(name, (array < limit) & (array > -limit), "is out of range")
+        return np.asarray(array.astype(np.int64) * factor)
+    if array.dtype.kind == "f":
+        array = array.astype(np.float64)
+        _require_all(name, np.isfinite(array), "is missing or not finite")
+        _require_all(name, abs(array) < _FLOAT_LIMIT / factor, "is too large for an exact float")
+        scaled = np.rint(array * factor)
+        _require_all(name, scaled / factor == array, _describe_excess(decimal_places))
+        return np.asarray(scaled, dtype=np.int64)
+    elements = [_scale_element(name, *item, decimal_places) for item in enumerate(array.flat)]
+    return np.array(elements, dtype=np.int64).reshape(array.shape)
+
+
+def scale_constant(values: Numbers) -> tuple[npt.NDArray[np.int64], int]:
+    """Returns the integers of `values` with the fewest decimal places that are exact."""
+    array = np.asarray(values)
+    for decimal_places in range(MAX_DECIMAL_PLACES + 1):
+        try:
+            return scale_values("the constant", array, decimal_places), decimal_places
+        except InvalidInputError as error:
+            is_inexact = _describe_excess(decimal_places) in str(error)
+            if not is_inexact and decimal_places == 0:
+                raise
+            if not is_inexact:
+                break
+    raise InvalidInputError("the constant has too many digits; round it to fewer decimal places")
+
+
+def unscale_value(value: int, decimal_places: int) -> int | Decimal:
+    """Returns `value / 10**decimal_places`, whatever the precision of the decimal context."""
+    return Decimal(f"{value}e-{decimal_places}") if decimal_places else value
+
+
+def unscale_values(values: npt.NDArray[np.int64], decimal_places: int) -> npt.NDArray[Any]:
+    """Returns integers unchanged, and fixed-point values as `Decimal` objects."""
+    if decimal_places == 0:
+        return values
+    elements = [unscale_value(value, decimal_places) for value in values.ravel().tolist()]
+    return np.array(elements, dtype=object).reshape(values.shape)
+
+
+def _scale_element(name: str, index: int, element: object, decimal_places: int) -> int:
+    if isinstance(element, float | np.floating | np.integer):
+        return int(scale_values(name, element, decimal_places))
+    cause = "is not a finite number"
+    if isinstance(element, int) or (isinstance(element, Decimal) and element.is_finite()):
+        scaled = Fraction(element) * 10**decimal_places
+        if abs(scaled) >= _INTEGER_LIMIT:
+            cause = "is out of range"
+        elif scaled.denominator != 1:
+            cause = _describe_excess(decimal_places)
+        else:
+            return int(scaled)
+    raise InvalidInputError(f"element {index} of {name} {cause}")
+
+
+def _describe_excess(decimal_places: int) -> str:
+    return f"has more than {decimal_places} decimal places"
+
+
+def _require_all(name: str, is_valid: npt.NDArray[np.bool_], cause: str) -> None:
+    if not is_valid.all():
+        raise InvalidInputError(f"element {np.argmin(is_valid)} of {name} {cause}")

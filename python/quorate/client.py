@@ -1,0 +1,220 @@
+"""The client of one organization."""
+
+import json
+import os
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from typing import Any, Self, Unpack, cast
+
+from quorate import _native
+from quorate._tables import (
+    Counterparties,
+    Exposures,
+    File,
+    convert_counterparties,
+    convert_exposures,
+)
+from quorate.errors import InvalidInputError, QuorateError
+from quorate.program import BankArrays, Program, decode_outputs
+from quorate.records import (
+    AuditDocument,
+    ClusterStatus,
+    Duration,
+    JobOptions,
+    JobStatus,
+    ProgramResult,
+    Report,
+    ReportOptions,
+    ReportRow,
+)
+
+_DURATION_OPTIONS = ("deadline", "every", "max_input_age")
+
+
+class Client:
+    """Acts for one organization, over one connection per party.
+
+    Calls block without holding the GIL, and several threads can share a client. Every call is
+    idempotent. After `ClusterTimeoutError` or Ctrl-C its outcome is unknown, so repeat it.
+    """
+
+    def __init__(self, config_path: str | os.PathLike[str], *, timeout: Duration = 60) -> None:
+        """Starts to connect as `client.toml` describes. `timeout` is the default of all calls."""
+        self._timeout = timeout
+        self._client: _native.Client | None = _native.Client(config_path)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Gives queued uploads a moment to reach the slower parties, and disconnects."""
+        client, self._client = self._client, None
+        if client is not None:
+            client.drain_uploads()
+
+    @property
+    def banks(self) -> list[str]:
+        """The names of all banks, in the order of the roster."""
+        return self._get_client().get_banks()
+
+    def create_report(
+        self,
+        job_id: str,
+        counterparties: Counterparties,
+        *,
+        timeout: Duration | None = None,
+        **options: Unpack[ReportOptions],
+    ) -> None:
+        """Creates a concentration report, or a series of them.
+
+        `counterparties` is the path or the content of a file, a data frame with the columns of
+        that file, a mapping from IDs to names, or a list of IDs.
+        """
+        table = convert_counterparties(counterparties)
+        encoded = _encode_options(options)
+        self._get_client().create_report(job_id, table, encoded, self._format_timeout(timeout))
+
+    def create_program_job(
+        self,
+        job_id: str,
+        program: Program,
+        *,
+        timeout: Duration | None = None,
+        **options: Unpack[JobOptions],
+    ) -> None:
+        """Creates a job that runs `program`, or a series of them."""
+        self._get_client().create_program_job(
+            job_id, program._program, _encode_options(options), self._format_timeout(timeout)
+        )
+
+    def submit_exposures(
+        self,
+        job_id: str,
+        exposures: Exposures,
+        *,
+        replace: bool = False,
+        timeout: Duration | None = None,
+    ) -> AuditDocument:
+        """Saves this bank's input to a report, and returns the signed receipt.
+
+        `exposures` is the path or the content of a file, a data frame with the columns of that
+        file, a mapping or pairs from IDs to amounts, or a NumPy vector in the order of the job's
+        counterparty list. An amount with more than 2 decimal places is refused, never rounded.
+        """
+        receipt = self._get_client().submit_exposures(
+            job_id, convert_exposures(exposures), replace, self._format_timeout(timeout)
+        )
+        return cast("AuditDocument", json.loads(receipt))
+
+    def submit_arrays(
+        self,
+        job_id: str,
+        arrays: BankArrays | File,
+        *,
+        approved_program: Program | None = None,
+        replace: bool = False,
+        timeout: Duration | None = None,
+    ) -> AuditDocument:
+        """Saves this bank's input to a program, and returns the signed receipt.
+
+        `arrays` maps the name of each input to its values; in a data frame, each is a column.
+        It can also be the path or the content of a file.
+
+        The job must run `approved_program`, a copy that the bank has built or reviewed. Without
+        it, the bank's policy must list the digest of the job's program.
+        """
+        client = self._get_client()
+        program = approved_program or self.get_program(job_id, timeout=timeout)
+        table: File | dict[str, bytes]
+        if isinstance(arrays, str | os.PathLike | bytes):
+            table = arrays
+        else:
+            table = program._encode_input(client.get_name(), arrays)
+        receipt = client.submit_arrays(
+            job_id,
+            (program._program, approved_program is not None),
+            table,
+            replace,
+            self._format_timeout(timeout),
+        )
+        return cast("AuditDocument", json.loads(receipt))
+
+    def get_report(
+        self, job_id: str, *, wait: bool = True, timeout: Duration | None = None
+    ) -> Report:
+        """Returns the result of a report, or raises `UnfinishedError`."""
+        rows, fields = self._get_client().get_report(job_id, wait, self._format_timeout(timeout))
+        report_rows = [
+            ReportRow(rank, counterparty_id, name, None if total is None else Decimal(total))
+            for rank, counterparty_id, name, total in rows
+        ]
+        return Report(rows=report_rows, **json.loads(fields))
+
+    def get_outputs(
+        self, job_id: str, *, wait: bool = True, timeout: Duration | None = None
+    ) -> ProgramResult:
+        """Returns the outputs that a program gives this member, or raises `UnfinishedError`."""
+        outputs, fields = self._get_client().get_outputs(
+            job_id, wait, self._format_timeout(timeout)
+        )
+        return ProgramResult(outputs=decode_outputs(outputs), **json.loads(fields))
+
+    def get_program(self, job_id: str, *, timeout: Duration | None = None) -> Program:
+        """Downloads the program of a job, for review."""
+        return Program(self._get_client().get_program(job_id, self._format_timeout(timeout)))
+
+    def get_status(self, job_id: str, *, timeout: Duration | None = None) -> JobStatus:
+        """Returns the state and the progress of a job."""
+        status = self._get_client().get_status(job_id, self._format_timeout(timeout))
+        return cast("JobStatus", json.loads(status))
+
+    def list_jobs(self, *, timeout: Duration | None = None) -> list[JobStatus]:
+        """Returns the most recently opened jobs, newest first."""
+        statuses = self._get_client().list_jobs(self._format_timeout(timeout))
+        return cast("list[JobStatus]", json.loads(statuses))
+
+    def cancel_job(self, job_id: str, *, timeout: Duration | None = None) -> None:
+        """Cancels a job or an occurrence before it is due, or ends a series."""
+        self._get_client().cancel_job(job_id, self._format_timeout(timeout))
+
+    def get_cluster_status(self, *, timeout: Duration | None = None) -> ClusterStatus:
+        """Returns who is responsive, the slack, and which parties can stop."""
+        status = self._get_client().get_cluster_status(self._format_timeout(timeout))
+        return cast("ClusterStatus", json.loads(status))
+
+    def _get_client(self) -> _native.Client:
+        if self._client is None:
+            raise QuorateError("the client is closed")
+        return self._client
+
+    def _format_timeout(self, timeout: Duration | None) -> str:
+        return _format_duration(self._timeout if timeout is None else timeout)
+
+
+def _format_duration(duration: Duration) -> str:
+    if isinstance(duration, str):
+        return duration
+    seconds = duration.total_seconds() if isinstance(duration, timedelta) else duration
+    return f"{seconds * 1e6:.0f}us"
+
+
+def _encode_options(options: JobOptions) -> str:
+    """Spells each option as the command line does."""
+    encoded: dict[str, Any] = dict(options)
+    for name, value in encoded.items():
+        if value is None or isinstance(value, str):
+            continue
+        if name in _DURATION_OPTIONS:
+            encoded[name] = _format_duration(value)
+        elif name == "recipients":
+            encoded[name] = ",".join(value) or None
+        elif name == "round_to":
+            encoded[name] = format(Decimal(str(value)), "f")
+        elif isinstance(value, datetime):
+            if value.utcoffset() is None:
+                raise InvalidInputError(f"{name} needs a time zone")
+            encoded[name] = value.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    return json.dumps({name: value for name, value in encoded.items() if value is not None})

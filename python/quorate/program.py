@@ -1,0 +1,76 @@
+"""A validated program."""
+
+import json
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, Self, TypeAlias, cast
+
+import numpy as np
+
+from quorate import _native
+from quorate._fixed_point import Numbers, scale_values, unscale_values
+from quorate._tables import DataFrame, read_column
+from quorate.errors import InvalidInputError
+from quorate.records import Outputs
+
+BankArrays: TypeAlias = Mapping[str, Numbers] | DataFrame
+
+
+class Program:
+    """A program that cannot overflow and is within all limits."""
+
+    def __init__(self, program: _native.Program) -> None:
+        self._program = program
+
+    def __repr__(self) -> str:
+        return f"Program(digest={self.digest!r})"
+
+    @classmethod
+    def load_file(cls, path: str | os.PathLike[str]) -> Self:
+        """Reads and validates a program file."""
+        return cls(_native.Program.read_file(path))
+
+    def save_file(self, path: str | os.PathLike[str]) -> None:
+        """Writes the file that `quorate job create --program` and `quorate program` read."""
+        Path(path).write_text(self._program.encode_file(), "utf-8")
+
+    @property
+    def digest(self) -> str:
+        """The digest by which a bank approves the program, in hexadecimal."""
+        return self._program.compute_digest()
+
+    def inspect_program(self) -> dict[str, Any]:
+        """Returns the inputs, outputs and costs, as `quorate program inspect --json` does."""
+        return cast("dict[str, Any]", json.loads(self._program.inspect_program()))
+
+    def evaluate_outputs(self, inputs: Mapping[str, BankArrays]) -> Outputs:
+        """Computes all outputs in cleartext, from the arrays of each bank that is not absent."""
+        encoded = {bank: self._encode_input(bank, arrays) for bank, arrays in inputs.items()}
+        return decode_outputs(self._program.evaluate_outputs(encoded))
+
+    def _encode_input(self, bank: str, arrays: BankArrays) -> dict[str, bytes]:
+        """Checks names and shapes. The native module checks the ranges."""
+        inputs = self._program.list_inputs(bank)
+        names = [name for name, _, _ in inputs]
+        if not isinstance(arrays, Mapping):
+            arrays = {name: read_column(arrays, name) for name in names}
+        if arrays.keys() != set(names):
+            raise InvalidInputError(f"{bank} has the inputs {list(arrays)}, expected {names}")
+        encoded = {}
+        for name, shape, decimal_places in inputs:
+            values = scale_values(name, arrays[name], decimal_places)
+            if values.shape != tuple(shape):
+                raise InvalidInputError(
+                    f"{name} has the shape {values.shape}, expected {tuple(shape)}"
+                )
+            encoded[name] = values.tobytes()
+        return encoded
+
+
+def decode_outputs(outputs: list[tuple[str, list[int], int, bytes]]) -> Outputs:
+    """Converts the name, the shape, the decimal places and the integers of each output."""
+    return {
+        name: unscale_values(np.frombuffer(values, np.int64).reshape(shape).copy(), decimal_places)
+        for name, shape, decimal_places, values in outputs
+    }

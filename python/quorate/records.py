@@ -1,0 +1,100 @@
+"""What the client takes and returns. Dictionaries match the JSON of the command line."""
+
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta
+from decimal import Decimal
+from typing import Any, Literal, NamedTuple, TypeAlias, TypedDict
+
+import numpy.typing as npt
+
+# A number of seconds, a `timedelta`, or text such as "1h30m".
+Duration: TypeAlias = float | timedelta | str
+# A signed receipt or certificate. Saved as JSON, it is the input of `quorate audit verify`.
+AuditDocument: TypeAlias = dict[str, Any]
+# Arrays by name: of `numpy.int64`, or of `Decimal` objects for an output with decimal places.
+Outputs: TypeAlias = dict[str, npt.NDArray[Any]]
+
+
+class JobOptions(TypedDict, total=False):
+    """The options of `quorate job create` that apply to every program."""
+
+    deadline: Duration
+    every: Duration
+    max_input_age: Duration
+    min_banks: int
+    recipients: list[str]
+    currency: str
+    as_of: datetime | str
+
+
+class ReportOptions(JobOptions, total=False):
+    """The options of a concentration report."""
+
+    top: int
+    all_totals: bool
+    round_to: int | Decimal | str
+    floor: bool
+
+
+class JobStatus(TypedDict):
+    """The state of a job. Times are in RFC 3339."""
+
+    id: str
+    state: Literal["collecting", "running", "paused", "finished", "failed"]
+    failure: str | None
+    layer: int
+    committed_layer: int
+    committee: list[str]
+    handoff_count: int
+    submitted_banks: list[str]
+    stale_banks: list[str]
+    plan_digest: str | None
+    opened_at: str
+    deadline_at: str
+    due_at: str | None
+    finished_at: str | None
+
+
+class ClusterStatus(TypedDict):
+    """The health of the cluster, with one entry of `parties` per bank."""
+
+    quorum_size: int
+    ready_count: int
+    slack: int
+    parties: list[dict[str, Any]]
+
+
+class ReportRow(NamedTuple):
+    """One counterparty or group. A recipient that is a bank gets no total."""
+
+    rank: int
+    counterparty_id: str
+    name: str
+    total_exposure: Decimal | None
+
+
+@dataclass(frozen=True)
+class Result:
+    """The job and the inputs that a result was computed from."""
+
+    job_id: str
+    currency: str | None
+    as_of: str | None
+    included_banks: list[str]
+    absent_banks: list[str]
+    stale_banks: list[str]
+    certificate: AuditDocument = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Report(Result):
+    """The result of a concentration report. `pandas.DataFrame(report.rows)` makes a table."""
+
+    rows: list[ReportRow] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class ProgramResult(Result):
+    """The result of a program: the outputs that this recipient gets, by name."""
+
+    outputs: Outputs = field(repr=False)

@@ -1,0 +1,310 @@
+//! The operations of [`NetworkClient`] as blocking methods. Records cross the boundary as JSON.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use quorate_client::{
+    AuditDocument, ClientError, Job, JobId, JobOptions, JobParameters, JobResult, NetworkClient,
+    compute_program_digest,
+};
+use quorate_files::format_amount;
+use quorate_protocol::time::Timestamp;
+use serde_json::json;
+
+use crate::error::{
+    QuorateError, RefusedError, convert_client_error, convert_input_error, decode_json, encode_json,
+};
+use crate::program::{EncodedOutput, Program, encode_outputs};
+use crate::runtime::{run_blocking, wait_for_future};
+use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
+
+/// The rank, the ID, the name and the total.
+type ReportRow = (usize, String, String, Option<String>);
+
+/// One organization's connections. Dropping it closes them.
+#[pyclass(frozen, module = "quorate._native")]
+pub(crate) struct Client {
+    client: NetworkClient,
+    process_id: u32,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(python: Python<'_>, config_path: PathBuf) -> PyResult<Self> {
+        let connect = async move { NetworkClient::connect_from_file(&config_path) };
+        Ok(Self {
+            client: wait_for_future(python, connect)?.map_err(convert_client_error)?,
+            process_id: std::process::id(),
+        })
+    }
+
+    fn drain_uploads(&self, python: Python<'_>) -> PyResult<()> {
+        self.run_operation(python, "0s", async |client, _| {
+            client.close().await;
+            Ok(())
+        })
+    }
+
+    fn get_name(&self) -> &str {
+        self.client.get_name()
+    }
+
+    fn get_banks(&self) -> Vec<String> {
+        self.client.get_bank_names()
+    }
+
+    fn get_cluster_status(&self, python: Python<'_>, timeout: &str) -> PyResult<String> {
+        encode_json(
+            &self.run_operation(python, timeout, async |client, deadline| {
+                client.get_cluster_status(deadline).await
+            })?,
+        )
+    }
+
+    fn list_jobs(&self, python: Python<'_>, timeout: &str) -> PyResult<String> {
+        encode_json(
+            &self.run_operation(python, timeout, async |client, deadline| {
+                client.list_jobs(deadline).await
+            })?,
+        )
+    }
+
+    fn get_status(&self, python: Python<'_>, id: &str, timeout: &str) -> PyResult<String> {
+        let id = parse_job_id(id)?;
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                client.get_status(&id, deadline).await
+            })?,
+        )
+    }
+
+    fn get_program(&self, python: Python<'_>, id: &str, timeout: &str) -> PyResult<Program> {
+        let id = parse_job_id(id)?;
+        self.run_operation(python, timeout, async move |client, deadline| {
+            Ok(Program(
+                client
+                    .get_job(&id, deadline)
+                    .await?
+                    .require_custom_program()?
+                    .clone(),
+            ))
+        })
+    }
+
+    fn cancel_job(&self, python: Python<'_>, id: &str, timeout: &str) -> PyResult<()> {
+        let id = parse_job_id(id)?;
+        self.run_operation(python, timeout, async move |client, deadline| {
+            client.cancel_job(&id, deadline).await
+        })
+    }
+
+    fn create_report(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        table: CounterpartyTable,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<()> {
+        self.create_job(python, id, options, timeout, |id, options| {
+            options.build_report(id, table.parse_list()?)
+        })
+    }
+
+    fn create_program_job(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        program: &Program,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<()> {
+        let program = program.0.clone();
+        self.create_job(python, id, options, timeout, |id, options| {
+            options.build_program(id, program)
+        })
+    }
+
+    fn submit_exposures(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        table: ExposureTable,
+        is_replacement: bool,
+        timeout: &str,
+    ) -> PyResult<String> {
+        self.submit_values(python, id, is_replacement, timeout, |job| {
+            Ok((
+                table.compute_values(&job).map_err(convert_client_error)?,
+                job,
+            ))
+        })
+    }
+
+    /// `program` is the one that `table` was encoded for, with whether the caller approves it.
+    fn submit_arrays(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        program: (PyRef<'_, Program>, bool),
+        table: ArrayTable,
+        is_replacement: bool,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let (client, is_approved, program) = (self.client.clone(), program.1, program.0.0.clone());
+        self.submit_values(python, id, is_replacement, timeout, move |job| {
+            let digest = compute_program_digest(&program);
+            let job_digest = job.instance.get_specification().program.digest;
+            if job_digest != digest {
+                let id = job.get_id();
+                let message =
+                    format!("job {id} runs the program {job_digest}, not the approved {digest}");
+                return Err(RefusedError::new_err(message));
+            }
+            let values = table
+                .compute_values(&client, &program)
+                .map_err(convert_client_error)?;
+            Ok((
+                values,
+                if is_approved {
+                    job.with_approval(digest)
+                } else {
+                    job
+                },
+            ))
+        })
+    }
+
+    /// Returns the outputs, and the JSON of the other fields.
+    fn get_outputs(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        should_wait: bool,
+        timeout: &str,
+    ) -> PyResult<(Vec<EncodedOutput>, String)> {
+        self.fetch_result(python, id, should_wait, timeout, |result| {
+            result.to_outputs().map(encode_outputs)
+        })
+    }
+
+    /// Returns the rows, and the JSON of the other fields.
+    fn get_report(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        should_wait: bool,
+        timeout: &str,
+    ) -> PyResult<(Vec<ReportRow>, String)> {
+        self.fetch_result(python, id, should_wait, timeout, |result| {
+            let rows = result.to_report()?.rows.into_iter().map(|row| {
+                let total = row.total_exposure.map(format_amount);
+                (row.rank, row.counterparty_id, row.name, total)
+            });
+            Ok(rows.collect())
+        })
+    }
+}
+
+impl Client {
+    fn run_operation<T: Send + 'static, F>(
+        &self,
+        python: Python<'_>,
+        timeout: &str,
+        operation: impl FnOnce(NetworkClient, Timestamp) -> F,
+    ) -> PyResult<T>
+    where
+        F: Future<Output = Result<T, ClientError>> + Send + 'static,
+    {
+        if self.process_id != std::process::id() {
+            let message = "the client was created before a fork; create one in this process";
+            return Err(QuorateError::new_err(message));
+        }
+        let timeout = humantime::parse_duration(timeout).map_err(|cause| {
+            convert_input_error(format!("invalid timeout {timeout:?}: {cause}"))
+        })?;
+        let future = operation(self.client.clone(), self.client.compute_deadline(timeout));
+        wait_for_future(python, future)?.map_err(convert_client_error)
+    }
+
+    fn create_job(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        options: &str,
+        timeout: &str,
+        build_parameters: impl FnOnce(JobId, JobOptions) -> Result<JobParameters, ClientError>
+        + Send
+        + 'static,
+    ) -> PyResult<()> {
+        let id = parse_job_id(id)?;
+        let options = decode_json(options);
+        let options =
+            options.map_err(|error| convert_input_error(format!("invalid option: {error}")))?;
+        self.run_operation(python, timeout, async move |client, deadline| {
+            let parameters = run_blocking(move || build_parameters(id, options)).await?;
+            client.create_job(&parameters, deadline).await.map(drop)
+        })
+    }
+
+    /// Returns the JSON of the receipt.
+    fn submit_values(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        is_replacement: bool,
+        timeout: &str,
+        compute_values: impl FnOnce(Job) -> PyResult<(Vec<i64>, Job)> + Send + 'static,
+    ) -> PyResult<String> {
+        let id = parse_job_id(id)?;
+        let receipt = self.run_operation(python, timeout, async move |client, deadline| {
+            let job = client.get_job(&id, deadline).await?;
+            match run_blocking(move || compute_values(job)).await {
+                Ok((values, job)) => client
+                    .submit_input(&job, values, is_replacement, deadline)
+                    .await
+                    .map(Ok),
+                Err(error) => Ok(Err(error)),
+            }
+        })??;
+        encode_json(&AuditDocument::from_receipt(
+            self.client.get_roster(),
+            &receipt,
+        ))
+    }
+
+    /// Returns the decoded result, and the JSON of the fields that every result has.
+    fn fetch_result<T: Send + 'static>(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        should_wait: bool,
+        timeout: &str,
+        decode_result: impl FnOnce(&JobResult) -> Result<T, ClientError> + Send + 'static,
+    ) -> PyResult<(T, String)> {
+        let id = parse_job_id(id)?;
+        let (decoded, result) =
+            self.run_operation(python, timeout, async move |client, deadline| {
+                let job = client.get_job(&id, deadline).await?;
+                let result = client.get_result(&job, should_wait, deadline).await?;
+                run_blocking(move || Ok((decode_result(&result)?, result))).await
+            })?;
+        let certificate =
+            AuditDocument::from_certificate(self.client.get_roster(), &result.certificate);
+        let fields = json!({
+            "job_id": certificate.job.id,
+            "currency": certificate.job.currency,
+            "as_of": certificate.job.as_of,
+            "included_banks": result.included_banks,
+            "absent_banks": result.absent_banks,
+            "stale_banks": result.stale_banks,
+            "certificate": certificate,
+        });
+        Ok((decoded, fields.to_string()))
+    }
+}
+
+fn parse_job_id(text: &str) -> PyResult<JobId> {
+    text.parse().map_err(convert_input_error)
+}

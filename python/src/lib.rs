@@ -1,0 +1,23 @@
+//! The module `quorate._native`. The Python files of the package give it types and operators.
+
+#![cfg(feature = "extension")]
+
+mod builder;
+mod client;
+mod error;
+mod program;
+mod runtime;
+mod tables;
+
+/// The Rust half of the package `quorate`.
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        builder::Builder, client::Client, program::Program, runtime::stop_runtime,
+        tables::matches_column,
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

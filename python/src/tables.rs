@@ -1,0 +1,110 @@
+//! Counterparty lists and inputs in the forms that `quorate/_tables.py` produces.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use quorate_circuit::custom::CustomProgram;
+use quorate_client::{ClientError, Job, NetworkClient};
+use quorate_files::{Counterparty, CounterpartyList, Exposures, FileError, InputFile};
+use quorate_protocol::directory::Refusal;
+
+use crate::program::{EncodedInput, decode_input};
+
+/// Errors name a table that has no path by this.
+const TABLE_NAME: &str = "table";
+
+/// The text of each amount, and whether it is the digits of a number.
+type Amounts = Vec<(String, bool)>;
+
+#[derive(FromPyObject)]
+pub(crate) enum CounterpartyTable {
+    Content(PyBackedBytes),
+    File(PathBuf),
+    Rows(Vec<(String, String, Option<String>)>),
+}
+
+#[derive(FromPyObject)]
+pub(crate) enum ExposureTable {
+    Content(PyBackedBytes),
+    File(PathBuf),
+    /// Without IDs, the amounts are in the order of the job's list.
+    Columns(Option<Vec<String>>, Amounts),
+}
+
+#[derive(FromPyObject)]
+pub(crate) enum ArrayTable {
+    Content(PyBackedBytes),
+    File(PathBuf),
+    Arrays(EncodedInput),
+}
+
+#[pyfunction]
+pub(crate) fn matches_column(heading: &str, name: &str) -> bool {
+    quorate_files::matches_column(heading, name)
+}
+
+impl CounterpartyTable {
+    pub(crate) fn parse_list(self) -> Result<CounterpartyList, FileError> {
+        match self {
+            Self::Content(bytes) => CounterpartyList::parse_bytes(TABLE_NAME, &bytes),
+            Self::File(path) => CounterpartyList::read_file(&path),
+            Self::Rows(rows) => {
+                let build_row = |(id, name, group_id)| Counterparty { id, name, group_id };
+                CounterpartyList::new(rows.into_iter().map(build_row).collect())
+            }
+        }
+    }
+}
+
+impl ExposureTable {
+    /// Returns the values that a bank submits to the report `job`.
+    pub(crate) fn compute_values(self, job: &Job) -> Result<Vec<i64>, ClientError> {
+        let exposures = match self {
+            Self::Content(bytes) => Exposures::parse_bytes(TABLE_NAME, &bytes)?,
+            Self::File(path) => Exposures::read_file(&path)?,
+            Self::Columns(Some(ids), amounts) => parse_columns(ids.iter(), amounts)?,
+            Self::Columns(None, amounts) => {
+                let list = job.counterparties.as_ref();
+                let list = list.ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))?;
+                parse_columns(list.get_counterparties().iter().map(|row| &row.id), amounts)?
+            }
+        };
+        job.compute_values(&exposures)
+    }
+}
+
+impl ArrayTable {
+    /// Returns the values that the bank of `client` submits to `program`.
+    pub(crate) fn compute_values(
+        self,
+        client: &NetworkClient,
+        program: &CustomProgram,
+    ) -> Result<Vec<i64>, ClientError> {
+        let file = match self {
+            Self::Content(bytes) => InputFile::parse_bytes(TABLE_NAME, &bytes)?,
+            Self::File(path) => InputFile::read_file(&path)?,
+            Self::Arrays(arrays) => {
+                let bank = program
+                    .find_bank(client.get_name())
+                    .ok_or(Refusal::NotBank)?;
+                return Ok(program.flatten_input(bank, &decode_input(&arrays))?);
+            }
+        };
+        client.read_program_values(program, &file)
+    }
+}
+
+fn parse_columns<'a>(
+    ids: impl ExactSizeIterator<Item = &'a String>,
+    amounts: Amounts,
+) -> Result<Exposures, ClientError> {
+    if ids.len() != amounts.len() {
+        let cause = format!("{} amounts for {} counterparties", amounts.len(), ids.len());
+        return Err(ClientError::InvalidInput(cause));
+    }
+    let rows = ids
+        .zip(amounts)
+        .map(|(id, (text, is_number))| (id, text, is_number));
+    Ok(Exposures::from_typed_rows(TABLE_NAME, rows)?)
+}

@@ -1,0 +1,148 @@
+"""The dashboard in a real browser: `chromium` on PATH, or the program in QUORATE_BROWSER."""
+
+import csv
+import json
+import os
+import re
+import shutil
+import urllib.request
+
+import openapi_spec_validator
+import pytest
+from local_cluster import RISK_DESK, TIMEOUT_SECONDS, start_cluster
+from playwright.sync_api import expect, sync_playwright
+
+HTML_NAME = '<img src="icon.svg" onerror="document.title=1"><b>Acme</b>'
+FORMULA_NAME = "=SUM(1,2)"
+
+expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    path = shutil.which(os.environ.get("QUORATE_BROWSER", "chromium"))
+    assert path, "install chromium, or name a Chromium-based browser in QUORATE_BROWSER"
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path, args=["--disable-quic"])
+
+
+@pytest.fixture
+def page(browser):
+    """A page that fails the test on a script error, a policy violation or a foreign request."""
+    page = browser.new_page(viewport={"width": 1280, "height": 900})
+    page.set_default_timeout(TIMEOUT_SECONDS * 1000)
+    errors, urls = [], []
+    page.on("pageerror", lambda error: errors.append(error.message))
+    page.on("console", lambda message: errors.append(message.text))
+    page.on("request", lambda request: urls.append(request.url))
+    yield page
+    page.close()
+    assert [text for text in errors if not text.startswith("Failed to load resource")] == []
+    assert [url for url in urls if not re.match(r"(blob:)?http://127\.0\.0\.1:", url)] == []
+
+
+def sign_in(page, server):
+    page.goto(server.url)
+    page.fill("#token", server.token)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def write_csv(path, rows):
+    with path.open("w", newline="") as file:
+        csv.writer(file).writerows(rows)
+    return path
+
+
+def create_report(cluster, directory, job_id):
+    """Creates a job and returns the file that every bank submits to it."""
+    names = [("counterparty_id", "name"), ("A", HTML_NAME), ("B", FORMULA_NAME), ("@C", "")]
+    path = write_csv(directory / "counterparties.csv", names)
+    cluster.run_as(RISK_DESK, "job", "create", job_id, "--counterparties", path, "--currency=EUR")
+    amounts = [("counterparty_id", "exposure"), ("A", "9999999999999.99"), ("B", 5), ("@C", -1000)]
+    return write_csv(directory / "input.csv", amounts)
+
+
+def test_the_risk_desk_sees_the_report_with_names_as_text(page, cluster, tmp_path):
+    input_path = create_report(cluster, tmp_path, "dashboard")
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        page.get_by_role("link", name="dashboard").click()
+        row = page.locator("#jobs tr.selected")
+        expect(row).to_contain_text(re.compile("^dashboardcollecting"))
+        for bank in cluster.banks:
+            cluster.run_as(bank, "input", "submit", "dashboard", input_path)
+
+        cells = ["1", HTML_NAME, "A", "39,999,999,999,999.96"]
+        cells += ["2", FORMULA_NAME, "B", "20.00", "3", "", "@C", "-4,000.00"]
+        expect(page.locator("#report tbody td")).to_have_text(cells)
+        expect(page.locator(".chart bdi")).to_have_text([HTML_NAME, FORMULA_NAME, "@C"])
+        expect(page.locator("#report img, #report b")).to_have_count(0)
+        widths = [bar.bounding_box()["width"] for bar in page.locator(".chart .bar").all()]
+        assert widths[0] > 100 > widths[1]
+        expect(page.locator("#details")).to_contain_text("EUR")
+
+        status = json.loads(cluster.run_as(RISK_DESK, "job", "status", "dashboard", "--json"))
+        expect(row.locator("td").nth(3)).to_have_text(f"{status['layer']} / {status['layer']}")
+        expect(row.locator("td").nth(4)).to_have_text(re.compile("^[34]$"))
+        expect(row.locator("td").nth(5)).to_have_text(re.compile(r"^\d+$"))
+
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Export CSV").click()
+        assert download.value.suggested_filename == "dashboard.csv"
+        assert list(csv.reader(download.value.path().read_text().splitlines())) == [
+            ["rank", "counterparty_id", "total_exposure", "name"],
+            ["1", "A", "39999999999999.96", HTML_NAME],
+            ["2", "B", "20.00", f"'{FORMULA_NAME}"],
+            ["3", "'@C", "-4000.00", ""],
+        ]
+
+    with cluster.start_server("bank-01") as server:
+        sign_in(page, server)
+        page.get_by_role("link", name="dashboard").click()
+        expect(page.locator("#report")).to_have_text(
+            "bank-01 is not a recipient of this job's result."
+        )
+
+
+def test_a_bank_sees_whether_its_party_may_go_down(page, executable, tmp_path):
+    with start_cluster(executable, tmp_path, 4, "--latency-ms=20") as cluster:
+        with cluster.start_server("bank-01") as server:
+            sign_in(page, server)
+            values = page.locator(".card strong")
+            expect(values).to_have_text(["Operational", "4 of 4", "1", "Yes"])
+            expect(page.locator(".matrix .up")).to_have_count(12)
+            assert min(map(float, page.locator(".matrix .up").all_inner_texts())) >= 39
+
+            cluster.run_command("cluster", "link", cluster.directory, "--party=4", "--cut")
+            expect(values).to_have_text(["Operational", "3 of 4", "0", "No"])
+            expect(page.locator("#parties tbody tr").last).to_contain_text("unresponsive")
+            expect(page.locator(".matrix .down")).to_have_count(3)
+
+            cluster.run_command("cluster", "link", cluster.directory, "--party=3", "--cut")
+            expect(values.first).to_have_text("No quorum")
+
+        expect(page.locator("#cluster-error")).to_contain_text("the server does not respond")
+        expect(values).to_have_count(0)
+
+
+def test_nothing_is_shown_without_the_token(page, cluster):
+    with cluster.start_server(RISK_DESK) as server:
+        page.goto(server.url)
+        page.fill("#token", "other")
+        page.keyboard.press("Enter")
+        expect(page.locator("#sign-in-error")).to_contain_text("does not match")
+        expect(page.locator("main")).to_be_hidden()
+        sign_in(page, server)
+        expect(page.locator("#organization")).to_have_text(RISK_DESK)
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.locator("#sign-in")).to_be_visible()
+        assert page.evaluate("sessionStorage.length + localStorage.length") == 0
+
+
+def test_the_openapi_document_is_valid(cluster):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with (
+        cluster.start_server(RISK_DESK) as server,
+        opener.open(f"{server.url}openapi.json") as body,
+    ):
+        openapi_spec_validator.validate(json.load(body))

@@ -1,0 +1,25 @@
+"""Each example against a real cluster. An example compares its own result with NumPy's."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[1] / "examples"
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_text"),
+    [
+        ("limit_breaches", "Counterparties over their limit: ["),
+        ("herfindahl_index", "Herfindahl index: 0.0"),
+        ("stress_scenario", "Worst scenario: "),
+    ],
+)
+def test_an_example_agrees_with_numpy(cluster, name, expected_text):
+    command = [sys.executable, EXAMPLES_DIRECTORY / f"{name}.py", cluster.directory]
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert process.returncode == 0, process.stderr
+    assert process.stdout.startswith(expected_text)
+    assert "[]" not in process.stdout
