@@ -19,3 +19,11 @@ pub(crate) fn multiply(left: u64, right: u64) -> u64 {
     let product = u128::from(reduce(left)) * u128::from(reduce(right));
     reduce((product as u64 & PRIME_MODULUS) + (product >> 61) as u64)
 }
+
+/// Adds `words` to the little-endian element `sum`, with one reduction.
+#[inline]
+pub(crate) fn add_words(sum: &mut [u8; 8], words: impl Iterator<Item = u64>) {
+    let total = words.map(u128::from).sum::<u128>() + u128::from(u64::from_le_bytes(*sum));
+    // 2^64 is 8 modulo 2^61-1.
+    *sum = add(total as u64, multiply((total >> 64) as u64, 8)).to_le_bytes();
+}

@@ -1,6 +1,7 @@
 //! Inverse square roots modulo 2^61-1, which turn opened squares into random bits.
 
 use crate::Field;
+use crate::kernel::get_kernels;
 
 /// `(p - 3) / 4` consists of this many one bits.
 const EXPONENT_BIT_COUNT: u32 = 59;
@@ -35,16 +36,10 @@ pub fn write_inverse_square_roots(output: &mut [u8], input: &[u8]) {
 fn square_and_multiply(power: &mut [u8], squaring_count: u32, factor: &[u8]) {
     let mut previous = [0; TILE_BYTES];
     let previous = &mut previous[..power.len()];
-    for step in 0..=squaring_count {
-        previous.copy_from_slice(power);
-        power.fill(0);
-        let right = if step < squaring_count {
-            &*previous
-        } else {
-            factor
-        };
-        Field::Prime.add_products(power, previous, right);
-    }
+    previous.copy_from_slice(power);
+    get_kernels().square_elements(previous, squaring_count);
+    power.fill(0);
+    Field::Prime.add_products(power, previous, factor);
 }
 
 #[cfg(test)]

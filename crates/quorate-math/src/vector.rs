@@ -1,7 +1,7 @@
 //! Arithmetic on vectors and matrices. Prime-field results are canonical for any input bytes.
 
 use crate::kernel::{Combination, get_kernels};
-use crate::{Field, MatrixShape};
+use crate::{Field, MatrixShape, prime};
 
 impl Field {
     /// Computes `output += input`.
@@ -105,6 +105,22 @@ impl Field {
         if left.is_empty() || right.is_empty() {
             return;
         }
+        if self == Self::Prime && shape.column_count == 1 {
+            let batches = left
+                .chunks_exact(left_bytes)
+                .zip(right.chunks_exact(right_bytes));
+            let pairs = batches.flat_map(|(rows, column)| {
+                rows.chunks_exact(right_bytes).map(move |row| (row, column))
+            });
+            for (sum, (row, column)) in output.as_chunks_mut().0.iter_mut().zip(pairs) {
+                let factors = iter_words(row).zip(iter_words(column));
+                prime::add_words(
+                    sum,
+                    factors.map(|(left, right)| prime::multiply(left, right)),
+                );
+            }
+            return;
+        }
         let mut outputs = Vec::with_capacity(shape.row_count);
         let mut inputs = Vec::with_capacity(shape.inner_count);
         let operands = left
@@ -140,6 +156,12 @@ impl Field {
             }
             return;
         }
+        if inner_count == 1 {
+            for (sum, block) in output.as_chunks_mut().0.iter_mut().zip(blocks) {
+                prime::add_words(sum, iter_words(block));
+            }
+            return;
+        }
         let coefficients = &self.encode_elements(&vec![1; axis_count]);
         let mut inputs = Vec::with_capacity(axis_count);
         for (sums, block) in output.chunks_exact_mut(row_bytes).zip(blocks) {
@@ -148,4 +170,12 @@ impl Field {
             get_kernels().combine(self, &mut [sums], Combination::new(coefficients, &inputs));
         }
     }
+}
+
+fn iter_words(vector: &[u8]) -> impl Iterator<Item = u64> {
+    vector
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&word| u64::from_le_bytes(word))
 }

@@ -116,6 +116,11 @@ impl Kernels {
         dispatch!(self, combine(field, outputs, combination));
     }
 
+    /// Squares each of the prime field's `elements`, `squaring_count` times in a row.
+    pub(crate) fn square_elements(self, elements: &mut [u8], squaring_count: u32) {
+        dispatch!(self, square_elements(elements, squaring_count));
+    }
+
     /// Computes `output[i] += left[i] * right[i]`.
     pub(crate) fn add_products(self, field: Field, output: &mut [u8], left: &[u8], right: &[u8]) {
         assert_eq!(

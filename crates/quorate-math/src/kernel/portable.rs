@@ -56,6 +56,15 @@ pub(super) fn add_products(field: Field, output: &mut [u8], left: &[u8], right: 
     }
 }
 
+pub(super) fn square_elements(elements: &mut [u8], squaring_count: u32) {
+    for element in elements.as_chunks_mut().0 {
+        let value = prime::reduce(u64::from_le_bytes(*element));
+        *element = (0..squaring_count)
+            .fold(value, |value, _| prime::multiply(value, value))
+            .to_le_bytes();
+    }
+}
+
 pub(super) fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
     for (packed, bits) in output.iter_mut().zip(bits.chunks(8)) {
         *packed ^= bits

@@ -52,6 +52,16 @@ fn sample_size_bytes(rng: &mut ChaCha8Rng, field: Field) -> usize {
 }
 
 #[test]
+fn repeated_squares_match() {
+    compare_levels(200, |kernels, rng| {
+        let size_bytes = sample_size_bytes(rng, Field::Prime);
+        let mut elements = sample_bytes(rng, size_bytes);
+        kernels.square_elements(&mut elements, rng.random_range(0..30));
+        elements
+    });
+}
+
+#[test]
 fn combinations_match() {
     for field in FIELDS {
         compare_levels(500, |kernels, rng| {

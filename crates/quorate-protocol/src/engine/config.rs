@@ -19,6 +19,9 @@ pub struct EngineConfig {
     /// A layer takes the two-hop coded form if that saves more than this many sent bytes,
     /// counted once for each running job.
     pub coding_threshold_bytes: usize,
+    /// The same for users' programs. A link of 1 Gbit/s sends the default in about the time of the
+    /// second hop, so it minimizes time, where the report's smaller value saves traffic.
+    pub program_coding_threshold_bytes: usize,
     /// How much later each layer ranks than the one before it. With zero, jobs run strictly in the
     /// order in which they became due, which lowers the median job time of a burst and raises its
     /// p99 (`journal/scheduling.md`). All parties should use the same value.
@@ -33,6 +36,7 @@ impl Default for EngineConfig {
             buffer_budget_bytes: 1024 * MIB,
             catch_up_window_bytes: 16 * MIB,
             coding_threshold_bytes: 2 * MIB,
+            program_coding_threshold_bytes: 8 * MIB,
             layer_rank_ms: 200,
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use quorate_circuit::Program;
 use quorate_math::SharingParameters;
 
 use super::catch_up::CatchUpBudget;
@@ -31,13 +32,15 @@ pub struct Shared {
 }
 
 impl Shared {
-    /// Returns the size above which a layer is sent in the coded form.
-    pub fn get_direct_limit_bytes(&self) -> usize {
+    /// Returns the size above which a layer of `program` is sent in the coded form.
+    pub fn get_direct_limit_bytes(&self, program: &Program) -> usize {
+        let threshold_bytes = match program {
+            Program::Report(_) => self.config.coding_threshold_bytes,
+            Program::Custom(_) => self.config.program_coding_threshold_bytes,
+        };
         let quorum_size = self.parameters.get_quorum_size();
         let saving_per_quorum = (self.committee_size - 1) * (quorum_size - 2);
-        self.config
-            .coding_threshold_bytes
-            .saturating_mul(quorum_size)
+        threshold_bytes.saturating_mul(quorum_size)
             / (saving_per_quorum * self.statistics.admitted_job_count.max(1))
     }
 }

@@ -5,5 +5,6 @@ mod fixture;
 mod integrity;
 mod lifecycle;
 mod privacy;
+mod programs;
 mod report;
 mod report_job;

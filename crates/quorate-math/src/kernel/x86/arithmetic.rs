@@ -90,6 +90,29 @@ impl<S: Simd> PrimeArithmetic<S> {
         )
     }
 
+    /// Returns the square of an open sum as an open sum, with three multiplications of limbs.
+    #[inline(always)]
+    pub(super) fn square_sum(self, sum: S::Vector) -> S::Vector {
+        let simd = self.0;
+        let (low, high) = (self.keep_low_bits(sum, 31), simd.shift_words_right(sum, 31));
+        let double_high = simd.add_words(high, high);
+        let outer = simd.add_words(
+            simd.multiply_unsigned_halves(low, low),
+            simd.multiply_unsigned_halves(double_high, high),
+        );
+        let middle = simd.multiply_unsigned_halves(double_high, low);
+        self.fold(simd.add_words(outer, self.rotate_middle(middle)))
+    }
+
+    /// Returns a value below 2^61 + 2^33 that is congruent to `middle * 2^31`.
+    #[inline(always)]
+    fn rotate_middle(self, middle: S::Vector) -> S::Vector {
+        self.0.add_words(
+            self.0.shift_words_left(self.keep_low_bits(middle, 30), 31),
+            self.0.shift_words_right(middle, 30),
+        )
+    }
+
     /// Returns limbs `[low, high]` with `low < 2^31`, `high <= 2^30`, `value = low + 2^31 * high`.
     #[inline(always)]
     fn split(self, value: S::Vector) -> [S::Vector; 2] {
@@ -129,10 +152,7 @@ impl<S: Simd> Arithmetic<S> for PrimeArithmetic<S> {
             simd.multiply_unsigned_halves(factor[0], value[1]),
             simd.multiply_unsigned_halves(factor[1], value[0]),
         );
-        let rotated = simd.add_words(
-            simd.shift_words_left(self.keep_low_bits(middle, 30), 31),
-            simd.shift_words_right(middle, 30),
-        );
+        let rotated = self.rotate_middle(middle);
         self.fold(simd.add_words(sum, simd.add_words(simd.add_words(low, high), rotated)))
     }
 

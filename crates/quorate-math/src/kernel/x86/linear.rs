@@ -1,6 +1,6 @@
 //! Linear combinations and element-wise products.
 
-use super::arithmetic::Arithmetic;
+use super::arithmetic::{Arithmetic, PrimeArithmetic};
 use super::simd::Simd;
 use crate::kernel::Combination;
 
@@ -35,6 +35,32 @@ pub(super) fn add_products<S: Simd>(
         );
         simd.store_partial(tail, arithmetic.close_sum(sum));
     }
+}
+
+/// Squares several vectors in turn, which hides the latency of each one's chain of squarings.
+#[inline(always)]
+pub(super) fn square_elements<S: Simd>(simd: S, elements: &mut [u8], squaring_count: u32) {
+    const WIDTH: usize = 8;
+    let arithmetic = PrimeArithmetic(simd);
+    let mut blocks = elements.chunks_exact_mut(WIDTH * S::BYTES);
+    for block in &mut blocks {
+        let mut sums = [simd.broadcast_word(0); WIDTH];
+        for column in 0..WIDTH {
+            sums[column] = arithmetic.open_sum(simd.load(&block[column * S::BYTES..]));
+        }
+        for _ in 0..squaring_count {
+            for column in 0..WIDTH {
+                sums[column] = arithmetic.square_sum(sums[column]);
+            }
+        }
+        for column in 0..WIDTH {
+            simd.store(
+                &mut block[column * S::BYTES..],
+                arithmetic.close_sum(sums[column]),
+            );
+        }
+    }
+    crate::kernel::portable::square_elements(blocks.into_remainder(), squaring_count);
 }
 
 /// Computes the outputs in blocks of rows and vectors whose sums fit the registers.

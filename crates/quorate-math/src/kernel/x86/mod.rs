@@ -73,6 +73,11 @@ macro_rules! define_kernels {
             }
 
             #[target_feature(enable = $features)]
+            pub(crate) fn square_elements(elements: &mut [u8], squaring_count: u32) {
+                linear::square_elements(<$simd>::new(), elements, squaring_count);
+            }
+
+            #[target_feature(enable = $features)]
             pub(crate) fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
                 layout::add_packed_bits(<$simd>::new(), output, bits);
             }
