@@ -51,16 +51,16 @@ impl BenchJob {
         parameters.deadline = deadline.unwrap_or(parameters.deadline);
         let suppliers = find_suppliers(&parameters.program, testbed.cluster.get_roster());
         bank_indices.retain(|&index| suppliers.contains(PartyId(index as u8)));
-        let cost = parameters.program.estimate_cost(&ProgramContext {
-            threshold: testbed.cluster.get_roster().get_parameters().threshold,
-            included_banks: bank_indices.clone(),
-            fresh_banks: bank_indices.clone(),
-        })?;
         let job = testbed
             .desk
             .create_job(&parameters, testbed.desk.compute_deadline(CALL_TIMEOUT))
             .await?;
         let digest = job.instance.get_specification().program.digest;
+        let cost = job.program.estimate_cost(&ProgramContext {
+            threshold: testbed.cluster.get_roster().get_parameters().threshold,
+            included_banks: bank_indices.clone(),
+            fresh_banks: bank_indices.clone(),
+        })?;
         Ok(Self {
             id,
             cost,

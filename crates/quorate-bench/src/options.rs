@@ -40,6 +40,9 @@ pub struct Options {
     /// Stages of each shuffle network: 1, 3, 5 or 7 [default: by cost]
     #[arg(long, value_name = "N")]
     pub shuffle_stages: Option<u8>,
+    /// Uses the radix select [default: by cost]
+    #[arg(long, conflicts_with = "shuffle_stages")]
+    pub radix_select: bool,
     /// Sets a key of every party.toml, such as engine.memory_budget_bytes=300000000
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,

@@ -302,6 +302,7 @@ impl Round<'_> {
         Box::new(ReportWorkload {
             dataset,
             shuffle_stage_count: self.options.shuffle_stages,
+            is_radix_select: self.options.radix_select,
         })
     }
 }

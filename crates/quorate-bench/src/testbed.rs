@@ -42,7 +42,6 @@ impl Testbed {
             latency_ms: Some(LatencyRange::WIDE_AREA),
             bandwidth_mbit,
             seed: Some(seed),
-            ..ClusterOptions::default()
         };
         let cluster = TemporaryCluster::create(&cluster_options, &find_party_executable()?)?;
         for party in cluster.get_parties().iter() {

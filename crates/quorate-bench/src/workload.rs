@@ -2,6 +2,7 @@
 
 use quorate::dataset::Dataset;
 use quorate_circuit::Program;
+use quorate_circuit::report::TopKAlgorithm;
 use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
 use quorate_protocol::directory::JobId;
@@ -24,6 +25,7 @@ pub trait Workload: Send + Sync {
 pub struct ReportWorkload {
     pub dataset: Dataset,
     pub shuffle_stage_count: Option<u8>,
+    pub is_radix_select: bool,
 }
 
 impl Workload for ReportWorkload {
@@ -39,6 +41,9 @@ impl Workload for ReportWorkload {
         let mut parameters = JobParameters::new_report(id, list, &options)?;
         if let Program::Report(report) = &mut parameters.program {
             report.shuffle_stage_count = self.shuffle_stage_count;
+            if self.is_radix_select {
+                report.algorithm = TopKAlgorithm::RadixSelect;
+            }
         }
         Ok(parameters)
     }

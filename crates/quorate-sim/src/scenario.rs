@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorate_circuit::report::TopKAlgorithm;
 use quorate_math::SharingParameters;
 use quorate_protocol::ids::PartySet;
 use rand::{Rng, SeedableRng};
@@ -110,6 +111,9 @@ impl Scenario {
                     bank_count: party_count,
                 });
             }
+        }
+        if parameters.is_dealt && job_count == 1 && random.random_bool(0.6) {
+            jobs[0].algorithm = TopKAlgorithm::RadixSelect;
         }
         // Equal inputs make a mask that two jobs have in common visible.
         if job_count > 1 && random.random_bool(0.3) {

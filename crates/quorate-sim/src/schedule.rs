@@ -111,7 +111,13 @@ impl ScheduleBuilder<'_> {
             }
         }
 
-        let max_absent_count = self.get_slack().min(2 * threshold - damaged_count);
+        // An input is saved at 2t+1 parties. It needs one of them with PRSS, and t+1 with shares.
+        let spare_holder_count = if self.parameters.is_dealt {
+            threshold
+        } else {
+            2 * threshold
+        };
+        let max_absent_count = self.get_slack().min(spare_holder_count - damaged_count);
         let absent_count = *[0, max_absent_count].choose(self.random).unwrap_or(&0);
         let absent = self.choose_parties(self.get_parties(), absent_count);
         let link = self.choose_parties(self.get_parties() - absent, 2);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_circuit::Program;
-use quorate_circuit::report::{ReportParameters, ReportView};
+use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_client::{
     Channel, Client, ClientError, Environment, JobId, JobParameters, JobResult, JobState, Policy,
     Series,
@@ -39,6 +39,8 @@ pub struct JobScript {
     pub shape: ReportShape,
     /// If set, the job runs this program instead of the report.
     pub program: Option<RandomProgram>,
+    /// The algorithm, unless it is the shuffle and the client finds another cheaper.
+    pub algorithm: TopKAlgorithm,
     /// The time until the risk desk creates the job.
     pub delay: Duration,
     /// The time from creation to the deadline.
@@ -85,6 +87,7 @@ impl JobScript {
             id: id.to_owned(),
             shape,
             program: None,
+            algorithm: TopKAlgorithm::Shuffle,
             delay: Duration::ZERO,
             deadline: Duration::from_secs(60),
             creator_lifetime: None,
@@ -341,7 +344,10 @@ fn build_parameters(script: &JobScript) -> JobParameters {
     let (program, counterparties) = match script.program {
         Some(program) => (Program::Custom(program.build_program()), None),
         None => (
-            Program::Report(ReportParameters::new(counterparty_count, top_count)),
+            Program::Report(ReportParameters {
+                algorithm: script.algorithm,
+                ..ReportParameters::new(counterparty_count, top_count)
+            }),
             Some(Arc::new(list.expect("the counterparty IDs are distinct"))),
         ),
     };

@@ -3,6 +3,7 @@
 //! `docs/report.md` describes the algorithm.
 
 mod adaptive;
+mod choice;
 mod clos;
 mod cost;
 mod digits;

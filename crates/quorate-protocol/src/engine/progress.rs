@@ -78,6 +78,19 @@ impl Progress {
         self.certified.filter(|mark| mark.is_result)
     }
 
+    /// Returns whether `other` reports the same snapshots in memory and on disk.
+    pub fn has_same_snapshots(&self, other: &Self) -> bool {
+        let get_snapshots = |progress: &Self| {
+            (
+                progress.certified,
+                progress.stored,
+                progress.retained,
+                progress.is_result_committed,
+            )
+        };
+        get_snapshots(self) == get_snapshots(other)
+    }
+
     /// Returns each snapshot that the party has in memory or on disk, once.
     pub fn list_held_marks(self) -> impl Iterator<Item = Mark> {
         let on_disk = [self.stored, self.retained].into_iter();

@@ -183,7 +183,10 @@ impl Job {
             .record_progress(context.now, sender, &progress);
         self.follow_attempt(context, shared, progress.attempt);
         self.cancel_delivered_pieces(context, sender, previous, progress);
-        self.update_committed_layer(context, shared);
+        if previous.is_none_or(|previous| !previous.has_same_snapshots(&progress)) {
+            self.mark_snapshots_changed();
+            self.update_committed_layer(context, shared);
+        }
         let is_unsettled = !progress.is_result_committed
             && self.count_retries(progress.attempt) < MAX_ATTEMPT_COUNT;
         self.is_idle(context) && (is_unsettled || progress.certified < self.commit.get_certified())

@@ -67,6 +67,7 @@ fn choose_dealers(
 impl Job {
     pub(super) fn record_holdings(
         &mut self,
+        now: Timestamp,
         sender: PartyId,
         holdings: Vec<(u32, Demand, PartySet)>,
     ) {
@@ -76,8 +77,9 @@ impl Job {
                 .stock
                 .open_entry(&dealt.keys, stage_index, demand, false)
                 && entry.dealers.is_none()
+                && entry.selection.holdings.insert(sender, held) != Some(held)
             {
-                entry.selection.holdings.insert(sender, held);
+                dealt.stock.active_at = now;
             }
         }
     }
@@ -163,6 +165,10 @@ impl Job {
     pub(super) fn request_corrections(&mut self, context: &mut Context, shared: &Shared) {
         let Some(dealt) = &mut self.dealt else { return };
         let (now, stock) = (context.now, &mut dealt.stock);
+        // The peers have as much to compute as this party.
+        if stock.is_computing() {
+            stock.active_at = now;
+        }
         let window_end = if self.is_admitted {
             stock.window_end
         } else {

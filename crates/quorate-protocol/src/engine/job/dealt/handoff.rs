@@ -22,6 +22,8 @@ use crate::ids::{PartyId, PartySet};
 pub(super) struct Handoff {
     /// The snapshot that this party is acquiring.
     target: Option<Mark>,
+    /// Whether the target may have changed since it was selected. Every tick sets it.
+    is_changed: bool,
     pub pending: Option<Pending>,
     /// Whether the party needs a snapshot that too few responsive parties hold.
     pub is_stuck: bool,
@@ -76,6 +78,13 @@ impl Job {
         self.dealt.as_ref()?.handoff.target
     }
 
+    /// Makes the next event select the target again.
+    pub(in crate::engine::job) fn mark_snapshots_changed(&mut self) {
+        if let Some(dealt) = &mut self.dealt {
+            dealt.handoff.is_changed = true;
+        }
+    }
+
     /// Returns the peers to ask for the public part of the target.
     pub(in crate::engine::job) fn find_target_sources(&self, context: &Context) -> PartySet {
         let pending_mark = self
@@ -99,6 +108,7 @@ impl Job {
         (source, attempt): (SnapshotSource, u32),
         certified: Option<CertifiedSnapshot>,
     ) {
+        self.mark_snapshots_changed();
         match (source, certified) {
             (SnapshotSource::Disk(slot), certified) => {
                 self.record_slot(context, shared, slot, certified)
@@ -183,7 +193,12 @@ impl Job {
 
     /// Updates the target, and adopts it if this party holds it.
     pub(super) fn advance_handoff(&mut self, context: &mut Context, shared: &mut Shared) {
-        if self.commit.is_reading() {
+        if self.commit.is_reading()
+            || !self
+                .dealt
+                .as_mut()
+                .is_some_and(|dealt| std::mem::take(&mut dealt.handoff.is_changed))
+        {
             return;
         }
         let loaded = self.commit.take_loaded_snapshots();
@@ -350,6 +365,7 @@ impl Job {
             let mask_requests = std::mem::take(&mut dealt.handoff.mask_requests);
             dealt.handoff = Handoff {
                 mask_requests,
+                is_changed: true,
                 ..Handoff::default()
             };
         }

@@ -127,6 +127,7 @@ impl Job {
     ) {
         let (attempt, position) = (index / REGISTERS_PER_ATTEMPT, index % REGISTERS_PER_ATTEMPT);
         self.follow_attempt(context, shared, attempt);
+        self.mark_snapshots_changed();
         let Some(dealt) = &mut self.dealt else { return };
         match (postcard::from_bytes(value), position.checked_sub(1)) {
             (Ok(Decision::Base(base)), None) => drop(dealt.bases.insert(attempt, base)),
@@ -168,7 +169,7 @@ impl Job {
             DealtBody::Correction(stage_index, demand) => {
                 self.add_correction(context, shared, sender, stage_index, demand, payload);
             }
-            DealtBody::Holdings(holdings) => self.record_holdings(sender, holdings),
+            DealtBody::Holdings(holdings) => self.record_holdings(context.now, sender, holdings),
             DealtBody::RequestCorrection(stage_index) => self.queue_correction(sender, stage_index),
         }
     }
@@ -218,6 +219,7 @@ impl Job {
         if self.dealt.is_none() {
             return;
         }
+        self.mark_snapshots_changed();
         self.collect_masks(context, shared);
         self.select_dealers(context, shared);
         self.request_corrections(context, shared);

@@ -20,7 +20,8 @@ use crate::evaluation::{JobRandomness, SegmentLayout};
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::time::Timestamp;
 
-/// Segments after the current stage's are dealt while together they stay below this size.
+/// Segments after the current stage's are dealt while together they stay below this size. A
+/// larger next segment is dealt too, unless a large current one is still being collected.
 const LOOKAHEAD_BYTES: usize = 48 << 20;
 
 #[derive(Default)]
@@ -37,7 +38,7 @@ pub(super) struct Stock {
     is_changed: bool,
     /// The memory of the segments in the window, for admission.
     pub reserved_bytes: usize,
-    /// When a correction last arrived.
+    /// When dealing last made progress, here or at a peer.
     pub active_at: Timestamp,
     pub next_announcement_at: Timestamp,
 }
@@ -152,6 +153,15 @@ impl Stock {
         }
     }
 
+    /// Returns whether this party is computing a dealing or a segment.
+    pub fn is_computing(&self) -> bool {
+        self.is_dealing
+            || self
+                .entries
+                .values()
+                .any(|entry| entry.is_extracted && entry.segment.is_none())
+    }
+
     /// Returns the size of the segments that are ready, and that of the corrections.
     pub fn get_sizes_bytes(&self) -> (usize, usize) {
         let ready = self
@@ -174,7 +184,7 @@ impl Stock {
         // An earlier entry remains only to serve a request.
         self.entries
             .retain(|&index, entry| index >= first_stage_index || !entry.requesters.is_empty());
-        let (mut lookahead_bytes, mut is_previous_ready) = (0, true);
+        let (mut lookahead_bytes, mut is_previous_small) = (0, true);
         (self.window_end, self.reserved_bytes) = (first_stage_index, 0);
         while let Some(entry) = self
             .entries
@@ -187,10 +197,11 @@ impl Stock {
             } else {
                 0
             };
-            if lookahead_bytes > LOOKAHEAD_BYTES && !(distance == 1 && is_previous_ready) {
+            if lookahead_bytes > LOOKAHEAD_BYTES && !(distance == 1 && is_previous_small) {
                 break;
             }
-            is_previous_ready = entry.segment.is_some();
+            is_previous_small =
+                entry.segment.is_some() || entry.demand.get_size_bytes() <= LOOKAHEAD_BYTES;
             self.reserved_bytes += entry.demand.get_size_bytes();
             self.window_end += 1;
         }

@@ -1,0 +1,100 @@
+//! Chooses the top-k algorithm for a cluster. `journal/top-k-by-size.md` has the measurements.
+
+use quorate_math::SharingParameters;
+
+use super::clos::ClosNetwork;
+use super::parameters::{ReportParameters, TopKAlgorithm};
+use crate::{InputKind, Program, ProgramContext};
+
+/// Bytes that a party sends per opened byte with dealt randomness. A mask of bits is dealt as one
+/// byte per bit.
+const INTEGER_TRAFFIC_FACTOR: u64 = 6;
+const BINARY_TRAFFIC_FACTOR: u64 = 12;
+/// What a round counts as. Overlapping jobs hide latency, so this is well below what a link
+/// carries in that time.
+const ROUND_BYTES: u64 = 2 << 20;
+
+impl ReportParameters {
+    /// Selects the algorithm, and the shuffle network, with the least traffic for `cluster`, unless
+    /// the caller has chosen either. With PRSS that is always the default shuffle.
+    pub fn select_algorithm(&mut self, cluster: SharingParameters) {
+        let is_chosen =
+            self.algorithm != TopKAlgorithm::Shuffle || self.shuffle_stage_count.is_some();
+        if is_chosen || !cluster.is_dealt {
+            return;
+        }
+        let shuffles = ClosNetwork::STAGE_COUNTS.map(|count| Self {
+            shuffle_stage_count: Some(count),
+            ..self.clone()
+        });
+        let radix_select = Self {
+            algorithm: TopKAlgorithm::RadixSelect,
+            ..self.clone()
+        };
+        let candidates = [self.clone(), radix_select].into_iter().chain(shuffles);
+        let costs = candidates.filter_map(|candidate| {
+            Some((candidate.estimate_dealt_cost_bytes(cluster)?, candidate))
+        });
+        if let Some((_, cheapest)) = costs.min_by_key(|&(cost_bytes, _)| cost_bytes) {
+            *self = cheapest;
+        }
+    }
+
+    /// Returns a party's traffic, inputs included, or `None` if the parameters are invalid.
+    fn estimate_dealt_cost_bytes(&self, cluster: SharingParameters) -> Option<u64> {
+        let banks = Vec::from_iter(0..cluster.party_count);
+        let context = ProgramContext {
+            threshold: cluster.threshold,
+            included_banks: banks.clone(),
+            fresh_banks: banks,
+        };
+        let program = Program::Report(self.clone());
+        let cost = program.estimate_cost(&context).ok()?;
+        let share_sizes = program
+            .get_input_layout(0)
+            .into_iter()
+            .map(|part| match part.kind {
+                InputKind::Bits => part.length,
+                InputKind::Integers => part.get_size_bytes(),
+            });
+        let input_bytes = share_sizes.sum::<usize>() * (cluster.party_count - cluster.threshold);
+        let traffic_factor = match self.algorithm {
+            TopKAlgorithm::Shuffle => BINARY_TRAFFIC_FACTOR,
+            TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_FACTOR,
+        };
+        Some(
+            input_bytes as u64
+                + cost.opened_bytes * traffic_factor
+                + cost.round_count as u64 * ROUND_BYTES,
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_for(party_count: usize, mut parameters: ReportParameters) -> TopKAlgorithm {
+        parameters
+            .select_algorithm(SharingParameters::with_default_threshold(party_count).unwrap());
+        parameters.validate().unwrap();
+        parameters.algorithm
+    }
+
+    #[test]
+    fn main_job_uses_the_shuffle_in_small_clusters_and_the_radix_select_in_large_ones() {
+        use TopKAlgorithm::{RadixSelect, Shuffle};
+        let algorithms =
+            [11, 16, 64, 100].map(|count| select_for(count, ReportParameters::new(40_000, 200)));
+        assert_eq!(algorithms, [Shuffle, Shuffle, RadixSelect, RadixSelect]);
+    }
+
+    #[test]
+    fn options_that_the_radix_select_lacks_keep_the_shuffle() {
+        let parameters = ReportParameters {
+            has_ranks_view: true,
+            ..ReportParameters::new(4_000, 2_000)
+        };
+        assert_eq!(select_for(100, parameters), TopKAlgorithm::Shuffle);
+    }
+}

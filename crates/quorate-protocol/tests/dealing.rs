@@ -1,0 +1,318 @@
+//! Segments, explicit input shares and share recovery.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_circuit::{InputKind, InputPart};
+use quorate_math::{Field, SharingParameters, check_degree, reconstruct_checked, share_vector};
+use quorate_protocol::bundle::BundleError;
+use quorate_protocol::content::ContentId;
+use quorate_protocol::dealing::{
+    DealtBundle, DealtHeader, Demand, PairwiseKeys, Segment, SegmentId, ShareRecovery,
+};
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_protocol::roster::Roster;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+const PARTY_COUNT: usize = 16;
+const THRESHOLD: usize = 5;
+const BANK: PartyId = PartyId(13);
+const BINDING: Digest = Digest([9; 32]);
+const LAYOUT: [InputPart; 2] = [
+    InputPart {
+        kind: InputKind::Bits,
+        length: 16,
+    },
+    InputPart {
+        kind: InputKind::Integers,
+        length: 2,
+    },
+];
+
+struct Cluster {
+    roster: Roster,
+    identities: Vec<Identity>,
+    keys: Vec<PairwiseKeys>,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let parameters =
+            SharingParameters::new(PARTY_COUNT, THRESHOLD).expect("the pair is allowed");
+        let (roster, identities) = Roster::generate(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+        let keys = (roster.get_parties().iter().zip(&identities))
+            .map(|(party, identity)| PairwiseKeys::new(&roster, identity, party))
+            .collect();
+        Self {
+            roster,
+            identities,
+            keys,
+        }
+    }
+
+    fn deal_segment(&self, id: SegmentId) -> Vec<Segment> {
+        let dealers: PartySet = (3..14).map(PartyId).collect();
+        let dealings: Vec<_> = (dealers.iter())
+            .map(|dealer| {
+                (
+                    dealer,
+                    id.deal_corrections(&self.keys[dealer.to_index()], self.roster.get_parties()),
+                )
+            })
+            .collect();
+        let extract = |keys: &PairwiseKeys| {
+            let corrections = (dealings.iter())
+                .filter_map(|(dealer, dealing)| Some((*dealer, dealing.get(&keys.party)?.clone())));
+            id.extract_segment(keys, dealers, &corrections.collect())
+        };
+        self.keys.iter().map(extract).collect()
+    }
+
+    fn create_bundle(&self) -> DealtBundle {
+        let values = [
+            vec![0b101, 0x80],
+            Field::Prime.encode_elements(&[7, 1 << 60]),
+        ];
+        let (identity, random) = (
+            &self.identities[BANK.to_index()],
+            &mut ChaCha8Rng::seed_from_u64(2),
+        );
+        DealtBundle::create(
+            &self.roster,
+            identity,
+            BANK,
+            BINDING,
+            &LAYOUT,
+            &values,
+            random,
+        )
+        .expect("the layout fits")
+    }
+}
+
+fn build_id(field: Field) -> SegmentId {
+    let bit_bytes = if field == Field::Binary { 999 } else { 0 };
+    let demand = Demand {
+        field,
+        element_bytes: 800,
+        bit_bytes,
+        zero_bytes: 48,
+    };
+    SegmentId {
+        plan: Digest([1; 32]),
+        attempt: 0,
+        stage_index: 0,
+        demand,
+    }
+}
+
+fn open_section(
+    field: Field,
+    degree: usize,
+    segments: &[Segment],
+    section: fn(&Segment) -> &[u8],
+) -> Vec<u8> {
+    let shares: Vec<_> = segments.iter().map(section).enumerate().collect();
+    reconstruct_checked(field, degree, &shares).expect("the shares are consistent")
+}
+
+#[test]
+fn a_segment_has_elements_bits_and_zeros() {
+    let cluster = Cluster::new();
+    for field in [Field::Binary, Field::Prime] {
+        let (id, degree) = (build_id(field), 2 * THRESHOLD);
+        let segments = cluster.deal_segment(id);
+        assert!(
+            open_section(field, THRESHOLD, &segments, |segment| &segment.elements).len() >= 800
+        );
+        let bits = open_section(field, THRESHOLD, &segments, |segment| &segment.bits);
+        assert!(bits.len() >= id.demand.bit_bytes && bits.iter().all(|&bit| bit <= 1));
+        assert_eq!(
+            open_section(field, degree, &segments, |segment| &segment.zeros),
+            [0; 48]
+        );
+    }
+}
+
+#[test]
+fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
+    let (cluster, id) = (Cluster::new(), build_id(Field::Prime));
+    let open_prefix = |id| {
+        open_section(
+            Field::Prime,
+            THRESHOLD,
+            &cluster.deal_segment(id),
+            |segment| &segment.elements[..8],
+        )
+    };
+    assert_eq!(open_prefix(id), open_prefix(id));
+    for other in [
+        SegmentId {
+            plan: Digest([2; 32]),
+            ..id
+        },
+        SegmentId { attempt: 1, ..id },
+        SegmentId {
+            stage_index: 1,
+            ..id
+        },
+        SegmentId {
+            demand: Demand {
+                zero_bytes: 56,
+                ..id.demand
+            },
+            ..id
+        },
+    ] {
+        assert_ne!(open_prefix(id), open_prefix(other));
+    }
+}
+
+#[test]
+fn dealing_and_bundle_match_their_snapshots() {
+    let cluster = Cluster::new();
+    let corrections =
+        build_id(Field::Binary).deal_corrections(&cluster.keys[0], cluster.roster.get_parties());
+    let digests = [
+        Digest::from_value("test", &corrections),
+        Digest::from_bytes(&cluster.create_bundle().header),
+    ];
+    assert_eq!(
+        format!("{digests:?}"),
+        "[71dee6505ad6da49, 09c1d7eed3553a16]"
+    );
+}
+
+#[test]
+fn explicit_input_shares_open_to_the_input_and_are_stored_encrypted() {
+    let (cluster, parameters) = (Cluster::new(), Cluster::new().roster.get_parameters());
+    let bundle = cluster.create_bundle();
+    assert_eq!(
+        bundle
+            .corrections
+            .iter()
+            .filter(|parts| parts.is_empty())
+            .count(),
+        THRESHOLD
+    );
+    let expected_bits = [1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
+    for (index, field, expected) in [
+        (0, Field::Binary, &expected_bits[..]),
+        (1, Field::Prime, &[7, 1 << 60]),
+    ] {
+        let decrypt = |(keys, corrections): (&PairwiseKeys, &Vec<Bytes>)| {
+            let part =
+                DealtHeader::decode_parts(&bundle.header, parameters, keys.party).unwrap()[index];
+            let share = part
+                .decrypt_share(
+                    keys,
+                    corrections.get(index).map(|correction| &correction[..]),
+                )
+                .data;
+            assert_ne!(Some(&share), corrections.get(index));
+            assert_eq!(
+                part.restore_correction(keys, &share).as_ref(),
+                corrections.get(index)
+            );
+            assert_eq!(part.restore_correction(keys, &[0; 16]), None);
+            share
+        };
+        let shares: Vec<_> = cluster
+            .keys
+            .iter()
+            .zip(&bundle.corrections)
+            .map(decrypt)
+            .collect();
+        let shares: Vec<_> = shares.iter().map(|share| &share[..]).enumerate().collect();
+        assert_eq!(
+            field.decode_elements(&reconstruct_checked(field, THRESHOLD, &shares).unwrap()),
+            expected
+        );
+        assert!(check_degree(field, THRESHOLD - 1, &shares).is_err());
+    }
+}
+
+#[test]
+fn an_upload_must_have_the_right_bank_binding_and_corrections() {
+    let cluster = Cluster::new();
+    let bundle = cluster.create_bundle();
+    let verify = |bank, binding, owner: usize| {
+        let blobs: Vec<_> = bundle.corrections[owner]
+            .iter()
+            .map(|part| ContentId::from_bytes(part))
+            .collect();
+        DealtHeader::verify_upload(
+            &bundle.header,
+            &cluster.roster,
+            (bank, PartyId(5)),
+            binding,
+            &LAYOUT,
+            &blobs,
+        )
+    };
+    assert_eq!(verify(BANK, BINDING, 5), Ok(()));
+    assert_eq!(
+        verify(PartyId(0), BINDING, 5),
+        Err(BundleError::WrongSigner(PartyId(0)))
+    );
+    assert_eq!(
+        verify(BANK, Digest::default(), 5),
+        Err(BundleError::WrongBinding)
+    );
+    assert_eq!(verify(BANK, BINDING, 6), Err(BundleError::WrongLayout));
+}
+
+#[test]
+fn recovery_yields_the_receivers_share_and_masks_each_piece() {
+    let (cluster, random) = (Cluster::new(), &mut ChaCha8Rng::seed_from_u64(3));
+    let (receiver, helpers) = (
+        PartyId(4),
+        [0, 2, 3, 9, 10, 15].map(PartyId).into_iter().collect(),
+    );
+    let (parameters, receiver_keys) = (cluster.roster.get_parameters(), &cluster.keys[4]);
+    for field in [Field::Binary, Field::Prime] {
+        let shares = share_vector(
+            field,
+            &field.sample_vector(5000, random),
+            THRESHOLD,
+            PARTY_COUNT,
+            random,
+        );
+        let recovery = ShareRecovery::new(parameters, &"item", field, receiver, helpers).unwrap();
+        let compute_piece = |helper: PartyId, share: &[u8]| {
+            (
+                helper,
+                recovery.compute_piece(&cluster.keys[helper.to_index()], share),
+            )
+        };
+        let pieces: BTreeMap<_, _> = (helpers.iter())
+            .map(|helper| compute_piece(helper, &shares[helper.to_index()]))
+            .collect();
+        assert_eq!(
+            recovery.combine_pieces(receiver_keys, &pieces)[..],
+            shares[4]
+        );
+
+        // With zero shares, the receiver decrypts each piece to the sum of its helper's pads. The
+        // pads have full rank apart from their sum, so they hide everything but the share.
+        let decrypt_pads = |helper| {
+            let piece = BTreeMap::from([compute_piece(helper, &[0; 128])]);
+            field.decode_elements(&recovery.combine_pieces(receiver_keys, &piece))
+        };
+        assert_eq!(
+            field.compute_rank(helpers.iter().map(decrypt_pads)),
+            THRESHOLD
+        );
+    }
+    for invalid_helpers in [
+        PartySet::with_all(THRESHOLD + 1),
+        helpers.without(PartyId(0)),
+    ] {
+        assert!(
+            ShareRecovery::new(parameters, &"item", Field::Prime, receiver, invalid_helpers)
+                .is_none()
+        );
+    }
+}
