@@ -266,3 +266,30 @@ fn corruption_at_three_parties_of_a_bare_quorum_never_gives_a_wrong_result() -> 
     assert!(stopped_attempt_count > 0);
     Ok(())
 }
+
+#[test]
+fn a_suspected_party_is_recruited_if_the_only_quorum_needs_it() -> TestResult {
+    let measure_slowest_time = |freeze_duration| {
+        let mut config = build_config();
+        config.engine.committee_size = Some(7);
+        let mut simulation = start_cluster(config, 4)?;
+        simulation.start_fault(FaultKind::Kill, select_parties(0..4));
+        simulation.start_job(build_job("first"));
+        wait_for_submissions(&mut simulation, PARTY_COUNT)?;
+        simulation.run_for(Duration::from_millis(500));
+        let fault = simulation.start_fault(FaultKind::Freeze, select_parties([4]));
+        simulation.run_for(freeze_duration);
+        simulation.end_fault(fault);
+        (0..10).for_each(|index| simulation.start_job(build_job(&format!("job-{index}"))));
+        let mut job_times = measure_job_times(&simulation.finish_run()?);
+        job_times.remove("first");
+        Ok::<_, RunError>(job_times.into_values().max().unwrap_or_default())
+    };
+    let reference_time = measure_slowest_time(Duration::ZERO)?;
+    let slowest_time = measure_slowest_time(Duration::from_secs(2))?;
+    assert!(
+        slowest_time < reference_time * 3 / 2,
+        "{slowest_time:?} against {reference_time:?}"
+    );
+    Ok(())
+}

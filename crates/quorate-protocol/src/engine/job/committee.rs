@@ -156,16 +156,19 @@ impl Job {
         let lagging_members = self.find_peers(established_members, |peer| {
             peer.layer + MAX_LAG_LAYER_COUNT < front_layer
         });
+        // A member that has just joined is not late, however long the layer has waited.
+        let settled_members = (self.committee).get_members(now, shared.health.get_timeout(300, 3));
         self.suspect_late_members(
             context,
             shared,
-            established_members | self.get_founding_members(members),
+            established_members | self.get_founding_members(settled_members),
         );
         let serving_members = (members & healthy_parties) - lagging_members;
         let recruits = self.select_recruits(
             context,
             shared,
-            healthy_parties - members,
+            members,
+            healthy_parties,
             serving_members.len(),
         );
 
@@ -197,12 +200,13 @@ impl Job {
     }
 
     /// Returns the candidates that fill the vacancies. Each job has its own order of the parties,
-    /// which spreads the load.
+    /// which spreads the load. Suspected parties come last, since the only quorum may need them.
     fn select_recruits(
         &mut self,
         context: &Context,
         shared: &Shared,
-        candidates: PartySet,
+        members: PartySet,
+        healthy_parties: PartySet,
         serving_count: usize,
     ) -> PartySet {
         let vacancy_count = shared.committee_size.saturating_sub(serving_count);
@@ -214,12 +218,12 @@ impl Job {
         let extra_count = vacant_duration.div_duration_f32(ESCALATION_INTERVAL) as usize;
         let first =
             (self.assignment.plan.to_prefix() % shared.parameters.party_count as u64) as usize;
-        let (before, after): (Vec<_>, Vec<_>) = candidates
-            .iter()
-            .partition(|party| party.to_index() < first);
-        after
+        let responsive_parties = context.responsive_peers | PartySet::from_iter([context.party]);
+        let mut candidates = Vec::from_iter((responsive_parties - members).iter());
+        candidates
+            .sort_by_key(|&party| (!healthy_parties.contains(party), party.to_index() < first));
+        candidates
             .into_iter()
-            .chain(before)
             .take(vacancy_count.saturating_add(extra_count))
             .collect()
     }
