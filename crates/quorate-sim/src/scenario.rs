@@ -99,7 +99,7 @@ impl Scenario {
             _ => Focus::Mixed,
         };
         let is_timed = focus == Focus::Timing;
-        let config = generate_config(parameters, is_timed, random);
+        let mut config = generate_config(parameters, is_timed, random);
         let job_count = choose_item(random, &[1, 1, 2, 3]);
         let mut jobs: Vec<_> = (0..job_count)
             .map(|index| generate_job(index, party_count, focus, random))
@@ -114,6 +114,10 @@ impl Scenario {
         }
         if parameters.is_dealt && job_count == 1 && random.random_bool(0.6) {
             jobs[0].algorithm = TopKAlgorithm::RadixSelect;
+            // It has three times as many layers, and P4 is checked by when the job ends.
+            config.latency = *config.latency.start() / 3..=*config.latency.end() / 3;
+            config.max_jitter /= 3;
+            config.max_evaluation_time /= 3;
         }
         // Equal inputs make a mask that two jobs have in common visible.
         if job_count > 1 && random.random_bool(0.3) {

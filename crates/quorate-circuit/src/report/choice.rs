@@ -10,6 +10,8 @@ use crate::{InputKind, Program, ProgramContext};
 /// byte per bit.
 const INTEGER_TRAFFIC_FACTOR: u64 = 6;
 const BINARY_TRAFFIC_FACTOR: u64 = 12;
+/// An input byte is uploaded by one client, written to disk, and kept for the retention period.
+const INPUT_FACTOR: u64 = 3;
 /// What a round counts as. Overlapping jobs hide latency, so this is well below what a link
 /// carries in that time.
 const ROUND_BYTES: u64 = 2 << 20;
@@ -63,7 +65,7 @@ impl ReportParameters {
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_FACTOR,
         };
         Some(
-            input_bytes as u64
+            input_bytes as u64 * INPUT_FACTOR
                 + cost.opened_bytes * traffic_factor
                 + cost.round_count as u64 * ROUND_BYTES,
         )
@@ -85,7 +87,7 @@ mod tests {
     fn main_job_uses_the_shuffle_in_small_clusters_and_the_radix_select_in_large_ones() {
         use TopKAlgorithm::{RadixSelect, Shuffle};
         let algorithms =
-            [11, 16, 64, 100].map(|count| select_for(count, ReportParameters::new(40_000, 200)));
+            [11, 16, 31, 100].map(|count| select_for(count, ReportParameters::new(40_000, 200)));
         assert_eq!(algorithms, [Shuffle, Shuffle, RadixSelect, RadixSelect]);
     }
 
