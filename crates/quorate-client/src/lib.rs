@@ -4,6 +4,7 @@
 //! completes on the first sufficient answers, and ends at a deadline. The operations are generic
 //! over an [`Environment`]; [`NetworkClient`] runs them over TLS connections.
 
+mod amounts_tag;
 mod audit;
 mod client;
 mod cluster;

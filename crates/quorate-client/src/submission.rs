@@ -19,6 +19,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
+use crate::amounts_tag::AmountsFingerprint;
 use crate::client::Client;
 use crate::environment::Environment;
 use crate::error::ClientError;
@@ -30,6 +31,7 @@ use crate::job::Job;
 pub struct StoredInput {
     job: Arc<JobInstance>,
     bank: PartyId,
+    fingerprint: AmountsFingerprint,
     amounts_tag: Digest,
     is_replacement: bool,
     revision: u32,
@@ -42,7 +44,8 @@ pub struct StoredInput {
 impl StoredInput {
     /// Chooses the revision to commit or to confirm, from the slot's `status`.
     fn choose_revision(&mut self, status: SlotStatus) -> Result<(), Refusal> {
-        self.is_repeated = status.amounts_tag == Some(self.amounts_tag);
+        self.is_repeated =
+            (status.amounts_tag).is_some_and(|tag| self.fingerprint.matches_tag(tag));
         if self.is_repeated {
             self.revision = status.revision_count.saturating_sub(1);
             self.bundle = None;
@@ -118,12 +121,13 @@ impl<E: Environment> Client<E> {
         let seed = Zeroizing::new(self.environment.generate_seed());
         let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
         let build_bundle = self.environment.run_blocking(build);
-        let ((requests, bundle, amounts_tag), status) =
+        let ((requests, bundle, fingerprint), status) =
             tokio::try_join!(build_bundle, self.read_slot(&id, true, deadline))?;
         let mut input = StoredInput {
             job: job.instance.clone(),
             bank,
-            amounts_tag,
+            amounts_tag: fingerprint.create_tag(bundle.header.digest),
+            fingerprint,
             is_replacement,
             revision: 0,
             is_repeated: false,
@@ -169,8 +173,8 @@ impl<E: Environment> Client<E> {
             match self.decide_revision(&input, deadline).await {
                 Ok(receipt) => {
                     let is_own = |(bundle, _): &(BundleId, _)| *bundle == receipt.record.bundle;
-                    let is_confirmed =
-                        input.is_repeated && receipt.record.amounts_tag == input.amounts_tag;
+                    let is_confirmed = input.is_repeated
+                        && input.fingerprint.matches_tag(receipt.record.amounts_tag);
                     if input.bundle.as_ref().is_some_and(is_own) || is_confirmed {
                         return Ok(receipt);
                     }
@@ -265,7 +269,7 @@ impl<E: Environment> Client<E> {
     }
 }
 
-/// Returns the upload requests, the names of the blobs that all parties store, and the tag of the
+/// Returns the upload requests, the names of the blobs that all parties store, and the fingerprint of the
 /// amounts.
 fn build_upload(
     roster: &Roster,
@@ -274,7 +278,7 @@ fn build_upload(
     job: &Job,
     values: &[i64],
     seed: &[u8; 32],
-) -> Result<(Vec<RequestBody>, BundleId, Digest), ClientError> {
+) -> Result<(Vec<RequestBody>, BundleId, AmountsFingerprint), ClientError> {
     let mut random = ChaCha20Rng::from_seed(*seed);
     let digest = job.instance.compute_digest();
     let cleartext = match &*job.program {
@@ -321,19 +325,6 @@ fn build_upload(
     Ok((
         requests.collect(),
         bundle_id,
-        compute_amounts_tag(identity, digest, values),
+        AmountsFingerprint::new(identity, digest, values),
     ))
-}
-
-/// The key is derived from the bank's secret, so parties cannot test guesses against the tag, and
-/// the job digest makes equal amounts in two jobs unlinkable.
-fn compute_amounts_tag(identity: &Identity, job: Digest, values: &[i64]) -> Digest {
-    let mut bytes = Zeroizing::new(Vec::with_capacity(size_of_val(values)));
-    bytes.extend(values.iter().flat_map(|value| value.to_le_bytes()));
-    let mut hasher = blake3::Hasher::new_derive_key("quorate v1 amounts tag");
-    hasher
-        .update(identity.to_secret_bytes().as_ref())
-        .update(&job.0)
-        .update(&bytes);
-    Digest(hasher.finalize().into())
 }

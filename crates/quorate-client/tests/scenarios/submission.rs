@@ -50,6 +50,20 @@ async fn equal_amounts_succeed_and_other_amounts_need_a_replacement() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn parties_cannot_tell_that_a_replacement_restores_earlier_amounts() {
+    let cluster = Cluster::start().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    let first = cluster.submit_input(&job, 0, 100).await.unwrap();
+    cluster.replace_input(&job, 0, 200).await.unwrap();
+    let restored = cluster.replace_input(&job, 0, 100).await.unwrap();
+    assert_eq!(restored.revision, 2);
+    assert_ne!(restored.record.amounts_tag, first.record.amounts_tag);
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_clients_of_one_bank_agree_on_one_input() {
     let cluster = Cluster::start().await;
     let job = cluster

@@ -28,7 +28,7 @@ impl BundleId {
 pub struct InputRecord {
     /// The bundle, which 2t+1 parties have stored.
     pub bundle: BundleId,
-    /// A hash of the amounts under a key that only the bank has. It detects a repeated submission.
+    /// A salted hash of the amounts under a key that only the bank has. It detects a repeated submission.
     pub amounts_tag: Digest,
     /// When the bank's client proposed the input.
     pub committed_at: Timestamp,

@@ -1,0 +1,46 @@
+//! The tag by which a bank, and nobody else, recognizes amounts that it has already submitted.
+
+use std::fmt;
+
+use quorate_protocol::identity::Identity;
+use quorate_protocol::ids::Digest;
+use zeroize::Zeroizing;
+
+/// A tag starts with a salt of this size. The rest is a hash of the salt and the fingerprint.
+const SALT_BYTES: usize = 16;
+
+/// A hash of one job's amounts under the bank's secret, so that parties cannot test guesses.
+#[derive(Clone)]
+pub(crate) struct AmountsFingerprint(Zeroizing<[u8; 32]>);
+
+impl AmountsFingerprint {
+    pub(crate) fn new(identity: &Identity, job: Digest, values: &[i64]) -> Self {
+        let mut bytes = Zeroizing::new(Vec::with_capacity(size_of_val(values)));
+        bytes.extend(values.iter().flat_map(|value| value.to_le_bytes()));
+        let mut hasher = blake3::Hasher::new_derive_key("quorate v1 amounts tag");
+        hasher
+            .update(identity.to_secret_bytes().as_ref())
+            .update(&job.0)
+            .update(&bytes);
+        Self(Zeroizing::new(hasher.finalize().into()))
+    }
+
+    /// Returns the tag whose salt is the start of `salt`. Different salts make the tags of equal
+    /// amounts unlinkable.
+    pub(crate) fn create_tag(&self, salt: Digest) -> Digest {
+        let mut tag = salt;
+        let hash = blake3::keyed_hash(&self.0, &salt.0[..SALT_BYTES]);
+        tag.0[SALT_BYTES..].copy_from_slice(&hash.as_bytes()[SALT_BYTES..]);
+        tag
+    }
+
+    pub(crate) fn matches_tag(&self, tag: Digest) -> bool {
+        self.create_tag(tag) == tag
+    }
+}
+
+impl fmt::Debug for AmountsFingerprint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("AmountsFingerprint(<redacted>)")
+    }
+}
