@@ -349,6 +349,12 @@ impl Job {
         certified: CertifiedSnapshot,
     ) {
         let mark = certified.snapshot.mark;
+        // The target is stale if the attempt changed during a disk read. Continuing from it would
+        // use this attempt's masks for other values than the peers do.
+        let base = (self.dealt.as_ref()).and_then(|dealt| *dealt.bases.get(&self.attempt)?);
+        if !mark.is_result && mark.attempt < self.attempt && base != Some(mark) {
+            return;
+        }
         self.adopt_snapshot(context, shared, source, certified);
         let Some(dealt) = &mut self.dealt else { return };
         dealt.epoch.lacks_base = false;
