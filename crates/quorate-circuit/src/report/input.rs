@@ -189,4 +189,28 @@ mod tests {
             sample.draw_keys(builder, keys, &table, selectors)
         });
     }
+
+    struct ScriptedWords(std::vec::IntoIter<u32>);
+
+    impl rand::RngCore for ScriptedWords {
+        fn next_u32(&mut self) -> u32 {
+            self.0.next().unwrap()
+        }
+
+        fn next_u64(&mut self) -> u64 {
+            rand::rand_core::impls::next_u64_via_u32(self)
+        }
+
+        fn fill_bytes(&mut self, output: &mut [u8]) {
+            rand::rand_core::impls::fill_bytes_via_next(self, output);
+        }
+    }
+
+    /// As a binary fraction the words exceed 1/3, which only the third one shows. Without its
+    /// feature `unbiased`, `rand` stops after two words and returns 0.
+    #[test]
+    fn a_range_is_sampled_without_bias() {
+        let mut words = ScriptedWords(vec![0x5555_5555, 0x5555_5555, u32::MAX].into_iter());
+        assert_eq!(rand::Rng::random_range(&mut words, 0..3u32), 1);
+    }
 }
