@@ -60,9 +60,12 @@ fn read_process_metrics(process_id: u32) -> Option<[(String, f64); 3]> {
         .next()?
         .parse()
         .ok()?;
-    let descriptor_count = std::fs::read_dir(format!("/proc/{process_id}/fd"))
-        .ok()?
-        .count();
+    // Only root can list a non-dumpable process's descriptors. From Linux 6.2, the size is their count.
+    let directory = format!("/proc/{process_id}/fd");
+    let descriptor_count = match std::fs::read_dir(&directory) {
+        Ok(entries) => entries.count() as u64,
+        Err(_) => std::fs::metadata(&directory).ok()?.len(),
+    };
     Some([
         (CPU_SECONDS.to_owned(), tick_count / CLOCK_TICKS_PER_SECOND),
         (PEAK_MEMORY_BYTES.to_owned(), peak_kib * 1024.0),

@@ -17,4 +17,5 @@ pub mod storage;
 
 pub use config::{NodeConfig, validate_committee_size};
 pub use error::NodeError;
+pub use process::disable_core_dumps;
 pub use startup::run_party;

@@ -8,21 +8,26 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::storage::{StorageError, WithPath, lock_file};
 
-/// Makes a panic on any thread end the process, disables core dumps, which would hold keys, and
-/// raises the limit of open files.
+/// Keeps this process's memory, which holds keys, shares or amounts, out of core dumps.
+pub fn disable_core_dumps() -> io::Result<()> {
+    // Linux does not enforce `RLIMIT_CORE` if `core_pattern` is a pipe to a crash reporter.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    let limit = Rlimit {
+        current: Some(0),
+        maximum: Some(0),
+    };
+    Ok(setrlimit(Resource::Core, limit)?)
+}
+
+/// Makes a panic on any thread end the process, and raises the limit of open files.
 pub(crate) fn configure_process() -> io::Result<()> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
         print_panic(information);
         std::process::abort();
     }));
-    setrlimit(
-        Resource::Core,
-        Rlimit {
-            current: Some(0),
-            maximum: Some(0),
-        },
-    )?;
+    disable_core_dumps()?;
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(
         Resource::Nofile,
@@ -53,4 +58,19 @@ pub(crate) fn lock_pid_file(path: &Path) -> Result<File, StorageError> {
         .and_then(|()| file.set_len(line.len() as u64))
         .with_path(path)?;
     Ok(file)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::process::{DumpableBehavior, dumpable_behavior};
+
+    use super::*;
+
+    #[test]
+    fn core_dumps_are_disabled_for_files_and_for_pipes() -> io::Result<()> {
+        disable_core_dumps()?;
+        assert_eq!(getrlimit(Resource::Core).maximum, Some(0));
+        assert_eq!(dumpable_behavior()?, DumpableBehavior::NotDumpable);
+        Ok(())
+    }
 }

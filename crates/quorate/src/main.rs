@@ -21,7 +21,9 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    match Arguments::parse().command.run() {
+    let command = Arguments::parse().command;
+    let outcome = quorate_node::disable_core_dumps().map_err(anyhow::Error::from);
+    match outcome.and_then(|()| command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             commands::print_progress(format_args!("error: {error}"));

@@ -41,8 +41,13 @@ pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
         .open(path)
 }
 
-/// Durably creates a directory that is private to its owner, unless it exists.
-pub(super) fn create_directory(path: &Path) -> io::Result<()> {
+/// Durably creates a directory and its missing ancestors, private to their owner, unless it exists.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    if let Some(parent) = std::path::absolute(path)?.parent()
+        && !parent.exists()
+    {
+        create_directory(parent)?;
+    }
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     sync_parent(path)
 }

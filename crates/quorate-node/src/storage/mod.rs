@@ -26,6 +26,7 @@ use blob_files::BlobFiles;
 use blob_queue::{BlobOperation, BlobQueue};
 pub use error::StorageError;
 pub(crate) use error::WithPath;
+pub use files::create_directory;
 pub(crate) use files::lock_file;
 use record_store::{RecordCommand, RecordStore, RecordWriter};
 

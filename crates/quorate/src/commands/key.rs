@@ -59,7 +59,8 @@ impl KeyCommand {
             keys: identity.get_public_keys(),
         };
         member.validate().map_err(UsageError::new)?;
-        std::fs::create_dir_all(&directory).map_err(|error| ConfigError::new(&directory, error))?;
+        quorate_node::storage::create_directory(&directory)
+            .map_err(|error| ConfigError::new(&directory, error))?;
         if is_new {
             create_identity_file(&identity_path, &identity)?;
         }
