@@ -28,6 +28,8 @@ pub struct ClusterConfig {
     pub max_clock_skew: Duration,
     /// Each compute task of the engine takes a random time up to this.
     pub max_evaluation_time: Duration,
+    /// Whether every frame and disk write is searched for [`crate::planted`] amounts.
+    pub has_cleartext_search: bool,
     /// A defect that the checkers are expected to report.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -45,6 +47,7 @@ impl ClusterConfig {
             duplicate_probability: 0.0,
             max_clock_skew: Duration::from_millis(10),
             max_evaluation_time: Duration::from_millis(4),
+            has_cleartext_search: false,
             planted_bug: None,
         }
     }

@@ -33,6 +33,11 @@ pub struct Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct InputSeed(pub u64);
 
+impl InputSeed {
+    /// Names the amounts of [`crate::planted::generate_planted_amounts`].
+    pub const PLANTED: Self = Self(u64::MAX);
+}
+
 /// What was observed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EventKind {

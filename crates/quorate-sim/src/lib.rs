@@ -16,6 +16,7 @@ mod link;
 mod network;
 mod observer;
 pub mod oracle;
+pub mod planted;
 mod process;
 pub mod random_program;
 mod scenario;

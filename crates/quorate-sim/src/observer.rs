@@ -12,12 +12,14 @@ use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
 
 use crate::history::{Event, EventKind};
+use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
 
 #[derive(Default)]
 pub struct Observer {
     /// After this, a party may send wrong shares under a valid label, which P5 excludes.
     pub has_corrupted_memory: bool,
+    pub searcher: Option<CleartextSearcher>,
     masked_values: BTreeSet<(String, [u8; 16])>,
     /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
     first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
@@ -60,6 +62,16 @@ impl Simulation {
                     name => image.blobs.contains_key(&name),
                 })
         })
+    }
+
+    /// Reports planted amounts in `data`, which is a `kind` of data at a party.
+    pub(crate) fn search_cleartext(&self, kind: &str, data: &[u8]) {
+        let searcher = self.observer.searcher.as_ref();
+        if let Some(offset) = searcher.and_then(|searcher| searcher.find_cleartext(data)) {
+            let location = format!("a {kind} of {} bytes at offset {offset}", data.len());
+            self.clients
+                .record_event(EventKind::CleartextFound { location });
+        }
     }
 
     pub(crate) fn observe_message(&mut self, sender: PartyId, message: &Message) {

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checker::Oracle;
 use crate::history::InputSeed;
+use crate::planted::generate_planted_amounts;
 use crate::random_program::RandomProgram;
 
 /// The size of a report.
@@ -57,6 +58,9 @@ pub fn compute_report_digest(rows: &[(usize, i64)]) -> Digest {
 /// or uniform.
 pub fn generate_amounts(input: InputSeed, counterparty_count: usize) -> Vec<i64> {
     const MAX_AMOUNT: i64 = AMOUNT_LIMIT_HUNDREDTHS - 1;
+    if input == InputSeed::PLANTED {
+        return generate_planted_amounts(counterparty_count);
+    }
     let mut random = ChaCha8Rng::seed_from_u64(input.0);
     let generate_amount = |_| {
         let uniform = random.random_range(-MAX_AMOUNT..=MAX_AMOUNT);

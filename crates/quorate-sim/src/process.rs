@@ -156,6 +156,7 @@ impl Simulation {
                     tracing::trace!("to {receivers:?}: {:.400}", format!("{message:?}"));
                 }
                 let frame = Bytes::from(message.to_frame().concat());
+                self.search_cleartext("message", &frame);
                 for receiver in receivers.iter().map(Endpoint::Party) {
                     self.network.send_frame(
                         &mut self.queue,
@@ -186,17 +187,19 @@ impl Simulation {
                 }
                 tracing::trace!("to {client:?}: {:.300}", format!("{response:?}"));
                 let route = (sender, Endpoint::Client(client));
-                self.network.send_frame(
-                    &mut self.queue,
-                    route,
-                    encode_value(&response).into(),
-                    Delivery::Control,
-                );
+                let frame = Bytes::from(encode_value(&response));
+                self.search_cleartext("response", &frame);
+                self.network
+                    .send_frame(&mut self.queue, route, frame, Delivery::Control);
             }
             Action::WriteRecords { id, records } => {
+                for value in records.iter().flat_map(|(_, value)| value) {
+                    self.search_cleartext("record", value);
+                }
                 self.access_disk(party, DiskOperation::WriteRecords(id, records))
             }
             Action::WriteBlob { id, name, data } => {
+                self.search_cleartext("blob", &data);
                 self.access_disk(party, DiskOperation::WriteBlob(id, name, data))
             }
             Action::ReadBlob(name) => self.access_disk(party, DiskOperation::ReadBlob(name)),

@@ -21,6 +21,7 @@ use crate::history::{EventKind, History};
 use crate::network::{Endpoint, Network};
 use crate::observer::Observer;
 use crate::oracle::JobOracle;
+use crate::planted::CleartextSearcher;
 use crate::process::{Machine, ProcessEvent};
 use crate::workload::{JobScript, Workload};
 
@@ -85,6 +86,8 @@ impl Simulation {
             config,
             random,
         };
+        simulation.observer.searcher = (simulation.config.has_cleartext_search)
+            .then(|| CleartextSearcher::new(simulation.machines.len()));
         for party in simulation.roster.get_parties().iter() {
             simulation.start_process(party);
         }
@@ -243,6 +246,7 @@ impl Simulation {
                         false => Delivery::Control,
                     };
                     let frame = bytes::Bytes::from(encode_value(&request));
+                    self.search_cleartext("request", &frame);
                     for party in parties.iter() {
                         let route = (Endpoint::Client(client), Endpoint::Party(party));
                         self.network

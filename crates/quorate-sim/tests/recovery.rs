@@ -104,7 +104,10 @@ fn a_job_finishes_while_every_party_in_turn_is_wiped() -> TestResult {
         simulation.run_until("the party recovers", TIMEOUT, Simulation::is_repaired)?;
     }
     assert_eq!(count_results(&simulation), 0);
-    expect_results(&mut simulation)
+    expect_results(&mut simulation)?;
+    // Each party counts only the handoffs since it was wiped.
+    assert!(count_handoffs(&simulation) >= PARTY_COUNT as u64);
+    Ok(())
 }
 
 /// Runs `job_count` jobs, once without faults, and once per set with a fault in mid-job.

@@ -6,14 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use aho_corasick::AhoCorasick;
-use quorate_files::format_amount;
-use quorate_protocol::ids::{PartyId, encode_value};
+use quorate_protocol::ids::PartyId;
 use quorate_sim::history::EventKind;
+use quorate_sim::planted::CleartextSearcher;
 use rand::Rng;
 
 use super::Run;
-use super::programs::{PLANTED_AMOUNT, PLANTED_BITS};
 
 /// The pause after the search of one party.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(3);
@@ -60,7 +58,7 @@ fn corrupt_file(path: &Path, is_deletable: bool, random: &mut impl Rng) -> io::R
 pub fn search_disks(run: &Run) -> anyhow::Result<()> {
     let cluster = &run.testbed.cluster;
     let parties = Vec::from_iter(cluster.get_parties().iter());
-    let searcher = build_searcher(parties.len())?;
+    let searcher = CleartextSearcher::new(parties.len());
     for &party in parties.iter().cycle().take_while(|_| !run.is_stopping()) {
         search_party(run, &searcher, party)?;
         std::thread::sleep(SEARCH_INTERVAL);
@@ -75,7 +73,7 @@ pub fn search_disks(run: &Run) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn search_party(run: &Run, searcher: &AhoCorasick, party: PartyId) -> io::Result<()> {
+fn search_party(run: &Run, searcher: &CleartextSearcher, party: PartyId) -> io::Result<()> {
     let data_directory = run.testbed.cluster.get_data_directory(party);
     let mut size_bytes = 0;
     for path in list_files(data_directory.parent().unwrap_or(&data_directory)) {
@@ -83,32 +81,13 @@ fn search_party(run: &Run, searcher: &AhoCorasick, party: PartyId) -> io::Result
         if path.starts_with(&data_directory) {
             size_bytes += content.len() as u64;
         }
-        if let Some(found) = searcher.find(&content) {
-            let location = format!("{} at offset {}", path.display(), found.start());
+        if let Some(offset) = searcher.find_cleartext(&content) {
+            let location = format!("{} at offset {offset}", path.display());
             (run.recorder).record_event(EventKind::CleartextFound { location });
         }
     }
     run.recorder.record_disk_size(size_bytes);
     Ok(())
-}
-
-/// Matches the planted amount and its totals in text and binary forms, and the planted bit plane.
-fn build_searcher(bank_count: usize) -> anyhow::Result<AhoCorasick> {
-    let mut patterns = vec![
-        PLANTED_BITS.to_vec(),
-        PLANTED_BITS.map(|byte| !byte).to_vec(),
-    ];
-    for amount in (1..=bank_count as i64).map(|count| count * PLANTED_AMOUNT) {
-        patterns.extend([
-            amount.to_string().into_bytes(),
-            format_amount(amount.into()).into_bytes(),
-            amount.to_le_bytes().to_vec(),
-            amount.to_be_bytes().to_vec(),
-            encode_value(&amount),
-            encode_value(&amount.unsigned_abs()),
-        ]);
-    }
-    Ok(AhoCorasick::new(patterns)?)
 }
 
 /// Files that are deleted during the listing may be left out.
@@ -128,6 +107,7 @@ fn skip_deleted<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     use quorate_circuit::report::ReportParameters;
+    use quorate_protocol::ids::encode_value;
     use quorate_sim::history::InputSeed;
 
     use super::super::programs::JobShape;
@@ -141,10 +121,11 @@ mod tests {
         };
         let values = shape.generate_values(quorate_protocol::ids::PartyId(0), InputSeed(7));
         let parts = ReportParameters::new(300, 20).encode_input(&values, &mut rand::rng());
-        let searcher = build_searcher(11).unwrap();
-        assert!(searcher.is_match(&parts.unwrap()[0][..]));
-        assert!(searcher.is_match(&encode_value(&values)));
-        assert!(searcher.is_match(&format!("total={}", 9 * values[0])));
-        assert!(!searcher.is_match(&encode_value(&values[1..].to_vec())));
+        let searcher = CleartextSearcher::new(11);
+        let is_match = |data: &[u8]| searcher.find_cleartext(data).is_some();
+        assert!(is_match(&parts.unwrap()[0][..]));
+        assert!(is_match(&encode_value(&values)));
+        assert!(is_match(format!("total={}", 9 * values[0]).as_bytes()));
+        assert!(!is_match(&encode_value(&values[1..].to_vec())));
     }
 }

@@ -11,6 +11,7 @@ use quorate_protocol::ids::{Digest, PartyId};
 use quorate_sim::checker::Oracle;
 use quorate_sim::history::InputSeed;
 use quorate_sim::oracle::generate_amounts;
+use quorate_sim::planted::{PLANTED_AMOUNT, PLANTED_BITS};
 use quorate_sim::random_program::{RandomProgram, compute_outputs_digest};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -24,11 +25,6 @@ const PROGRAM_INTERVAL: u64 = 4;
 /// Exceeds the size of any report.
 const FIRST_PROGRAM_CLASS: usize = 10_000_000;
 const TOP_COUNTS: [usize; 4] = [1, 20, 200, 200];
-
-/// Every bank's amount for the first counterparty, so that its multiples are totals.
-pub const PLANTED_AMOUNT: i64 = 731_942_658_103_577;
-/// The lowest bits of the first amounts, in the order of a bit plane.
-pub const PLANTED_BITS: [u8; 16] = *b"quorate-planted!";
 
 /// What a job computes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

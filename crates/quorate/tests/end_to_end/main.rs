@@ -14,5 +14,6 @@ mod http;
 mod http_server;
 mod lifecycle;
 mod options;
+mod privacy;
 mod programs;
 mod results;

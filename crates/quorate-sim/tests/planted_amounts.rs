@@ -1,0 +1,94 @@
+//! No planted amount or total occurs in a decrypted frame or a disk write.
+
+use std::time::Duration;
+
+use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
+use quorate_math::SharingParameters;
+use quorate_protocol::ids::{PartyId, PartySet, encode_value};
+use quorate_sim::history::{EventKind, FaultKind, InputSeed};
+use quorate_sim::oracle::ReportShape;
+use quorate_sim::planted::{CleartextSearcher, PLANTED_AMOUNT, generate_planted_amounts};
+use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+const PARTY_COUNT: usize = 7;
+const COUNTERPARTY_COUNT: usize = 1500;
+const ALGORITHMS: [TopKAlgorithm; 2] = [TopKAlgorithm::Shuffle, TopKAlgorithm::RadixSelect];
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Runs one report with forwarding around a cut link, and a lost disk that causes a repair and a
+/// handoff. The checker of P5 fails the run if the search has a match.
+fn run_planted_job(is_dealt: bool, algorithm: TopKAlgorithm) -> Result<(), RunError> {
+    let mut parameters = SharingParameters::new(PARTY_COUNT, 2);
+    if is_dealt {
+        parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
+    }
+    let mut config = ClusterConfig::new(parameters.expect("the parameters are allowed"));
+    config.has_cleartext_search = true;
+    // The code is systematic, so the frames of the coded form contain every opened value.
+    config.engine.coding_threshold_bytes = 0;
+    let mut simulation = Simulation::new(config, 1);
+    let shape = ReportShape {
+        counterparty_count: COUNTERPARTY_COUNT,
+        top_count: 10,
+    };
+    let mut job = JobScript::new("job", shape, PartySet::with_all(PARTY_COUNT).iter());
+    job.algorithm = algorithm;
+    for submission in &mut job.submissions {
+        submission.input = InputSeed::PLANTED;
+    }
+    simulation.start_fault(FaultKind::LinkCut, PartySet::with_all(2));
+    simulation.start_job(job);
+    let is_committed = |kind: &_| {
+        matches!(
+            kind,
+            EventKind::StatusReceived {
+                committed_layer: 1..,
+                ..
+            }
+        )
+    };
+    simulation.run_until("a layer is committed", TIMEOUT, |simulation| {
+        simulation.count_events(is_committed) > 0
+    })?;
+    let loss = simulation.start_fault(FaultKind::LostDisk, PartySet::from_iter([PartyId(6)]));
+    simulation.end_fault(loss);
+    simulation.run_until("the party is repaired", TIMEOUT, Simulation::is_repaired)?;
+    simulation.finish_run()?;
+    assert!(simulation.count_events(|kind| matches!(kind, EventKind::ResultReceived { .. })) > 0);
+    Ok(())
+}
+
+#[test]
+fn no_cleartext_is_sent_or_stored_with_prss() -> Result<(), RunError> {
+    (ALGORITHMS.into_iter()).try_for_each(|algorithm| run_planted_job(false, algorithm))
+}
+
+#[test]
+fn no_cleartext_is_sent_or_stored_with_dealt_randomness() -> Result<(), RunError> {
+    (ALGORITHMS.into_iter()).try_for_each(|algorithm| run_planted_job(true, algorithm))
+}
+
+#[test]
+fn the_search_finds_unmasked_inputs_and_logged_totals() {
+    let searcher = CleartextSearcher::new(PARTY_COUNT);
+    let amounts = generate_planted_amounts(COUNTERPARTY_COUNT);
+    let total = PARTY_COUNT as i64 * PLANTED_AMOUNT;
+    let mut leaks = vec![
+        encode_value(&amounts),
+        format!("total={total}").into_bytes(),
+        format!("{:?}", total.to_le_bytes()).into_bytes(),
+    ];
+    for algorithm in ALGORITHMS {
+        let parameters = ReportParameters {
+            algorithm,
+            ..ReportParameters::new(COUNTERPARTY_COUNT, 10)
+        };
+        let parts = parameters.encode_input(&amounts, &mut ChaCha8Rng::seed_from_u64(0));
+        leaks.push(parts.unwrap()[0].to_vec());
+    }
+    for (index, leak) in leaks.iter().enumerate() {
+        assert!(searcher.find_cleartext(leak).is_some(), "leak {index}");
+    }
+}
