@@ -37,8 +37,6 @@ pub struct JobScript {
     pub id: String,
     /// The size of the report.
     pub shape: ReportShape,
-    /// How the report finds the largest totals.
-    pub algorithm: TopKAlgorithm,
     /// If set, the job runs this program instead of the report.
     pub program: Option<RandomProgram>,
     /// The algorithm, unless it is the shuffle and the client finds another cheaper.
@@ -88,7 +86,6 @@ impl JobScript {
         Self {
             id: id.to_owned(),
             shape,
-            algorithm: TopKAlgorithm::Shuffle,
             program: None,
             algorithm: TopKAlgorithm::Shuffle,
             delay: Duration::ZERO,
