@@ -22,6 +22,7 @@ _FLOAT_LIMIT = 1e15
 def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray[np.int64]:
     """Returns `values * 10**decimal_places`. It never rounds, and its errors quote no value."""
     array = np.asarray(values)
+    _require_all(name, ~np.ma.getmaskarray(np.asanyarray(values)), "is masked")
     factor = 10**decimal_places
     if array.dtype.kind in "biu":
         limit = _INTEGER_LIMIT // factor
@@ -30,7 +31,9 @@ def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray
     if array.dtype.kind == "f":
         array = array.astype(np.float64)
         _require_all(name, np.isfinite(array), "is missing or not finite")
-        _require_all(name, abs(array) < _FLOAT_LIMIT / factor, "is too large for an exact float")
+        _require_all(
+            name, abs(array) < _FLOAT_LIMIT / factor, "is a float that needs over 15 digits"
+        )
         scaled = np.rint(array * factor)
         _require_all(name, scaled / factor == array, _describe_excess(decimal_places))
         return np.asarray(scaled, dtype=np.int64)
@@ -40,17 +43,8 @@ def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray
 
 def scale_constant(values: Numbers) -> tuple[npt.NDArray[np.int64], int]:
     """Returns the integers of `values` with the fewest decimal places that are exact."""
-    array = np.asarray(values)
-    for decimal_places in range(MAX_DECIMAL_PLACES + 1):
-        try:
-            return scale_values("the constant", array, decimal_places), decimal_places
-        except InvalidInputError as error:
-            is_inexact = _describe_excess(decimal_places) in str(error)
-            if not is_inexact and decimal_places == 0:
-                raise
-            if not is_inexact:
-                break
-    raise InvalidInputError("the constant has too many digits; round it to fewer decimal places")
+    decimal_places = min(_count_decimal_places(np.asarray(values)), MAX_DECIMAL_PLACES)
+    return scale_values("the constant", values, decimal_places), decimal_places
 
 
 def unscale_value(value: int, decimal_places: int) -> int | Decimal:
@@ -64,6 +58,18 @@ def unscale_values(values: npt.NDArray[np.int64], decimal_places: int) -> npt.ND
         return values
     elements = [unscale_value(value, decimal_places) for value in values.ravel().tolist()]
     return np.array(elements, dtype=object).reshape(values.shape)
+
+
+def _count_decimal_places(array: npt.NDArray[Any]) -> int:
+    if array.dtype.kind == "f":
+        floats = array.astype(np.float64)
+        for count in range(MAX_DECIMAL_PLACES):
+            if (np.rint(floats * 10**count) / 10**count == floats).all():
+                return count
+        return MAX_DECIMAL_PLACES
+    elements = array.flat if array.dtype.kind == "O" else ()
+    decimals = (Decimal(str(item)) for item in elements if isinstance(item, float | Decimal))
+    return max([0, *(-int(item.as_tuple().exponent) for item in decimals if item.is_finite())])
 
 
 def _scale_element(name: str, index: int, element: object, decimal_places: int) -> int:

@@ -42,8 +42,7 @@ EXPRESSIONS = [
 def evaluate_expression(expression, values, **options):
     """Applies `expression` to an input that has one row of `values` per bank."""
     builder = quorate.ProgramBuilder(BANKS)
-    options = {"minimum": -20, "maximum": 20} | options
-    array = builder.declare_input("x", np.shape(values)[1:], **options)
+    array = builder.declare_input("x", np.shape(values[0]), minimum=-20, maximum=20, **options)
     builder.declare_output("y", expression(array), "risk-desk")
     inputs = {bank: {"x": row} for bank, row in zip(BANKS, values, strict=True)}
     return builder.build_program().evaluate_outputs(inputs)["y"]
@@ -82,8 +81,9 @@ def test_fixed_point_arithmetic_is_exact(expression, expected):
         (Decimal("0.001"), "more than 2 decimal places"),
         (float("nan"), "missing or not finite"),
         (None, "not a finite number"),
+        (np.ma.masked, "is masked"),
         ("1", "not a finite number"),
-        (1e14, "too large for an exact float"),
+        (1e14, "over 15 digits"),
         (20.01, "outside the range"),
         (np.uint64(2**64 - 1), "out of range"),
         (2**62, "out of range"),
@@ -105,7 +105,7 @@ def test_an_input_is_never_rounded_or_wrapped(value, cause):
         (lambda x: ~x, ProgramError, "expected a condition"),
         (lambda x: (x > 0) & x, ProgramError, "expected a condition"),
         (lambda x: x + quorate.ProgramBuilder(BANKS).read_presence(), ProgramError, "another"),
-        (lambda x: x * (1 / 3), InvalidInputError, "too many digits"),
+        (lambda x: x * (1 / 3), InvalidInputError, "over 15 digits"),
         (lambda x: x if x > 0 else 0, TypeError, "no truth value"),
         (lambda x: x[x > 0], TypeError, "cannot be secret"),
         (lambda x: x[0, :, [1, 2]], IndexError, "cannot be combined"),

@@ -23,7 +23,9 @@ function createBankCell(banks, members, staleMembers = []) {
 
 function createLayerCell(job, largestLayer) {
   if (job.layer === 0) return createElement("td.muted", {}, "–");
-  const variables = { opened: job.layer / largestLayer, committed: job.committed_layer / largestLayer };
+  // The number of layers depends on the run, so an unfinished job is drawn against the longest one.
+  const scale = job.state === "finished" ? job.layer : Math.max(largestLayer, job.layer + 1);
+  const variables = { opened: job.layer / scale, committed: job.committed_layer / scale };
   const title = `${job.layer} layers opened, ${job.committed_layer} committed`;
   const bar = createElement("span.layers", { variables });
   return createElement("td", { title }, bar, `${job.committed_layer} / ${job.layer}`);
