@@ -72,6 +72,9 @@ pub struct InputPart {
     pub kind: InputKind,
     /// Number of bits or integers.
     pub length: usize,
+    /// Whether the part holds only randomness that the bank drew. Such a part is hidden from every
+    /// coalition that excludes the bank's own party, which takes fewer PRSS keys.
+    pub is_bank_randomness: bool,
 }
 
 impl InputPart {

@@ -271,3 +271,39 @@ fn shares_match_the_snapshot() {
     }
     assert_eq!(&hasher.finalize().to_hex()[..16], "ab9745be3891ae65");
 }
+
+#[test]
+fn keys_known_to_one_party_hide_their_secrets_from_any_other_coalition() {
+    for parameters in list_parameters().filter(|parameters| parameters.party_count <= 11) {
+        let (dealer, keys) = build_cluster(parameters);
+        let bank = 1;
+        let compute_secrets = |dealer: &PrssDealer| {
+            let dealer = dealer.select_keys_known_to(bank);
+            generate(64, |output| {
+                dealer.add_secret_elements(Field::Binary, 7, 0, output)
+            })
+        };
+        let keys: Vec<_> = keys
+            .iter()
+            .map(|keys| keys.select_keys_known_to(bank))
+            .collect();
+        let opened = open(
+            Field::Binary,
+            parameters.threshold,
+            &keys,
+            64,
+            |keys, output| keys.add_random_elements(Field::Binary, 7, 0, output),
+        );
+        assert_eq!(opened, compute_secrets(&dealer));
+        // A coalition lacks the seed of its own subset, so the secrets must depend on that seed.
+        let subsets = list_subsets(parameters);
+        let seeds: Vec<_> = (0..subsets.len()).map(|index| [index as u8; 16]).collect();
+        let secrets = compute_secrets(&PrssDealer::new(parameters, &seeds).unwrap());
+        for (index, coalition) in subsets.iter().enumerate() {
+            let mut seeds = seeds.clone();
+            seeds[index][0] ^= 1;
+            let changed = compute_secrets(&PrssDealer::new(parameters, &seeds).unwrap());
+            assert_eq!(changed == secrets, coalition.contains(bank));
+        }
+    }
+}

@@ -4,6 +4,9 @@
 //! PRSS sharing `[r]`, and the bank publishes `x - r`. A party's share of `x` is `(x - r) + [r]`.
 //! Any t parties lack one seed, so `x - r` is pseudorandom to them.
 //!
+//! A part that holds only the bank's own randomness, such as its permutation, omits the seeds of the
+//! subsets that contain the bank's party. Any t *other* parties still lack one of the remaining seeds.
+//!
 //! The signed header names each masked part by digest, so parts are stored and read separately.
 
 use std::sync::Arc;
@@ -111,7 +114,11 @@ impl Bundle {
         let dealer = PrssDealer::new(parameters, &seeds)?;
         let parts: Vec<Bytes> = (layout.iter().zip(values).zip(0..))
             .map(|((part, values), stream)| {
-                mask_input(part.kind, values.as_ref(), &dealer, stream).into()
+                let dealer = match part.is_bank_randomness {
+                    true => &dealer.select_keys_known_to(bank.to_index()),
+                    false => &dealer,
+                };
+                mask_input(part.kind, values.as_ref(), dealer, stream).into()
             })
             .collect();
         let descriptors = layout
@@ -199,6 +206,7 @@ impl VerifiedHeader {
         let Masks::Prss(sealed) = &self.header.masks;
         let seeds = sealed.open(identity, party, &list_subsets(parameters), context)?;
         Ok(OpenedBundle {
+            bank: self.bank,
             parts: self.header.parts.clone(),
             keys: Arc::new(PrssKeys::new(parameters, party.to_index(), &seeds)?),
         })
@@ -208,6 +216,7 @@ impl VerifiedHeader {
 /// One party's keys for the parts of one bundle.
 #[derive(Clone, Debug)]
 pub struct OpenedBundle {
+    bank: PartyId,
     parts: Vec<PartDescriptor>,
     keys: Arc<PrssKeys>,
 }
@@ -230,7 +239,10 @@ impl OpenedBundle {
         if masked.len() != layout.get_size_bytes() {
             return Err(BundleError::WrongLayout);
         }
-        let keys = Arc::clone(&self.keys);
+        let keys = match layout.is_bank_randomness {
+            true => Arc::new(self.keys.select_keys_known_to(self.bank.to_index())),
+            false => Arc::clone(&self.keys),
+        };
         Ok(InputShares::new(layout.kind, masked, keys, index as u64))
     }
 }

@@ -14,19 +14,25 @@ const BINDING: Digest = Digest([1; 32]);
 const BITS: InputPart = InputPart {
     kind: InputKind::Bits,
     length: 256,
+    is_bank_randomness: false,
 };
-const LAYOUT: [InputPart; 3] = [
+const LAYOUT: [InputPart; 4] = [
     BITS,
     BITS,
     InputPart {
         kind: InputKind::Integers,
         length: 3,
+        is_bank_randomness: false,
+    },
+    InputPart {
+        is_bank_randomness: true,
+        ..BITS
     },
 ];
 
-fn get_values() -> [Vec<u8>; 3] {
+fn get_values() -> [Vec<u8>; 4] {
     let integers = Field::Prime.encode_elements(&[0, 5, PRIME_MODULUS - 1]);
-    [vec![0xa5; 32], vec![0xa5; 32], integers]
+    [vec![0xa5; 32], vec![0xa5; 32], integers, vec![0xa5; 32]]
 }
 
 fn create_bundle() -> (Roster, Vec<Identity>, Bundle) {
@@ -126,6 +132,6 @@ fn the_header_matches_its_snapshot() {
     let header = create_bundle().2.encode_header();
     assert_eq!(
         Digest::from_bytes(&header).to_string(),
-        "b9db7ad00fe84deb813b1c4e29a5387285a8bcfb9574683d690af62933a86ffa"
+        "cc48e2a9fbeb02767e81d9e92d35bd99923f0d2ad3ed061d648fdc10444c02a1"
     );
 }

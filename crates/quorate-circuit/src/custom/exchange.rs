@@ -145,6 +145,7 @@ impl CustomProgram {
             .map(|input| InputPart {
                 kind,
                 length: input.get_element_count(),
+                is_bank_randomness: false,
             })
             .collect()
     }

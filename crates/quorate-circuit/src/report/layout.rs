@@ -88,9 +88,11 @@ impl Layout {
     pub fn get_parts(&self) -> Vec<InputPart> {
         std::iter::once(self.amount_bit_count * self.plane_stride_bits)
             .chain(self.shuffle.as_ref().map(|shuffle| shuffle.bit_count))
-            .map(|length| InputPart {
+            .enumerate()
+            .map(|(index, length)| InputPart {
                 kind: InputKind::Bits,
                 length,
+                is_bank_randomness: index == SHUFFLE_PART,
             })
             .collect()
     }

@@ -28,6 +28,7 @@ pub(super) fn get_input_layout(parameters: &ReportParameters) -> Vec<InputPart> 
     vec![InputPart {
         kind: InputKind::Integers,
         length: parameters.counterparty_count,
+        is_bank_randomness: false,
     }]
 }
 

@@ -74,6 +74,20 @@ impl KeySet {
         Self::new(self.subsets.clone(), seeds.collect(), self.polynomial)
     }
 
+    /// Returns the keys that `party` holds.
+    pub(super) fn select_held_keys(&self, party: usize) -> Arc<Self> {
+        let mut seeds = Vec::with_capacity(self.seeds.len());
+        let mut subsets = Vec::new();
+        for (subset, seed) in self
+            .iter_seeds()
+            .filter(|(subset, _)| !subset.contains(party))
+        {
+            subsets.push(subset);
+            seeds.push(*seed);
+        }
+        Self::new(subsets, seeds, self.polynomial)
+    }
+
     pub(super) fn add_elements(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
         match field {
             Field::Binary => self.get_binary_sum().add_elements(stream, offset, output),

@@ -108,6 +108,16 @@ impl PrssKeys {
         }
     }
 
+    /// Returns the keys of random sharings whose secrets `party` can compute, and which stay hidden
+    /// from any t other parties. They must not be used for sharings of zero.
+    pub fn select_keys_known_to(&self, party: usize) -> Self {
+        Self {
+            random: self.random.select_held_keys(party),
+            zero: OnceLock::new(),
+            ..*self
+        }
+    }
+
     /// Adds degree-t shares of the random elements of `stream`, from index `offset` on.
     pub fn add_random_elements(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
         self.random.add_elements(field, stream, offset, output);
@@ -204,14 +214,8 @@ impl PrssDealer {
 
     /// Returns the seeds of `party`, in the order that [`PrssKeys::new`] expects.
     pub fn get_party_seeds(&self, party: usize) -> Zeroizing<Vec<PrssSeed>> {
-        let mut seeds = Zeroizing::new(Vec::with_capacity(self.random.iter_seeds().len()));
-        seeds.extend(
-            self.random
-                .iter_seeds()
-                .filter(|(subset, _)| !subset.contains(party))
-                .map(|(_, seed)| *seed),
-        );
-        seeds
+        let keys = self.random.select_held_keys(party);
+        Zeroizing::new(keys.iter_seeds().map(|(_, seed)| *seed).collect())
     }
 
     /// Returns the keys of `party`.
@@ -224,6 +228,14 @@ impl PrssDealer {
         Self {
             parameters: self.parameters,
             random: self.random.derive(context),
+        }
+    }
+
+    /// Returns the dealer of the keys that [`PrssKeys::select_keys_known_to`] returns for `party`.
+    pub fn select_keys_known_to(&self, party: usize) -> Self {
+        Self {
+            parameters: self.parameters,
+            random: self.random.select_held_keys(party),
         }
     }
 

@@ -94,6 +94,7 @@ impl Cluster {
         }
     }
 
+    #[allow(dead_code, reason = "not every binary that includes this file uses it")]
     pub fn share_input(
         &mut self,
         id: InputId,
@@ -101,10 +102,27 @@ impl Cluster {
         part: &[u8],
         rng: &mut impl CryptoRng,
     ) {
+        self.share_part(id, kind, false, part, rng);
+    }
+
+    pub fn share_part(
+        &mut self,
+        id: InputId,
+        kind: InputKind,
+        is_bank_randomness: bool,
+        part: &[u8],
+        rng: &mut impl CryptoRng,
+    ) {
         let dealer = PrssDealer::generate(self.parameters, rng).expect("a PRSS cluster");
-        let masked = Bytes::from(mask_input(kind, part, &dealer, 0));
+        let masked = Bytes::from(match is_bank_randomness {
+            true => mask_input(kind, part, &dealer.select_keys_known_to(id.bank), 0),
+            false => mask_input(kind, part, &dealer, 0),
+        });
         for party in &mut self.parties {
-            let keys = dealer.build_party_keys(party.index).expect("valid party");
+            let mut keys = dealer.build_party_keys(party.index).expect("valid party");
+            if is_bank_randomness {
+                keys = keys.select_keys_known_to(id.bank);
+            }
             let shares = InputShares::new(kind, masked.clone(), Arc::new(keys), 0);
             party.inputs.insert(id, Arc::new(shares));
         }

@@ -43,7 +43,8 @@ impl ReportJob {
             for (part, (layout, data)) in
                 parameters.get_input_layout().iter().zip(parts).enumerate()
             {
-                cluster.share_input(InputId { bank, part }, layout.kind, &data, &mut rng);
+                let id = InputId { bank, part };
+                cluster.share_part(id, layout.kind, layout.is_bank_randomness, &data, &mut rng);
             }
         }
         let mut expected_rows: Vec<_> = (0..counterparty_count)
