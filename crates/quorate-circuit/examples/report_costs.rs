@@ -6,6 +6,7 @@
 use std::time::Instant;
 
 use quorate_circuit::cleartext::CleartextEvaluator;
+use quorate_circuit::machine::BitShares;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::{InputId, Step};
 use quorate_circuit::{CostEstimate, Program, ProgramContext};
@@ -79,7 +80,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             sizes.iter().sum::<usize>(),
             stage.nodes.len(),
             stage.openings.len(),
-            stage.estimate_memory_bytes() / 1_000_000,
+            stage.estimate_memory_bytes(BitShares::Subfield) / 1_000_000,
         );
         total.add_stage(&stage);
         evaluator.run_stage(stage)?;

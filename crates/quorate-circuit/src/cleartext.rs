@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::machine::{
-    Backend, CheckTerm, Machine, Secret, SecretSource, StageError, Subject, WireVector,
+    Backend, BitShares, CheckTerm, Machine, Secret, SecretSource, StageError, Subject, WireVector,
     evaluate_view,
 };
 use crate::stage::{Encoding, InputId, OpeningId, Release, Stage, Step, VariableId};
@@ -80,6 +80,7 @@ impl CleartextEvaluator {
             evaluator: self,
             stage: &stage,
             empty_hash: LinearHash::new(stage.field, b"cleartext"),
+            last_mask: None,
             residuals: BTreeMap::new(),
         };
         let mut machine = Machine::new(Arc::clone(&stage), &backend)
@@ -99,7 +100,13 @@ impl CleartextEvaluator {
             let size_bytes = masked.length * stage.field.get_element_size_bytes();
             let (mut elements, mut mask) = (vec![0; size_bytes], vec![0; size_bytes]);
             masked.write_elements(0, &mut elements);
-            backend.write_secret(Secret::Mask(opening), &mut mask);
+            backend.write_secret(
+                Secret::Mask {
+                    id: opening,
+                    offset: 0,
+                },
+                &mut mask,
+            );
             stage.field.subtract_vector(&mut elements, &mask);
             let unmasked = WireVector {
                 is_packed: false,
@@ -135,7 +142,7 @@ impl SecretSource for &CleartextEvaluator {
         match secret {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
             Secret::Variable(id) => self.variables[&id].write_elements(0, output),
-            Secret::Mask(_) => unreachable!("a release has no openings"),
+            Secret::Mask { .. } => unreachable!("a release has no openings"),
         }
     }
 }
@@ -144,6 +151,8 @@ struct CleartextBackend<'a> {
     evaluator: &'a CleartextEvaluator,
     stage: &'a Stage,
     empty_hash: LinearHash,
+    /// The mask whose parts are being read.
+    last_mask: Option<WireVector>,
     /// The hash of each identity, which must end as zero.
     residuals: BTreeMap<Subject, LinearHash>,
 }
@@ -158,25 +167,34 @@ impl SecretSource for CleartextBackend<'_> {
     }
 
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
-        let Secret::Mask(id) = secret else {
+        let Secret::Mask { id, offset } = secret else {
             return self.evaluator.write_secret(secret, output);
         };
         let (field, opening) = (self.stage.field, &self.stage.openings[id.0 as usize]);
         let stage_index = self.evaluator.revealed.len() as u64;
-        let mut rng = StdRng::seed_from_u64(stage_index << 32 | u64::from(id.0));
-        let mask = WireVector {
-            field,
-            is_packed: opening.encoding != Encoding::Elements,
-            length: opening.get_mask_length(),
-            data: field
-                .sample_vector(opening.get_wire_length(), &mut rng)
-                .into(),
+        let mask = match &mut self.last_mask {
+            Some(mask) if offset > 0 => mask,
+            last_mask => {
+                let mut rng = StdRng::seed_from_u64(stage_index << 32 | u64::from(id.0));
+                last_mask.insert(WireVector {
+                    field,
+                    is_packed: opening.encoding != Encoding::Elements,
+                    length: opening.get_mask_length(),
+                    data: field
+                        .sample_vector(opening.get_wire_length(), &mut rng)
+                        .into(),
+                })
+            }
         };
-        mask.write_elements(0, output);
+        mask.write_elements(offset, output);
     }
 }
 
 impl Backend for CleartextBackend<'_> {
+    fn get_bit_shares(&self) -> BitShares {
+        BitShares::Subfield
+    }
+
     fn add_zero_sharing(&mut self, _: OpeningId, _: &mut [u8]) {}
 
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {

@@ -44,3 +44,19 @@ pub(crate) const EVALUATION_POINTS: [u8; 255] = {
     }
     points
 };
+
+/// Returns the XOR of the nibbles of `element`, which differs for all elements of the subfield.
+pub(crate) const fn get_subfield_index(element: u8) -> usize {
+    ((element ^ element >> 4) & 0x0f) as usize
+}
+
+/// The element of the subfield GF(16) with each index.
+pub(crate) const SUBFIELD_ELEMENTS: [u8; 16] = {
+    let mut elements = [0; 16];
+    let mut rank = 0;
+    while rank < 15 {
+        elements[get_subfield_index(EVALUATION_POINTS[rank])] = EVALUATION_POINTS[rank];
+        rank += 1;
+    }
+    elements
+};

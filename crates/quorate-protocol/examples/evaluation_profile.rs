@@ -13,6 +13,7 @@ use std::num::ParseIntError;
 use std::time::{Duration, Instant};
 
 use cluster::{Hooks, Party, Phase};
+use quorate_circuit::machine::BitShares;
 use report_job::ReportJob;
 
 #[global_allocator]
@@ -64,8 +65,11 @@ fn main() -> Result<(), ParseIntError> {
             let opened_bytes: usize = (0..round_count)
                 .map(|round| stage.get_round_size_bytes(round))
                 .sum();
-            let [opened_mb, memory_mb] =
-                [opened_bytes, stage.estimate_memory_bytes()].map(|bytes| bytes as f64 / 1e6);
+            let [opened_mb, memory_mb] = [
+                opened_bytes,
+                stage.estimate_memory_bytes(BitShares::Subfield),
+            ]
+            .map(|bytes| bytes as f64 / 1e6);
             let [first_ms, critical_ms, deferred_ms] =
                 [Phase::FirstRound, Phase::Critical, Phase::Deferred]
                     .map(|phase| timer.get_median_ms(index, phase));

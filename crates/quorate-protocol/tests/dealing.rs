@@ -24,10 +24,12 @@ const LAYOUT: [InputPart; 2] = [
     InputPart {
         kind: InputKind::Bits,
         length: 16,
+        is_bank_randomness: false,
     },
     InputPart {
         kind: InputKind::Integers,
         length: 2,
+        is_bank_randomness: false,
     },
 ];
 

@@ -1,9 +1,10 @@
 //! What a stage costs, known before it runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_math::Field;
 
+use super::BitShares;
 use super::schedule::Schedule;
 use crate::stage::{Encoding, InputId, Opening, OpeningId, Operation, Stage};
 
@@ -75,15 +76,32 @@ impl Stage {
         sources.collect()
     }
 
+    /// Returns the size of the input parts up to the last element that the stage reads. They hold
+    /// one bit per [`BitShares::Subfield`] bit, from which its share is expanded.
+    pub fn get_input_size_bytes(&self, bit_shares: BitShares) -> usize {
+        let mut lengths = BTreeMap::new();
+        for node in &self.nodes {
+            if let Operation::Input { source, offset } = node.operation {
+                let length = lengths.entry(source).or_insert(0);
+                *length = offset.saturating_add(node.length).max(*length);
+            }
+        }
+        let length = lengths.into_values().fold(0, usize::saturating_add);
+        match (self.field, bit_shares) {
+            (Field::Binary, BitShares::Subfield) => length / 8,
+            (field, _) => length.saturating_mul(field.get_element_size_bytes()),
+        }
+    }
+
     /// Returns the peak memory of one party's evaluation, or zero for a malformed stage.
     ///
     /// It covers stored values, opened results, outgoing shares and the cached masks of variables,
     /// but neither the input bundles nor the previous checkpoint.
-    pub fn estimate_memory_bytes(&self) -> usize {
+    pub fn estimate_memory_bytes(&self, bit_shares: BitShares) -> usize {
         if self.validate().is_err() {
             return 0;
         }
-        let schedule = Schedule::from_stage(self);
+        let schedule = Schedule::from_stage(self, bit_shares);
         let peaks = schedule.compute_remaining_peaks_bytes();
         let (mut opened_bytes, mut start, mut estimate) = (0, 0, 0);
         for (round, ends) in schedule.rounds.iter().enumerate() {

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_math::add_packed_bits;
+use quorate_math::{add_packed_bits, pack_nibbles};
 
 use super::buffer::{Buffer, BufferPool, Scratch};
 use super::graph::Kind;
 use super::pass::Pass;
 use super::reader::{Reader, split_tiles};
 use super::schedule::{Instruction, Schedule};
-use super::{Backend, CheckTerm, SecretSource, Subject};
+use super::{Backend, CheckTerm, Secret, SecretSource, Subject};
 use crate::stage::{Encoding, NodeId, OpeningId, Stage};
+
+/// The bits that one call of the keystream kernel yields.
+const SECRET_TILE_LENGTH: usize = 64 << 10;
 
 pub(super) struct Executor {
     pub schedule: Schedule,
@@ -20,7 +23,7 @@ pub(super) struct Executor {
     /// The outgoing shares of the rounds that are begun and not yet opened.
     pub shares: BTreeMap<usize, Vec<u8>>,
     /// Index of the next instruction.
-    position: usize,
+    pub position: usize,
     remaining_peaks_bytes: Vec<usize>,
     stored: Vec<Option<Buffer>>,
     pool: BufferPool,
@@ -75,7 +78,11 @@ impl Executor {
         match instruction {
             Instruction::Store(id) => {
                 let mut buffer = self.pool.take_buffer(graph.get_size_bytes(id), limit_bytes);
-                match graph.get_value(id).kind {
+                let value = graph.get_value(id);
+                match value.kind {
+                    Kind::Secret(secret) if value.is_compact => {
+                        self.write_compact_secret(secret, value.length, source, &mut buffer);
+                    }
                     Kind::Secret(secret) => source.write_secret(secret, &mut buffer),
                     _ => self.get_reader().write_value(id, &mut buffer),
                 }
@@ -87,6 +94,23 @@ impl Executor {
                 }
             }
             Instruction::Begin(_) | Instruction::Evaluate { .. } => {}
+        }
+    }
+
+    fn write_compact_secret(
+        &self,
+        secret: Secret,
+        length: usize,
+        source: &mut impl SecretSource,
+        output: &mut [u8],
+    ) {
+        for (index, nibbles) in output.chunks_mut(SECRET_TILE_LENGTH / 2).enumerate() {
+            let start = index * SECRET_TILE_LENGTH;
+            let mut elements = self
+                .scratch
+                .take_tile(SECRET_TILE_LENGTH.min(length - start));
+            source.write_secret(secret.skip_elements(start), &mut elements);
+            pack_nibbles(nibbles, &elements);
         }
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Value {
     pub length: usize,
     pub kind: Kind,
     pub is_secret: bool,
+    /// Whether its buffer, if it has one, holds two elements per byte.
+    pub is_compact: bool,
     /// The number of rounds that must have been opened.
     pub ready_round: usize,
 }
@@ -121,8 +123,13 @@ impl Graph {
         &self.values[id.0 as usize]
     }
 
+    /// Returns the size of the buffer of the value `id`.
     pub fn get_size_bytes(&self, id: NodeId) -> usize {
-        self.get_value(id).length * self.field.get_element_size_bytes()
+        let value = self.get_value(id);
+        match value.is_compact {
+            true => value.length.div_ceil(2),
+            false => value.length * self.field.get_element_size_bytes(),
+        }
     }
 
     /// Returns the byte range of `opening` within the wire form of its round.
@@ -178,6 +185,7 @@ impl Graph {
             length,
             kind,
             is_secret,
+            is_compact: false,
             ready_round,
         });
         NodeId(self.values.len() as u32 - 1)
@@ -187,7 +195,7 @@ impl Graph {
         let (round, mask_length) = (opening.round, opening.get_mask_length());
         let mask = match opening.is_revealed {
             true => Kind::Constant(0),
-            false => Kind::Secret(Secret::Mask(id)),
+            false => Kind::Secret(Secret::Mask { id, offset: 0 }),
         };
         let mask = self.push_value(mask_length, mask);
         let wire = Kind::Wire {

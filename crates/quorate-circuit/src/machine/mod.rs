@@ -6,6 +6,7 @@
 //! the terms that depend on that result. A [`Backend`] supplies the secrets and takes the check.
 
 mod buffer;
+mod compaction;
 mod cost;
 mod executor;
 mod function;
@@ -18,18 +19,20 @@ mod schedule;
 mod secret;
 mod validation;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 pub use buffer::Buffer;
+pub use compaction::BitShares;
 use executor::Executor;
 use schedule::Schedule;
 use secret::validate_secrets;
 pub use secret::{Secret, SecretSource, WireVector};
 pub use validation::{Defect, StageError};
 
-use crate::stage::{Encoding, OpeningId, Release, Stage, VariableId};
+use crate::stage::{Encoding, InputId, OpeningId, Release, Stage, VariableId};
 
 /// A vector identity that holds in a correct execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +58,9 @@ pub enum CheckTerm {
 
 /// What differs between a cleartext evaluation of a stage and an evaluation on shares.
 pub trait Backend: SecretSource {
+    /// Returns where the binary inputs and the masks of bits lie.
+    fn get_bit_shares(&self) -> BitShares;
+
     /// Adds a degree-2t sharing of zero to `shares`, the wire form of `opening`.
     fn add_zero_sharing(&mut self, opening: OpeningId, shares: &mut [u8]);
 
@@ -71,7 +77,7 @@ pub struct Machine {
 
 impl Machine {
     /// Validates `stage` against the secrets of `source`, and schedules it.
-    pub fn new(stage: Arc<Stage>, source: &impl SecretSource) -> Result<Self, StageError> {
+    pub fn new(stage: Arc<Stage>, source: &impl Backend) -> Result<Self, StageError> {
         stage.validate()?;
         validate_secrets(stage.field, &stage.nodes, source)?;
         if let Some(id) = stage
@@ -82,7 +88,7 @@ impl Machine {
             return Err(StageError::Output(Defect::MissingVariable(id.0)));
         }
         Ok(Self {
-            executor: Executor::new(Schedule::from_stage(&stage)),
+            executor: Executor::new(Schedule::from_stage(&stage, source.get_bit_shares())),
             stage,
             is_current_round_sent: false,
         })
@@ -91,6 +97,12 @@ impl Machine {
     /// Returns the index of the current round, which is the number of opened rounds.
     pub fn get_round(&self) -> usize {
         self.executor.opened.len()
+    }
+
+    /// Returns the input parts that the remaining work reads.
+    pub fn get_remaining_inputs(&self) -> BTreeSet<InputId> {
+        let executor = &self.executor;
+        executor.schedule.get_remaining_inputs(executor.position)
     }
 
     /// Returns the wire form of the current round, or nothing after the last round.

@@ -20,7 +20,7 @@ pub(super) struct Usage {
     /// The last round that reads the value on its critical path, or zero.
     critical_round: usize,
     /// Whether a reader needs random access to the elements.
-    is_indexed: bool,
+    pub is_indexed: bool,
     fusion_depth: usize,
 }
 

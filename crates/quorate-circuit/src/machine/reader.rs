@@ -3,7 +3,7 @@
 use std::ops::{Deref, Range};
 
 use bytes::Bytes;
-use quorate_math::{Field, MatrixShape, pack_bits};
+use quorate_math::{Field, MatrixShape, pack_bits, pack_nibbles, unpack_nibbles};
 
 use super::buffer::{Buffer, Scratch, ScratchTile};
 use super::gather::copy_listed;
@@ -14,6 +14,9 @@ use crate::stage::{NodeId, Term};
 /// Several tiles of this size fit in the L1 data cache together.
 const TILE_BYTES: usize = 16 << 10;
 
+/// The right operands of a tile of matrix products stay in the L2 cache up to this size.
+const MATRIX_TILE_BYTES: usize = 128 << 10;
+
 /// The number of summands that one kernel call adds.
 const COMBINATION_WIDTH: usize = 8;
 
@@ -23,23 +26,26 @@ pub(super) fn split_tiles<'a>(
     length: usize,
     terms: impl IntoIterator<Item = &'a Term>,
 ) -> impl Iterator<Item = Range<usize>> {
-    let granularity = terms.into_iter().fold(8, |multiple, term| match term {
-        Term::MatrixProduct(_, _, shape) => {
+    let (mut granularity, mut tile_bytes) = (8, TILE_BYTES);
+    for term in terms {
+        if let Term::MatrixProduct(_, _, shape) = term {
             let matrix_length = shape.row_count * shape.column_count;
-            (multiple / compute_gcd(multiple, matrix_length)).saturating_mul(matrix_length)
+            granularity = (granularity / compute_gcd(granularity, matrix_length))
+                .saturating_mul(matrix_length);
+            tile_bytes = tile_bytes.min(MATRIX_TILE_BYTES * shape.row_count / shape.inner_count);
         }
-        _ => multiple,
-    });
-    split_range(field, length, granularity)
+    }
+    split_range(field, length, granularity, tile_bytes)
 }
 
 fn split_range(
     field: Field,
     length: usize,
     granularity: usize,
+    tile_bytes: usize,
 ) -> impl Iterator<Item = Range<usize>> {
     let tile_length =
-        (TILE_BYTES / field.get_element_size_bytes() / granularity).max(1) * granularity;
+        (tile_bytes / field.get_element_size_bytes() / granularity).max(1) * granularity;
     let starts = (0..length).step_by(tile_length);
     starts.map(move |start| start..length.min(start.saturating_add(tile_length)))
 }
@@ -117,7 +123,12 @@ impl<'a> Reader<'a> {
                     _ => &[],
                 };
                 for range in split_tiles(field, value.length, terms) {
-                    self.write_range(id, range.start, &mut output[self.to_bytes(range)]);
+                    if value.is_compact {
+                        let nibbles = &mut output[range.start / 2..range.end.div_ceil(2)];
+                        pack_nibbles(nibbles, &self.read_range(id, range));
+                    } else {
+                        self.write_range(id, range.start, &mut output[self.to_bytes(range)]);
+                    }
                 }
             }
         }
@@ -196,6 +207,7 @@ impl<'a> Reader<'a> {
     /// Returns `range` of the value if it is contiguous in memory.
     fn borrow_range(self, id: NodeId, range: Range<usize>) -> Option<&'a [u8]> {
         let elements: &[u8] = match (&self.stored[id.0 as usize], &self.graph.get_value(id).kind) {
+            (Some(_), _) if self.graph.get_value(id).is_compact => return None,
             (Some(buffer), _) => buffer,
             (_, Kind::Literal(bytes)) => bytes,
             (
@@ -235,6 +247,9 @@ impl<'a> Reader<'a> {
         let range = self.get_range(start, output);
         if let Some(elements) = self.borrow_range(id, range.clone()) {
             return output.copy_from_slice(elements);
+        }
+        if let Some(nibbles) = &self.stored[id.0 as usize] {
+            return unpack_nibbles(output, nibbles, start);
         }
         match self.graph.get_value(id).kind {
             Kind::Constant(scalar) => {
@@ -288,8 +303,8 @@ impl<'a> Reader<'a> {
         let field = self.graph.field;
         let length = self.get_range(0, output).end;
         output.fill(0);
-        if count * inner * field.get_element_size_bytes() <= 8 * TILE_BYTES {
-            for range in split_range(field, length * count, count * inner) {
+        if count * inner * field.get_element_size_bytes() <= MATRIX_TILE_BYTES {
+            for range in split_range(field, length * count, count * inner, TILE_BYTES) {
                 let sums = &mut output[self.to_bytes(range.start / count..range.end / count)];
                 field.add_axis_sums(sums, &self.read_range(source, range), count, inner);
             }
@@ -300,14 +315,14 @@ impl<'a> Reader<'a> {
             .chunks_exact_mut(self.to_bytes(0..inner).end)
             .enumerate()
         {
-            for rows in split_range(field, count * inner, inner) {
+            for rows in split_range(field, count * inner, inner, TILE_BYTES) {
                 let (start, row_count) = (outer * count * inner + rows.start, rows.len() / inner);
                 if row_count > 1 {
                     let summands = self.read_range(source, start..start + rows.len());
                     field.add_axis_sums(sums, &summands, row_count, inner);
                     continue;
                 }
-                for part in split_range(field, inner, 1) {
+                for part in split_range(field, inner, 1, TILE_BYTES) {
                     let summands = self.read_range(source, start + part.start..start + part.end);
                     field.add_vector(&mut sums[self.to_bytes(part)], &summands);
                 }

@@ -1,10 +1,13 @@
 //! Orders the work of a stage: each value as late as possible, and freed after its last use.
 
-use super::Subject;
-use super::graph::Graph;
+use std::collections::BTreeSet;
+
+use super::compaction::{BitShares, mark_compact_values};
+use super::graph::{Graph, Kind};
 use super::pass::{Pass, Timing, build_passes};
 use super::placement::{Usage, place_values};
-use crate::stage::{NodeId, OpeningId, Release, Stage};
+use super::{Secret, Subject};
+use crate::stage::{InputId, NodeId, OpeningId, Release, Stage};
 
 /// One step of a [`Schedule`].
 #[derive(Clone, Copy)]
@@ -42,12 +45,15 @@ pub(super) struct Schedule {
 
 impl Schedule {
     /// Schedules `stage`, which must have been validated.
-    pub fn from_stage(stage: &Stage) -> Self {
+    pub fn from_stage(stage: &Stage, bit_shares: BitShares) -> Self {
         let mut graph = Graph::new(stage.field, &stage.nodes, &stage.openings);
         let passes = build_passes(&mut graph, stage);
         let mut scheduler = Scheduler::new(&graph, &passes, None);
         let rounds = scheduler.schedule_rounds(stage);
-        let instructions = scheduler.instructions;
+        let (instructions, usages) = (scheduler.instructions, scheduler.usages);
+        if bit_shares == BitShares::Subfield {
+            mark_compact_values(&mut graph, stage, &usages);
+        }
         Self {
             graph,
             passes,
@@ -70,6 +76,19 @@ impl Schedule {
             rounds: Vec::new(),
         };
         (schedule, result)
+    }
+
+    /// Returns the input parts that the instructions from index `position` on read.
+    pub fn get_remaining_inputs(&self, position: usize) -> BTreeSet<InputId> {
+        let instructions = self.instructions[position..].iter();
+        let inputs = instructions.filter_map(|instruction| match instruction {
+            Instruction::Store(id) => match self.graph.get_value(*id).kind {
+                Kind::Secret(Secret::Input { source, .. }) => Some(source),
+                _ => None,
+            },
+            _ => None,
+        });
+        inputs.collect()
     }
 
     /// Returns, per instruction, the largest total size of the stored values from there on.

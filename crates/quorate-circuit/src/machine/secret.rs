@@ -21,7 +21,23 @@ pub enum Secret {
     /// A variable of the previous checkpoint.
     Variable(VariableId),
     /// The mask of an opening, one element per bit unless its encoding is `Elements`.
-    Mask(OpeningId),
+    Mask {
+        /// The opening that the mask belongs to.
+        id: OpeningId,
+        /// Index of the first element. It is zero unless the mask is [`super::BitShares::Subfield`] bits,
+        /// which are read in consecutive parts.
+        offset: usize,
+    },
+}
+
+impl Secret {
+    /// Returns the part of an input or a mask that starts `count` elements later.
+    pub(super) fn skip_elements(mut self, count: usize) -> Self {
+        if let Self::Input { offset, .. } | Self::Mask { offset, .. } = &mut self {
+            *offset += count;
+        }
+        self
+    }
 }
 
 /// Supplies secret vectors, as cleartext values or as one party's shares.

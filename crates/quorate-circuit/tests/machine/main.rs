@@ -6,6 +6,7 @@ mod validation;
 
 use quorate_circuit::InputKind;
 use quorate_circuit::cleartext::CleartextEvaluator;
+use quorate_circuit::machine::BitShares;
 use quorate_math::Field;
 
 use generator::{Generator, INPUT};
@@ -13,7 +14,10 @@ use generator::{Generator, INPUT};
 fn assert_random_stages_match_reference(field: Field, kind: InputKind) {
     for seed in 0..300 {
         let (stage, input, expected) = Generator::generate_case(field, seed);
-        assert!(stage.estimate_memory_bytes() > 0, "seed {seed}");
+        assert!(
+            stage.estimate_memory_bytes(BitShares::Subfield) > 0,
+            "seed {seed}"
+        );
         let mut evaluator = CleartextEvaluator::default();
         evaluator.set_input(INPUT, kind, &input);
         assert_eq!(evaluator.run_stage(stage), Ok(()), "seed {seed}");

@@ -161,6 +161,18 @@ impl Kernels {
         );
     }
 
+    /// Writes the subfield index of each element, two to a byte.
+    pub(crate) fn pack_nibbles(self, output: &mut [u8], elements: &[u8]) {
+        assert_eq!(output.len(), elements.len().div_ceil(2), "packed size");
+        dispatch!(self, pack_nibbles(output, elements));
+    }
+
+    /// Reverts [`Self::pack_nibbles`].
+    pub(crate) fn unpack_nibbles(self, output: &mut [u8], nibbles: &[u8]) {
+        assert_eq!(nibbles.len(), output.len().div_ceil(2), "packed size");
+        dispatch!(self, unpack_nibbles(output, nibbles));
+    }
+
     /// Transposes one row-major byte matrix with at least one row and one column.
     pub(crate) fn transpose_bytes(
         self,

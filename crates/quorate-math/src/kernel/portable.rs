@@ -92,6 +92,23 @@ pub(super) fn expand_bit_planes<const COUNT: usize>(
     }
 }
 
+pub(super) fn pack_nibbles(output: &mut [u8], elements: &[u8]) {
+    for (packed, pair) in output.iter_mut().zip(elements.chunks(2)) {
+        let indices = pair
+            .iter()
+            .map(|&element| binary::get_subfield_index(element) as u8);
+        *packed = indices.rev().fold(0, |packed, index| packed << 4 | index);
+    }
+}
+
+pub(super) fn unpack_nibbles(output: &mut [u8], nibbles: &[u8]) {
+    for (pair, packed) in output.chunks_mut(2).zip(nibbles) {
+        for (element, index) in pair.iter_mut().zip([packed & 0x0f, packed >> 4]) {
+            *element = binary::SUBFIELD_ELEMENTS[usize::from(index)];
+        }
+    }
+}
+
 pub(super) fn transpose_bytes(
     output: &mut [u8],
     input: &[u8],

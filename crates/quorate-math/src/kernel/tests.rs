@@ -166,6 +166,21 @@ fn bit_conversions_match() {
 }
 
 #[test]
+fn nibbles_match_and_restore_subfield_elements() {
+    compare_levels(300, |kernels, rng| {
+        let length = sample_size_bytes(rng, Field::Binary);
+        let elements: Vec<_> = (0..length)
+            .map(|_| crate::binary::SUBFIELD_ELEMENTS[rng.random_range(0..16)])
+            .collect();
+        let (mut nibbles, mut restored) = (vec![0; length.div_ceil(2)], vec![0; length]);
+        kernels.pack_nibbles(&mut nibbles, &elements);
+        kernels.unpack_nibbles(&mut restored, &nibbles);
+        assert_eq!(restored, elements);
+        nibbles
+    });
+}
+
+#[test]
 fn transpositions_match() {
     compare_levels(2000, |kernels, rng| {
         let (row_count, column_count) = (rng.random_range(1..50), rng.random_range(1..50));

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quorate_circuit::machine::{Backend, Buffer, CheckTerm, Secret, SecretSource, WireVector};
+use quorate_circuit::machine::{
+    Backend, BitShares, Buffer, CheckTerm, Secret, SecretSource, WireVector,
+};
 use quorate_circuit::stage::{Encoding, InputId, OpeningId, Stage, VariableId};
 
 use super::check::CheckAccumulator;
@@ -49,8 +51,14 @@ impl SecretSource for CheckpointShares<'_> {
             .take_mask(key)
             .unwrap_or_else(|| {
                 let mut mask = Buffer::new(output.len());
-                self.randomness
-                    .write_mask(label, Purpose::OpeningMask, field, is_bits, &mut mask);
+                self.randomness.write_mask(
+                    label,
+                    Purpose::OpeningMask,
+                    field,
+                    is_bits,
+                    0,
+                    &mut mask,
+                );
                 mask
             });
         masked.write_elements(0, output);
@@ -69,6 +77,8 @@ pub(super) struct StageBackend {
     pub checkpoint: Checkpoint,
     pub inputs: BTreeMap<InputId, Arc<InputShares>>,
     pub check: CheckAccumulator,
+    /// The parts so far of the mask of an output variable, which is cached once it is complete.
+    pub output_mask: Buffer,
 }
 
 impl StageBackend {
@@ -80,28 +90,30 @@ impl StageBackend {
         self.randomness.get_label(self.get_stage_index(), opening.0)
     }
 
-    fn write_mask(&self, id: OpeningId, output: &mut [u8]) {
-        let opening = &self.stage.openings[id.0 as usize];
+    fn write_mask(&mut self, id: OpeningId, offset: usize, output: &mut [u8]) {
+        let (field, opening) = (self.stage.field, &self.stage.openings[id.0 as usize]);
         let (label, is_bits) = (self.get_label(id), opening.encoding != Encoding::Elements);
-        self.randomness.write_mask(
-            label,
-            Purpose::OpeningMask,
-            self.stage.field,
-            is_bits,
-            output,
-        );
+        self.randomness
+            .write_mask(label, Purpose::OpeningMask, field, is_bits, offset, output);
         if !self.randomness.is_dealt()
             && self.stage.outputs.iter().any(|&(_, opening)| opening == id)
         {
-            let key = MaskKey {
-                label,
-                is_bits,
-                length: opening.get_mask_length(),
-                size_bytes: output.len(),
-            };
-            self.randomness
-                .mask_cache
-                .insert_mask(key, Buffer::from(output.to_vec()));
+            let length = opening.get_mask_length();
+            let size_bytes = length * field.get_element_size_bytes();
+            if offset == 0 {
+                self.output_mask = Buffer::new(size_bytes);
+            }
+            self.output_mask[offset..][..output.len()].copy_from_slice(output);
+            if offset + output.len() == size_bytes {
+                let key = MaskKey {
+                    label,
+                    is_bits,
+                    length,
+                    size_bytes,
+                };
+                let mask = std::mem::take(&mut self.output_mask);
+                self.randomness.mask_cache.insert_mask(key, mask);
+            }
         }
     }
 }
@@ -126,8 +138,8 @@ impl SecretSource for StageBackend {
                 };
                 shares.write_secret(secret, output);
             }
-            Secret::Mask(id) => {
-                self.write_mask(id, output);
+            Secret::Mask { id, offset } => {
+                self.write_mask(id, offset, output);
                 // No other identity shows that a dealer's bits of such a mask are bits.
                 if self.randomness.is_dealt()
                     && self.stage.openings[id.0 as usize].encoding == Encoding::BytesToBits
@@ -140,6 +152,14 @@ impl SecretSource for StageBackend {
 }
 
 impl Backend for StageBackend {
+    fn get_bit_shares(&self) -> BitShares {
+        let mut inputs = self.inputs.values();
+        match self.randomness.is_dealt() || inputs.any(|input| !input.get_masked().is_packed) {
+            true => BitShares::Bytes,
+            false => BitShares::Subfield,
+        }
+    }
+
     fn add_zero_sharing(&mut self, opening: OpeningId, shares: &mut [u8]) {
         let (label, field) = (self.get_label(opening), self.stage.field);
         self.randomness

@@ -131,7 +131,7 @@ impl CheckAccumulator {
             share
         });
         let mut mask = HashShare::default();
-        randomness.write_mask(label, Purpose::CheckMask, field, false, &mut mask);
+        randomness.write_mask(label, Purpose::CheckMask, field, false, 0, &mut mask);
         field.add_vector(&mut degree, &mask);
         randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut identity);
         CheckShare { degree, identity }

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::machine::{Machine, StageError, evaluate_view};
+use quorate_circuit::machine::{Buffer, Machine, StageError, evaluate_view};
 use quorate_circuit::stage::{InputId, Operation, Release, Stage};
 
 use super::backend::{CheckpointShares, StageBackend};
@@ -59,6 +59,7 @@ impl StageEvaluator {
             randomness,
             checkpoint,
             inputs,
+            output_mask: Buffer::default(),
         };
         let machine = Machine::new(stage, &backend)?;
         if cfg!(debug_assertions) {
@@ -81,6 +82,10 @@ impl StageEvaluator {
     /// and the masks, inputs and known terms of the next shares.
     pub fn run_deferred_work(&mut self) {
         self.machine.run_deferred_work(&mut self.backend);
+        if !self.backend.inputs.is_empty() {
+            let remaining = self.machine.get_remaining_inputs();
+            self.backend.inputs.retain(|id, _| remaining.contains(id));
+        }
     }
 
     /// Records the opened value of the current round and advances to the next, without computing.

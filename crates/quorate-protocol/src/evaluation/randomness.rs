@@ -93,20 +93,24 @@ impl JobRandomness {
         encode_value(&(self.plan, self.attempt, stage_index))
     }
 
-    /// Overwrites `output` with degree-t shares of uniform elements, or of uniform bits if `is_bits`.
+    /// Overwrites `output` with degree-t shares of uniform elements, or of uniform bits if `is_bits`,
+    /// from index `offset` on.
     pub(super) fn write_mask(
         &self,
         label: Label,
         purpose: Purpose,
         field: Field,
         is_bits: bool,
+        offset: usize,
         output: &mut [u8],
     ) {
         let stream = label.to_stream(purpose);
         match self.find_sharing(label, purpose) {
-            Sharing::Keys(keys) if is_bits => keys.fill_random_bits(stream, 0, output),
-            Sharing::Keys(keys) => keys.fill_random_elements(field, stream, 0, output),
-            Sharing::Shares(shares) => output.copy_from_slice(shares),
+            Sharing::Keys(keys) if is_bits => keys.fill_random_bits(stream, offset, output),
+            Sharing::Keys(keys) => keys.fill_random_elements(field, stream, offset, output),
+            Sharing::Shares(shares) => {
+                output.copy_from_slice(&shares[offset * field.get_element_size_bytes()..])
+            }
         }
     }
 

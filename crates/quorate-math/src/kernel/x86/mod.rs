@@ -101,6 +101,7 @@ macro_rules! define_kernels {
             }
 
             pub(crate) use super::layout::transpose_bytes;
+            pub(crate) use super::subfield::{pack_nibbles, unpack_nibbles};
 
             #[target_feature(enable = $features)]
             pub(crate) fn add_keystreams(

@@ -7,8 +7,8 @@
 
 use std::arch::x86_64::*;
 
-use crate::binary;
-use crate::kernel::Combination;
+use crate::binary::{self, SUBFIELD_ELEMENTS, get_subfield_index};
+use crate::kernel::{Combination, portable};
 
 const VECTOR_BYTES: usize = 32;
 /// The indices of this many inputs are converted at a time, and stay in the L1 cache.
@@ -19,18 +19,6 @@ const MAX_WIDTH: usize = 4;
 
 type Table = [u8; 16];
 
-/// The subfield element with each index.
-const ELEMENTS: Table = {
-    let mut elements = [0; 16];
-    let mut rank = 0;
-    while rank < 15 {
-        let element = binary::EVALUATION_POINTS[rank];
-        elements[get_index(element)] = element;
-        rank += 1;
-    }
-    elements
-};
-
 /// The powers of a generator of the subfield, and the exponent of the element with each index.
 /// That of zero saturates every sum of exponents.
 const POWERS_AND_EXPONENTS: [Table; 2] = {
@@ -38,7 +26,7 @@ const POWERS_AND_EXPONENTS: [Table; 2] = {
     let (mut powers, mut exponents) = ([1; 16], [u8::MAX; 16]);
     let mut exponent = 0;
     while exponent < 15 {
-        exponents[get_index(powers[exponent])] = exponent as u8;
+        exponents[get_subfield_index(powers[exponent])] = exponent as u8;
         powers[exponent + 1] = binary::multiply(powers[exponent], GENERATOR);
         exponent += 1;
     }
@@ -51,16 +39,12 @@ static PRODUCTS: [[Table; 256]; 2] = {
     let mut entry = 0;
     while entry < 256 * 16 {
         let (factor, index) = (entry / 16, entry % 16);
-        products[0][factor][index] = binary::multiply(factor as u8, ELEMENTS[index]);
+        products[0][factor][index] = binary::multiply(factor as u8, SUBFIELD_ELEMENTS[index]);
         products[1][factor][index] = binary::multiply(factor as u8, index as u8 * 0x11);
         entry += 1;
     }
     products
 };
-
-const fn get_index(element: u8) -> usize {
-    ((element ^ element >> 4) & 0x0f) as usize
-}
 
 #[inline]
 #[target_feature(enable = "avx2")]
@@ -81,7 +65,7 @@ fn split_elements(value: __m256i) -> [__m256i; 2] {
     let indices = keep_low_nibbles(_mm256_xor_si256(value, _mm256_srli_epi16::<4>(value)));
     [
         indices,
-        _mm256_xor_si256(value, look_up(&ELEMENTS, indices)),
+        _mm256_xor_si256(value, look_up(&SUBFIELD_ELEMENTS, indices)),
     ]
 }
 
@@ -294,4 +278,36 @@ fn exchange_bits<const DISTANCE: i32>(rows: &mut [__m256i; 4], first: usize, mas
     let difference = _mm256_and_si256(difference, _mm256_set1_epi8(mask));
     rows[first] = _mm256_xor_si256(rows[first], _mm256_slli_epi16::<DISTANCE>(difference));
     rows[second] = _mm256_xor_si256(rows[second], difference);
+}
+
+#[target_feature(enable = "avx2")]
+pub(crate) fn pack_nibbles(output: &mut [u8], elements: &[u8]) {
+    let (blocks, tail) = elements.as_chunks::<{ 2 * VECTOR_BYTES }>();
+    let (whole, output_tail) = output.split_at_mut(blocks.len() * VECTOR_BYTES);
+    for (output, block) in whole.chunks_exact_mut(VECTOR_BYTES).zip(blocks) {
+        let [first, second] = [0, VECTOR_BYTES].map(|offset| {
+            let [indices, _] = split_elements(load_vector(block, offset));
+            _mm256_maddubs_epi16(indices, _mm256_set1_epi16(0x1001))
+        });
+        let pairs = _mm256_packus_epi16(first, second);
+        store_vector(output, 0, _mm256_permute4x64_epi64::<0b11_01_10_00>(pairs));
+    }
+    portable::pack_nibbles(output_tail, tail);
+}
+
+#[target_feature(enable = "avx2")]
+pub(crate) fn unpack_nibbles(output: &mut [u8], nibbles: &[u8]) {
+    let (blocks, tail) = output.as_chunks_mut::<{ 2 * VECTOR_BYTES }>();
+    let (whole, nibble_tail) = nibbles.split_at(blocks.len() * VECTOR_BYTES);
+    for (block, nibbles) in blocks.iter_mut().zip(whole.chunks_exact(VECTOR_BYTES)) {
+        let pairs = _mm256_permute4x64_epi64::<0b11_01_10_00>(load_vector(nibbles, 0));
+        let even = look_up(&SUBFIELD_ELEMENTS, keep_low_nibbles(pairs));
+        let odd = look_up(
+            &SUBFIELD_ELEMENTS,
+            keep_low_nibbles(_mm256_srli_epi16::<4>(pairs)),
+        );
+        store_vector(block, 0, _mm256_unpacklo_epi8(even, odd));
+        store_vector(block, VECTOR_BYTES, _mm256_unpackhi_epi8(even, odd));
+    }
+    portable::unpack_nibbles(tail, nibble_tail);
 }

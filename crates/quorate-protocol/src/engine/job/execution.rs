@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{InputId, Stage};
 
 use super::Job;
@@ -94,8 +95,13 @@ impl Execution {
         (round < stage.get_round_count()).then(|| stage.get_round_size_bytes(round))
     }
 
-    fn set_stage(&mut self, stage: Arc<Stage>) {
-        self.memory_bytes = stage.estimate_memory_bytes();
+    fn set_stage(&mut self, shared: &Shared, stage: Arc<Stage>) {
+        let bit_shares = match shared.parameters.is_dealt {
+            true => BitShares::Bytes,
+            false => BitShares::Subfield,
+        };
+        self.memory_bytes =
+            stage.estimate_memory_bytes(bit_shares) + stage.get_input_size_bytes(bit_shares);
         self.stage_size_bytes = (0..stage.get_round_count())
             .map(|round| stage.get_round_size_bytes(round))
             .sum();
@@ -261,7 +267,7 @@ impl Job {
         };
         let execution = &mut run.execution;
         match outcome? {
-            Evaluated::Stage(stage) => execution.set_stage(stage),
+            Evaluated::Stage(stage) => execution.set_stage(shared, stage),
             Evaluated::Round {
                 evaluator,
                 header,
@@ -283,7 +289,7 @@ impl Job {
                 let finished =
                     std::mem::replace(execution, Execution::new(shared, snapshot.clone()));
                 if let Some(stage) = next_stage {
-                    execution.set_stage(stage);
+                    execution.set_stage(shared, stage);
                 }
                 if let Some(stage) = &finished.stage {
                     self.start_check(

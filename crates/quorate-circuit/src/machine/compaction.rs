@@ -1,0 +1,53 @@
+//! Decides which stored values take half a byte per element.
+
+use quorate_math::Field;
+
+use super::Secret;
+use super::graph::{Graph, Kind};
+use super::placement::Usage;
+use crate::stage::{Encoding, Stage, Term};
+
+/// Where the shares of input bits and mask bits lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BitShares {
+    /// Anywhere in GF(2^8).
+    Bytes,
+    /// In the subfield GF(16), as PRSS shares and cleartext bits do.
+    Subfield,
+}
+
+/// Marks the values that lie in GF(16) if the shares of bits do, and that are read by range only.
+pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Usage]) {
+    if graph.field != Field::Binary {
+        return;
+    }
+    let mut is_in_subfield = Vec::<bool>::with_capacity(usages.len());
+    for (value, usage) in graph.values.iter_mut().zip(usages) {
+        let operands = value.kind.get_operands();
+        let are_operands_in_subfield = operands.iter().all(|id| is_in_subfield[id.0 as usize]);
+        let is_member = match &value.kind {
+            Kind::Secret(Secret::Input { .. }) | Kind::Unpack(_) => true,
+            Kind::Secret(Secret::Mask { id, .. }) => {
+                stage.openings[id.0 as usize].encoding != Encoding::Elements
+            }
+            Kind::Secret(Secret::Variable(_))
+            | Kind::Literal(_)
+            | Kind::Map(..)
+            | Kind::Wire { .. }
+            | Kind::Pack(_) => false,
+            Kind::Constant(scalar) => *scalar <= 1,
+            Kind::Sum(terms) => {
+                are_operands_in_subfield
+                    && !terms
+                        .iter()
+                        .any(|term| matches!(term, Term::Scaled(2.., _)))
+            }
+            Kind::Strided(..) | Kind::List(..) | Kind::Concatenate(_) | Kind::SumAxis { .. } => {
+                are_operands_in_subfield
+            }
+        };
+        is_in_subfield.push(is_member);
+        value.is_compact =
+            is_member && !usage.is_indexed && matches!(value.kind, Kind::Secret(_) | Kind::Sum(_));
+    }
+}
