@@ -119,7 +119,10 @@ impl DealtInputs {
         data: &Bytes,
     ) {
         let mut ids: Vec<_> = self.readers.keys().copied().collect();
-        if let Some(parts @ None) = self.headers.get_mut(&digest) {
+        // The parts are cached, so a corrupted read is left for the next scan to repeat.
+        if let Some(parts @ None) = self.headers.get_mut(&digest)
+            && Digest::from_bytes(data) == digest
+        {
             let decoded = DealtHeader::decode_parts(data, self.keys.parameters, context.party);
             *parts = Some(decoded.unwrap_or_else(|error| {
                 tracing::error!(%digest, %error, "an input header does not decode");

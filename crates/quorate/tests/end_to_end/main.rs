@@ -6,6 +6,7 @@
 mod command;
 mod commands;
 mod consortium;
+mod dealt;
 mod deployment;
 mod disks;
 mod faults;

@@ -38,7 +38,7 @@ pub fn build_limit_program(bank_count: usize) -> String {
     builder.build_program().unwrap().to_json()
 }
 
-fn get_digest(cluster: &TestCluster, file: &str) -> String {
+pub fn get_digest(cluster: &TestCluster, file: &str) -> String {
     let summary = cluster
         .run(&format!("program inspect {file} --json"))
         .parse_json();
@@ -128,10 +128,15 @@ fn an_approved_program_gives_each_recipient_its_outputs() {
     assert_eq!(downloaded.stdout, build_limit_program(4));
 }
 
-/// Runs `circuit` on 11 parties with a common `key` from bank-02 and `blocks` from bank-09, kills
+/// Runs `circuit` on `party_count` parties with a common `key` from bank-02 and `blocks` from bank-09, kills
 /// four parties while it runs, and returns the output values.
-fn run_circuit_with_faults(circuit: &str, key: &str, blocks: &[&str]) -> Value {
-    let cluster = TestCluster::start("--latency-ms 150");
+pub fn run_circuit_with_faults(
+    party_count: usize,
+    circuit: &str,
+    key: &str,
+    blocks: &[&str],
+) -> Value {
+    let cluster = TestCluster::start(&format!("--parties {party_count} --latency-ms 150"));
     cluster.write_file("circuit.txt", circuit);
     let program = cluster.run(&format!(
         "program import-bristol circuit.txt --roster cluster/roster.toml --input key=bank-02 \
@@ -177,7 +182,7 @@ fn run_circuit_with_faults(circuit: &str, key: &str, blocks: &[&str]) -> Value {
 }
 
 /// Returns a ripple-carry adder of two 64-bit numbers, which has 63 layers of AND gates.
-fn format_adder() -> String {
+pub fn format_adder() -> String {
     let (first_sum, mut gates) = (129 + 4 * 64, vec!["1 1 0 128 EQ".to_owned()]);
     for bit in 0..64 {
         let carry = 128 + 4 * bit;
@@ -200,6 +205,7 @@ fn format_adder() -> String {
 #[test]
 fn a_bristol_adder_survives_four_killed_parties() {
     let sums = run_circuit_with_faults(
+        11,
         &format_adder(),
         "7fffffffffffffff",
         &["0000000000000001", "8000000000000123"],
@@ -216,6 +222,6 @@ fn bristol_aes_gives_the_fips_197_vector_with_four_killed_parties() {
         "000102030405060708090a0b0c0d0e0f",
         "00112233445566778899aabbccddeeff",
     );
-    let ciphertexts = run_circuit_with_faults(&circuit, key, &[plaintext]);
+    let ciphertexts = run_circuit_with_faults(11, &circuit, key, &[plaintext]);
     assert_eq!(ciphertexts, json!(["69c4e0d86a7b0430d8cdb78070b4c55a"]));
 }

@@ -155,8 +155,8 @@ impl Job {
         context: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), AttemptError> {
-        let (priority, lacks_base) = (self.get_rank(), self.lacks_base());
-        let Some(run) = self.run.as_mut().filter(|_| !lacks_base) else {
+        let (priority, is_stage_unknown) = (self.get_rank(), self.is_stage_unknown(context));
+        let Some(run) = self.run.as_mut().filter(|_| !is_stage_unknown) else {
             return Ok(());
         };
         let execution = &mut run.execution;

@@ -175,7 +175,7 @@ impl Job {
             0
         };
         let mut requests = Vec::new();
-        for (&stage_index, entry) in &mut stock.entries {
+        for (&stage_index, entry) in stock.entries.range_mut(stock.first_stage_index..) {
             let is_needed = stage_index < window_end || dealt.handoff.needs_segment(stage_index);
             let missing = entry.dealers.unwrap_or(context.peers) - entry.held;
             if !is_needed || missing.is_empty() {
@@ -222,7 +222,10 @@ impl Job {
         context: &mut Context,
         peer: PartyId,
     ) {
-        let entries = self.dealt.iter().flat_map(|dealt| &dealt.stock.entries);
+        let entries = self
+            .dealt
+            .iter()
+            .flat_map(|dealt| dealt.stock.entries.range(dealt.stock.first_stage_index..));
         for (&stage_index, entry) in entries.filter(|(_, entry)| entry.has_received()) {
             if (entry.dealers.unwrap_or(context.peers) - entry.held).contains(peer) {
                 let body = Body::Dealt(DealtBody::RequestCorrection(stage_index));

@@ -9,7 +9,7 @@ use super::{Decision, EPOCHS_PER_RETRY, get_proposer_rank};
 use crate::context::Context;
 use crate::engine::error::AttemptError;
 use crate::engine::job::Job;
-use crate::engine::progress::Readiness;
+use crate::engine::progress::{Progress, Readiness};
 use crate::engine::shared::Shared;
 use crate::ids::PartySet;
 use crate::time::Timestamp;
@@ -39,6 +39,13 @@ impl Job {
         self.dealt
             .as_ref()
             .is_some_and(|dealt| dealt.epoch.lacks_base)
+    }
+
+    /// Returns whether the execution has no stage to prepare. While no party reports a snapshot,
+    /// the base can only be the inputs, so the first segments are dealt during its decision.
+    pub(in crate::engine::job) fn is_stage_unknown(&self, context: &Context) -> bool {
+        let has_snapshot = |party: &Progress| party.list_held_marks().next().is_some();
+        self.lacks_base() && !self.find_parties(context, has_snapshot).is_empty()
     }
 
     /// Returns the layer of this party's latest snapshot while its epoch has no base.

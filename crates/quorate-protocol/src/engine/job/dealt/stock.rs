@@ -28,7 +28,7 @@ const LOOKAHEAD_BYTES: usize = 48 << 20;
 pub(super) struct Stock {
     pub entries: BTreeMap<u32, Entry>,
     /// The stage that the execution is in. Earlier segments are dropped.
-    first_stage_index: u32,
+    pub first_stage_index: u32,
     /// The first stage after those that are dealt now.
     pub window_end: u32,
     /// The stage from which the demands were last predicted.
@@ -488,6 +488,7 @@ impl Job {
     fn install_segment(&mut self, stage_index: u32) -> Result<(), AttemptError> {
         if let (Some(dealt), Some(run)) = (&self.dealt, &mut self.run)
             && run.execution.randomness.is_none()
+            && !dealt.epoch.lacks_base
             && let Some(stage) = run.execution.get_stage()
             && let Some(entry) = dealt.stock.entries.get(&stage_index)
             && let Some(segment) = entry.segment.clone()
