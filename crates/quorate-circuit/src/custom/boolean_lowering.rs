@@ -36,9 +36,8 @@ pub(super) fn apply_circuit(
 ) -> Vector {
     let input_count = circuit.count_input_wires();
     let instance_count = inputs.length / input_count;
-    // Per wire that another layer reads, the vector and the row that hold it.
-    let mut locations: BTreeMap<usize, (usize, usize)> =
-        (0..input_count).map(|wire| (wire, (0, wire))).collect();
+    // Per gate's wire that another layer reads, the vector and the row that hold it.
+    let mut locations = BTreeMap::<usize, (usize, usize)>::new();
     let mut vectors = vec![inputs];
     let mut layers = split_layers(circuit);
     let exports = circuit
@@ -61,7 +60,8 @@ pub(super) fn apply_circuit(
         let mut operands = vec![planner.create_constant(1, instance_count)];
         let (mut imports, mut operand_indices) = (Vec::new(), BTreeMap::new());
         for wire in read_wires {
-            if let Some(&(vector, row)) = locations.get(&wire) {
+            let input_location = (wire < input_count).then_some((0, wire));
+            if let Some((vector, row)) = input_location.or(locations.get(&wire).copied()) {
                 let operand = *operand_indices.entry(vector).or_insert_with(|| {
                     operands.push(vectors[vector]);
                     operands.len() - 1

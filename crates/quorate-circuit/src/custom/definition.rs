@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use serde::de::{Deserializer, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
 
-use super::BooleanCircuit;
+use super::{BooleanCircuit, MAX_OPERATION_COUNT};
 
 /// A program that has not been validated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,9 +15,36 @@ pub struct Definition {
     /// The names of all banks of the cluster, in the order of its roster.
     pub banks: Vec<String>,
     /// Each operation defines one array, and reads only earlier ones.
+    #[serde(deserialize_with = "read_operations")]
     pub operations: Vec<Operation>,
     /// What the program discloses.
     pub outputs: Vec<Output>,
+}
+
+/// Stops at the limit, because an operation takes far more memory than its shortest encoding.
+fn read_operations<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<Operation>, D::Error> {
+    struct OperationList;
+
+    impl<'a> Visitor<'a> for OperationList {
+        type Value = Vec<Operation>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            write!(formatter, "at most {MAX_OPERATION_COUNT} operations")
+        }
+
+        fn visit_seq<S: SeqAccess<'a>>(self, mut sequence: S) -> Result<Self::Value, S::Error> {
+            let mut operations = Vec::new();
+            while let Some(operation) = sequence.next_element()? {
+                if operations.len() == MAX_OPERATION_COUNT {
+                    return Err(S::Error::invalid_length(operations.len() + 1, &self));
+                }
+                operations.push(operation);
+            }
+            Ok(operations)
+        }
+    }
+
+    deserializer.deserialize_seq(OperationList)
 }
 
 /// The array that the operation with this index defines.

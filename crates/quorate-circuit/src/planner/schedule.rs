@@ -5,8 +5,9 @@ use crate::stage::{NodeId, Step, VariableId};
 use crate::{Builder, CostEstimate, ProgramContext};
 use quorate_math::Field;
 
-/// The depth of a stage. An odd count fills its rounds, and a handoff replays at most 17 of them.
-const MAX_STAGE_LAYER_COUNT: usize = 33;
+/// The depth of a stage, unless one task alone exceeds it. An odd count fills the stage's rounds.
+/// A party keeps the values of all of them, so deeper stages admit fewer jobs at once.
+const MAX_STAGE_LAYER_COUNT: usize = 25;
 
 /// The total size of the tasks of a stage, unless one task alone exceeds it.
 const MAX_STAGE_BYTES: u64 = 96 << 20;
@@ -217,8 +218,9 @@ impl StagePlan {
                 .map(|operand| ends[producers[operand.index]]);
             let mut layer = operand_ends.fold((stage, 0), Ord::max).1;
             if !task.is_view {
-                let is_too_deep =
-                    task.layer_count > 0 && layer + task.layer_count > MAX_STAGE_LAYER_COUNT;
+                let is_too_deep = layer > 0
+                    && task.layer_count > 0
+                    && layer + task.layer_count > MAX_STAGE_LAYER_COUNT;
                 if stage_bytes > 0
                     && (is_too_deep || stage_bytes + task.size_bytes > MAX_STAGE_BYTES)
                 {

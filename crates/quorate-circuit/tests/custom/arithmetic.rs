@@ -136,7 +136,7 @@ fn top_k_equals_a_sort_for_many_lengths_and_widths() -> TestResult {
 }
 
 #[test]
-fn sixty_layers_of_products_take_31_rounds_and_one_opening_each() -> TestResult {
+fn sixty_layers_of_products_take_32_rounds_and_one_opening_each() -> TestResult {
     let mut example = Example::new();
     let factors = example.add_input(&[1000], &[1, -1].repeat(500))?;
     let mut products = factors;
@@ -146,7 +146,7 @@ fn sixty_layers_of_products_take_31_rounds_and_one_opening_each() -> TestResult 
     assert_eq!(
         compute_cost(&example, products)?,
         CostEstimate {
-            round_count: 31,
+            round_count: 32,
             opened_bytes: 60 * 8000
         }
     );

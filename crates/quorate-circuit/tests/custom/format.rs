@@ -33,7 +33,13 @@ fn both_forms_match_their_snapshots() -> TestResult {
 
 #[test]
 fn an_edited_file_is_validated_again() {
+    let long_list = format!("\"operations\":[{}", "\"presence\",".repeat(100_000));
     for (valid, invalid, expected) in [
+        (
+            "\"operations\":[",
+            &*long_list,
+            "expected at most 100000 operations",
+        ),
         ("\"version\":1", "\"version\":2", "version 2, expected"),
         (
             "\"right\":0",

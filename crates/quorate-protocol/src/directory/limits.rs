@@ -7,7 +7,7 @@ pub const MAX_JOB_NAME_BYTES: usize = 64;
 /// The most recipients of one job.
 pub const MAX_RECIPIENT_COUNT: usize = 128;
 /// The largest encoded program.
-pub const MAX_PROGRAM_BYTES: u64 = 64 << 20;
+pub const MAX_PROGRAM_BYTES: u64 = 16 << 20;
 /// The largest encoded counterparty list.
 pub const MAX_COUNTERPARTY_LIST_BYTES: u64 = 160 << 20;
 /// The largest input bundle, all parts together.

@@ -172,3 +172,45 @@ fn the_due_time_is_the_last_input_within_the_jobs_window_or_else_the_deadline() 
         assert_eq!(plan.get_due_time(), expected);
     }
 }
+
+#[test]
+fn a_party_accepts_a_program_only_with_its_own_recipients_and_suppliers() {
+    use quorate_circuit::Program;
+    use quorate_circuit::custom::{Input, ProgramBuilder};
+    use rand::SeedableRng;
+
+    let parameters = quorate_math::SharingParameters::new(3, 1).unwrap();
+    let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let (roster, _) = crate::roster::Roster::generate(parameters, rng);
+    let encode_program = |banks: [&str; 3]| {
+        let mut builder = ProgramBuilder::new(banks);
+        let array = builder
+            .declare_input(Input::new("amount", [], 0..=1).with_bank(banks[1]))
+            .unwrap();
+        builder.declare_output("first", array, ["bank-01"]).unwrap();
+        builder
+            .declare_output("second", array, ["risk-desk"])
+            .unwrap();
+        encode_value(&Program::Custom(builder.build_program().unwrap()))
+    };
+    let is_accepted = |banks, supplier, member, view| {
+        let specification = Specification {
+            recipients: vec![Recipient {
+                member: MemberId(member),
+                view,
+            }],
+            suppliers: [crate::ids::PartyId(supplier)].into_iter().collect(),
+            ..build_plan().job.get_specification().clone()
+        };
+        specification
+            .decode_program(&roster, &encode_program(banks))
+            .is_ok()
+    };
+    let banks = ["bank-01", "bank-02", "bank-03"];
+    assert!(is_accepted(banks, 1, 0, 0) && is_accepted(banks, 1, 3, 1));
+    for (member, view) in [(3, 0), (0, 1), (1, 0), (3, 2)] {
+        assert!(!is_accepted(banks, 1, member, view));
+    }
+    assert!(!is_accepted(banks, 0, 3, 1));
+    assert!(!is_accepted(["bank-02", "bank-01", "bank-03"], 1, 3, 1));
+}
