@@ -8,7 +8,7 @@ use quorate_client::{Job, JobResult, StoredInput};
 use quorate_protocol::directory::{JobId, find_suppliers};
 use quorate_protocol::ids::PartyId;
 
-use crate::testbed::Testbed;
+use crate::clients::Clients;
 use crate::workload::Workload;
 
 /// The timeout of every client call. A job that exceeds it counts as stalled.
@@ -40,7 +40,7 @@ pub struct FinishedJob {
 impl BenchJob {
     /// Creates the job, with `deadline` in place of the default one if it is set.
     pub async fn create_job(
-        testbed: &Testbed,
+        clients: &Clients,
         name: &str,
         workload: Box<dyn Workload>,
         mut bank_indices: Vec<usize>,
@@ -49,15 +49,15 @@ impl BenchJob {
         let id: JobId = name.parse()?;
         let mut parameters = workload.build_parameters(id.clone())?;
         parameters.deadline = deadline.unwrap_or(parameters.deadline);
-        let suppliers = find_suppliers(&parameters.program, testbed.cluster.get_roster());
+        let suppliers = find_suppliers(&parameters.program, clients.desk.get_roster());
         bank_indices.retain(|&index| suppliers.contains(PartyId(index as u8)));
-        let job = testbed
+        let job = clients
             .desk
-            .create_job(&parameters, testbed.desk.compute_deadline(CALL_TIMEOUT))
+            .create_job(&parameters, clients.desk.compute_deadline(CALL_TIMEOUT))
             .await?;
         let digest = job.instance.get_specification().program.digest;
         let cost = job.program.estimate_cost(&ProgramContext {
-            threshold: testbed.cluster.get_roster().get_parameters().threshold,
+            threshold: clients.desk.get_roster().get_parameters().threshold,
             included_banks: bank_indices.clone(),
             fresh_banks: bank_indices.clone(),
         })?;
@@ -74,12 +74,12 @@ impl BenchJob {
     /// Submits the inputs of all banks, or of all but the last.
     pub async fn submit_inputs(
         &self,
-        testbed: &Testbed,
+        clients: &Clients,
         is_last_included: bool,
     ) -> anyhow::Result<()> {
         let bank_count = self.bank_indices.len() - usize::from(!is_last_included);
         try_join_all(self.bank_indices[..bank_count].iter().map(|&bank_index| {
-            testbed.run_with_bank(bank_index, move |client| async move {
+            clients.run_with_bank(bank_index, move |client| async move {
                 let values = self.workload.get_values(bank_index);
                 client
                     .submit_input(
@@ -96,10 +96,10 @@ impl BenchJob {
     }
 
     /// Uploads the last bank's input without putting it into the plan.
-    pub async fn store_last_input(&self, testbed: &Testbed) -> anyhow::Result<StoredInput> {
+    pub async fn store_last_input(&self, clients: &Clients) -> anyhow::Result<StoredInput> {
         let bank_index = self.get_last_bank_index();
         let values = self.workload.get_values(bank_index);
-        testbed
+        clients
             .run_with_bank(bank_index, |client| async move {
                 client
                     .store_input(
@@ -116,30 +116,30 @@ impl BenchJob {
     /// Makes the job due with `last_input`, while the risk desk waits for the result.
     pub async fn finish_after_input(
         &self,
-        testbed: &Testbed,
+        clients: &Clients,
         last_input: StoredInput,
     ) -> anyhow::Result<FinishedJob> {
         let stored_at = Instant::now();
-        let commit = testbed.run_with_bank(self.get_last_bank_index(), |client| async move {
+        let commit = clients.run_with_bank(self.get_last_bank_index(), |client| async move {
             client
                 .commit_input(last_input, client.compute_deadline(CALL_TIMEOUT))
                 .await?;
             Ok(Instant::now())
         });
         let (due_at, finished) =
-            tokio::try_join!(commit, self.wait_for_result(testbed, stored_at))?;
+            tokio::try_join!(commit, self.wait_for_result(clients, stored_at))?;
         Ok(FinishedJob { due_at, ..finished })
     }
 
     /// Waits for the result of a job that its deadline makes due.
-    pub async fn finish_after_deadline(&self, testbed: &Testbed) -> anyhow::Result<FinishedJob> {
+    pub async fn finish_after_deadline(&self, clients: &Clients) -> anyhow::Result<FinishedJob> {
         let remaining =
-            self.job.instance.get_deadline() - testbed.desk.compute_deadline(Duration::ZERO);
+            self.job.instance.get_deadline() - clients.desk.compute_deadline(Duration::ZERO);
         anyhow::ensure!(
             !remaining.is_zero(),
             "the submissions took until after the deadline"
         );
-        self.wait_for_result(testbed, Instant::now() + remaining)
+        self.wait_for_result(clients, Instant::now() + remaining)
             .await
     }
 
@@ -150,12 +150,12 @@ impl BenchJob {
 
     async fn wait_for_result(
         &self,
-        testbed: &Testbed,
+        clients: &Clients,
         due_at: Instant,
     ) -> anyhow::Result<FinishedJob> {
-        let result = testbed
+        let result = clients
             .desk
-            .get_result(&self.job, true, testbed.desk.compute_deadline(CALL_TIMEOUT))
+            .get_result(&self.job, true, clients.desk.compute_deadline(CALL_TIMEOUT))
             .await?;
         Ok(FinishedJob {
             created_at: self.created_at,

@@ -1,6 +1,8 @@
 //! `quorate-bench`: runs a scenario on real party processes and checks every result.
 
 mod chaos;
+mod clients;
+mod deployment;
 mod faults;
 mod floors;
 mod hundred;
@@ -31,6 +33,9 @@ async fn main() -> anyhow::Result<ExitCode> {
         .parties
         .or(options.scenario.get_default_party_count());
     let summary = match options.scenario {
+        _ if let Some(directory) = &options.client_directory => {
+            deployment::run_burst(&options, directory).await?
+        }
         Scenario::Chaos => chaos::run_chaos(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,

@@ -31,6 +31,9 @@ pub struct Options {
     /// Number of counterparties
     #[arg(long, value_name = "N", default_value_t = 40_000)]
     pub counterparties: usize,
+    /// Cap on each party's traffic in each direction
+    #[arg(long, value_name = "B", default_value_t = 1000.0)]
+    pub bandwidth_mbit: f64,
     /// Number of jobs in a round [default: by scenario]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub jobs: Option<u16>,
@@ -46,6 +49,9 @@ pub struct Options {
     /// Sets a key of every party.toml, such as engine.memory_budget_bytes=300000000
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
+    /// Runs `burst` on the running test cluster of DIR/risk-desk/client.toml and DIR/bank-NN/client.toml
+    #[arg(long, value_name = "DIR")]
+    pub client_directory: Option<PathBuf>,
     /// Copies the parties' logs to this directory after each round
     #[arg(long, value_name = "DIR")]
     pub log_directory: Option<PathBuf>,

@@ -7,6 +7,7 @@ use futures_util::future::try_join_all;
 use quorate_client::StoredInput;
 use quorate_protocol::ids::PartySet;
 
+use crate::clients::Clients;
 use crate::faults::Faults;
 use crate::floors;
 use crate::jobs::{BenchJob, CALL_TIMEOUT, FinishedJob};
@@ -34,35 +35,35 @@ pub struct PreparedJobs {
 impl PreparedJobs {
     /// Creates the jobs, submits all inputs but the last bank's, and then uploads those.
     pub async fn prepare_jobs(
-        testbed: &Testbed,
+        clients: &Clients,
         name: &str,
         workloads: Vec<Box<dyn Workload>>,
     ) -> anyhow::Result<Self> {
         let jobs = try_join_all(workloads.into_iter().enumerate().map(
             |(index, workload)| async move {
-                let bank_indices = (0..testbed.cluster.get_parties().len()).collect();
+                let bank_indices = (0..clients.get_bank_count()).collect();
                 let job = BenchJob::create_job(
-                    testbed,
+                    clients,
                     &format!("{name}-{index}"),
                     workload,
                     bank_indices,
                     None,
                 )
                 .await?;
-                job.submit_inputs(testbed, false).await?;
+                job.submit_inputs(clients, false).await?;
                 anyhow::Ok(job)
             },
         ))
         .await?;
         let last_inputs =
-            try_join_all(jobs.iter().map(|job| job.store_last_input(testbed))).await?;
+            try_join_all(jobs.iter().map(|job| job.store_last_input(clients))).await?;
         Ok(Self { jobs, last_inputs })
     }
 
     /// Makes all jobs due at once. The future yields their results.
     pub fn finish_jobs<'a>(
         &'a mut self,
-        testbed: &'a Testbed,
+        clients: &'a Clients,
     ) -> (
         &'a [BenchJob],
         impl Future<Output = anyhow::Result<Vec<FinishedJob>>>,
@@ -70,7 +71,7 @@ impl PreparedJobs {
         let pairs = self.jobs.iter().zip(std::mem::take(&mut self.last_inputs));
         (
             &self.jobs,
-            try_join_all(pairs.map(|(job, input)| job.finish_after_input(testbed, input))),
+            try_join_all(pairs.map(|(job, input)| job.finish_after_input(clients, input))),
         )
     }
 }

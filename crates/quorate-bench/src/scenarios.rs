@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use quorate::dataset::Dataset;
 use quorate_protocol::ids::PartySet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,11 +14,11 @@ use crate::options::{Options, Scenario};
 use crate::programs::ProgramWorkload;
 use crate::resume;
 use crate::round::{PreparedJobs, measure_jobs, measure_round, measure_usage};
-use crate::testbed::{BANDWIDTH_MBIT, Testbed};
+use crate::testbed::Testbed;
 use crate::usage::Usage;
 use crate::workload::{ReportWorkload, Workload};
 
-const BURST_JOB_COUNT: usize = 30;
+pub const BURST_JOB_COUNT: usize = 30;
 /// The limit of promise P3, relative to the time without faults.
 pub const MAX_SLOWDOWN: f64 = 3.0;
 const LATE_BANK_DEADLINE: Duration = Duration::from_secs(5);
@@ -100,8 +99,11 @@ pub async fn run_round(
         options.scenario,
         Scenario::Multiply | Scenario::MultiplyBurst | Scenario::Compare
     );
-    let testbed =
-        Testbed::start_cluster(&options, has_bandwidth_cap.then_some(BANDWIDTH_MBIT), seed)?;
+    let testbed = Testbed::start_cluster(
+        &options,
+        has_bandwidth_cap.then_some(options.bandwidth_mbit),
+        seed,
+    )?;
     let mut round = Round {
         options: &options,
         testbed: &testbed,
@@ -294,15 +296,11 @@ impl Round<'_> {
     }
 
     fn generate_workload(&mut self, counterparty_count: usize) -> Box<dyn Workload> {
-        let dataset = Dataset::generate(
-            self.testbed.cluster.get_parties().len(),
+        ReportWorkload::generate_workload(
+            self.options,
+            self.testbed.get_bank_count(),
             counterparty_count,
             self.random.random(),
-        );
-        Box::new(ReportWorkload {
-            dataset,
-            shuffle_stage_count: self.options.shuffle_stages,
-            is_radix_select: self.options.radix_select,
-        })
+        )
     }
 }

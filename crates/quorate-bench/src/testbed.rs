@@ -1,30 +1,28 @@
 //! A temporary cluster with a client for every organization.
 
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use quorate::cluster::{ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
-use quorate_client::{ClientError, NetworkClient};
 use quorate_node::NodeConfig;
-use quorate_protocol::ids::MemberId;
-use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
+use crate::clients::Clients;
 use crate::options::Options;
-
-/// The bandwidth of each party, in each direction, unless a scenario has no cap.
-pub const BANDWIDTH_MBIT: f64 = 1000.0;
-
-/// The most clients of banks that are connected at a time, which bounds the file descriptors.
-const MAX_BANK_CLIENT_COUNT: usize = 32;
 
 /// A running cluster and its clients.
 pub struct Testbed {
     pub cluster: TemporaryCluster,
-    /// The clients that stay connected: all of them, or in a large cluster only the last.
-    banks: Vec<Option<NetworkClient>>,
-    connection_permits: Semaphore,
-    pub desk: NetworkClient,
+    clients: Clients,
+}
+
+impl Deref for Testbed {
+    type Target = Clients;
+
+    fn deref(&self) -> &Clients {
+        &self.clients
+    }
 }
 
 impl Testbed {
@@ -52,47 +50,10 @@ impl Testbed {
             outcome?;
         }
         block_in_place(|| cluster.start_cluster(DEFAULT_START_TIMEOUT))?;
-        let party_count = cluster.get_parties().len();
-        let banks = cluster.get_parties().iter().map(|party| {
-            let is_kept =
-                party_count <= MAX_BANK_CLIENT_COUNT || party.to_index() + 1 == party_count;
-            is_kept
-                .then(|| NetworkClient::connect_from_file(&cluster.get_client_config_path(party)))
-                .transpose()
-        });
         Ok(Self {
-            banks: banks.collect::<Result<_, _>>()?,
-            connection_permits: Semaphore::new(MAX_BANK_CLIENT_COUNT / 2),
-            desk: NetworkClient::connect_from_file(
-                &cluster.get_client_config_path(cluster.get_risk_desk()),
-            )?,
+            clients: Clients::connect_clients(cluster.get_directory())?,
             cluster,
         })
-    }
-
-    /// Returns the client of a bank that stays connected.
-    pub fn get_bank(&self, bank_index: usize) -> anyhow::Result<&NetworkClient> {
-        (self.banks[bank_index].as_ref())
-            .with_context(|| format!("the scenario allows at most {MAX_BANK_CLIENT_COUNT} parties"))
-    }
-
-    /// Calls `action` with the client of a bank, which connects for the call if it must.
-    pub async fn run_with_bank<T, F: Future<Output = Result<T, ClientError>>>(
-        &self,
-        bank_index: usize,
-        action: impl FnOnce(NetworkClient) -> F,
-    ) -> anyhow::Result<T> {
-        if let Some(client) = &self.banks[bank_index] {
-            return Ok(action(client.clone()).await?);
-        }
-        let _permit = self.connection_permits.acquire().await?;
-        let path = self
-            .cluster
-            .get_client_config_path(MemberId(bank_index as u16));
-        let client = NetworkClient::connect_from_file(&path)?;
-        let outcome = action(client.clone()).await;
-        client.close().await;
-        Ok(outcome?)
     }
 
     /// Returns how many parties may be unresponsive.

@@ -7,6 +7,8 @@ use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
 use quorate_protocol::directory::JobId;
 
+use crate::options::Options;
+
 const TOP_COUNT: usize = 200;
 
 /// The program and the data of one job.
@@ -26,6 +28,22 @@ pub struct ReportWorkload {
     pub dataset: Dataset,
     pub shuffle_stage_count: Option<u8>,
     pub is_radix_select: bool,
+}
+
+impl ReportWorkload {
+    /// Generates the data from `seed`, and takes the algorithm from `options`.
+    pub fn generate_workload(
+        options: &Options,
+        bank_count: usize,
+        counterparty_count: usize,
+        seed: u64,
+    ) -> Box<dyn Workload> {
+        Box::new(Self {
+            dataset: Dataset::generate(bank_count, counterparty_count, seed),
+            shuffle_stage_count: options.shuffle_stages,
+            is_radix_select: options.radix_select,
+        })
+    }
 }
 
 impl Workload for ReportWorkload {

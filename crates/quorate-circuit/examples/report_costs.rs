@@ -75,12 +75,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             .map(|round| stage.get_round_size_bytes(round))
             .collect();
         println!(
-            "stage {}: {} bytes {sizes:?}, {} nodes, {} openings, {} MB of memory, built in {build_time:.1?}",
+            "stage {}: {} bytes {sizes:?}, {} nodes, {} openings, {:?} MB of memory, built in {build_time:.1?}",
             evaluator.get_revealed().len(),
             sizes.iter().sum::<usize>(),
             stage.nodes.len(),
             stage.openings.len(),
-            stage.estimate_memory_bytes(BitShares::Subfield) / 1_000_000,
+            stage
+                .estimate_remaining_memory_bytes(BitShares::Subfield)
+                .iter()
+                .map(|bytes| bytes / 1_000_000)
+                .collect::<Vec<_>>(),
         );
         total.add_stage(&stage);
         evaluator.run_stage(stage)?;

@@ -14,6 +14,7 @@ use quorate_transport::PartyEndpoint;
 
 use crate::clock::Clock;
 use crate::event::{Event, EventSender};
+use crate::memory_reserve::MemoryReserve;
 use crate::metrics::Snapshot;
 use crate::pool::PriorityPool;
 use crate::storage::{Storage, StorageEvent};
@@ -32,6 +33,7 @@ pub(crate) struct EventLoop {
     pub endpoint: PartyEndpoint,
     pub storage: Storage,
     pub compute_pool: PriorityPool,
+    pub memory_reserve: MemoryReserve,
     pub sender: EventSender,
     pub receiver: Receiver<Event>,
     pub busy_time: Duration,
@@ -60,6 +62,9 @@ impl EventLoop {
             }
             let started_at = Instant::now();
             self.party.handle_tick(self.clock.read_time());
+            // A job needs about as much memory to run as its inputs have on disk.
+            self.memory_reserve
+                .set_size(self.party.get_collected_bytes());
             self.perform_actions();
             self.busy_time += started_at.elapsed();
         }

@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::clock::Clock;
 use crate::event::{Event, EventSender};
 use crate::event_loop::EventLoop;
+use crate::memory_reserve::MemoryReserve;
 use crate::pool::PriorityPool;
 use crate::storage::Storage;
 use crate::{NodeConfig, NodeError, monitoring, process};
@@ -92,6 +93,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     }
 
     let mut clock = Clock::new();
+    let memory_reserve = MemoryReserve::new(config.engine.memory_budget_bytes)?;
     let party_config = PartyConfig {
         party,
         roster,
@@ -104,6 +106,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         clock,
         endpoint,
         storage,
+        memory_reserve,
         compute_pool: PriorityPool::new(
             "compute",
             config

@@ -94,7 +94,7 @@ impl Party {
         if !self.peers.contains(sender) {
             return;
         }
-        self.router.advance_time(now);
+        self.advance_time(now);
         let is_new_link = self.router.record_message(now, sender);
         match message {
             Message::Heartbeat(reports) => self.router.handle_heartbeat(now, sender, &reports),
@@ -132,7 +132,7 @@ impl Party {
 
     /// Runs the timers. Call it every [`crate::time::TICK_INTERVAL`].
     pub fn handle_tick(&mut self, now: Timestamp) {
-        self.router.advance_time(now);
+        self.advance_time(now);
         let changes = self.router.update_routes(now);
         self.directory.links.direct_peers = self.router.get_heard_parties(now);
         for peer in self.router.poll_heartbeat_receivers(now).iter() {
@@ -202,6 +202,11 @@ impl Party {
         }
     }
 
+    /// Returns the size of the inputs of the jobs that are still collecting them.
+    pub fn get_collected_bytes(&self) -> usize {
+        self.directory.get_collected_bytes()
+    }
+
     /// Returns the figures for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         PartyStatistics {
@@ -211,11 +216,18 @@ impl Party {
         }
     }
 
+    fn advance_time(&mut self, now: Timestamp) {
+        if self.router.advance_time(now) {
+            self.engine.handle_thaw(now);
+        }
+    }
+
     fn run_handler(
         &mut self,
         now: Timestamp,
         handle: impl FnOnce(&mut Context, &mut Directory, &mut Engine),
     ) {
+        self.advance_time(now);
         let responsive_peers = self.router.get_responsive_peers();
         let mut context = Context {
             now,

@@ -85,7 +85,8 @@ impl Router {
     }
 
     /// Records the time of an event. A freeze of this process does not count as silence of a peer.
-    pub fn advance_time(&mut self, now: Timestamp) {
+    /// Returns whether the process was frozen.
+    pub fn advance_time(&mut self, now: Timestamp) -> bool {
         let gap = now - std::mem::replace(&mut self.last_event_at, now);
         if gap > FREEZE_THRESHOLD {
             for peer in &mut self.peers {
@@ -93,6 +94,7 @@ impl Router {
                 peer.report = peer.report.map(|(report, time)| (report, time + gap));
             }
         }
+        gap > FREEZE_THRESHOLD
     }
 
     /// Records that the link from `sender` works. Returns whether it was silent before.

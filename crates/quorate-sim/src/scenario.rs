@@ -229,7 +229,7 @@ fn generate_config(
     let engine = &mut config.engine;
     engine.coding_threshold_bytes =
         choose_item(random, &[0, 2 << 10, engine.coding_threshold_bytes]);
-    engine.program_coding_threshold_bytes = engine.coding_threshold_bytes;
+    engine.hop_bytes = engine.coding_threshold_bytes;
     if is_timed {
         return config;
     }

@@ -25,7 +25,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::measurement::Summary;
 use crate::options::Options;
-use crate::testbed::{BANDWIDTH_MBIT, Testbed};
+use crate::testbed::Testbed;
 use injector::Injector;
 use load::JobTable;
 pub use options::ChaosOptions;
@@ -80,7 +80,7 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
     ]
     .map(|(key, duration)| format!("directory.{key}=\"{}s\"", duration.as_secs()));
     options.settings.splice(..0, default_settings);
-    let testbed = Testbed::start_cluster(&options, Some(BANDWIDTH_MBIT), options.seed)?;
+    let testbed = Testbed::start_cluster(&options, Some(options.bandwidth_mbit), options.seed)?;
     let run = Arc::new(Run {
         recorder: Recorder::new(testbed.cluster.get_roster().get_parameters()),
         injector: Injector::default(),

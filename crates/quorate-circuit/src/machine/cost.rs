@@ -98,23 +98,33 @@ impl Stage {
     /// It covers stored values, opened results, outgoing shares and the cached masks of variables,
     /// but neither the input bundles nor the previous checkpoint.
     pub fn estimate_memory_bytes(&self, bit_shares: BitShares) -> usize {
+        self.estimate_remaining_memory_bytes(bit_shares)
+            .first()
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Returns, for each round, the peak memory from the start of that round on.
+    pub fn estimate_remaining_memory_bytes(&self, bit_shares: BitShares) -> Vec<usize> {
         if self.validate().is_err() {
-            return 0;
+            return Vec::new();
         }
         let schedule = Schedule::from_stage(self, bit_shares);
         let peaks = schedule.compute_remaining_peaks_bytes();
-        let (mut opened_bytes, mut start, mut estimate) = (0, 0, 0);
+        let fixed_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len())
+            + self.count_kept_elements() * self.field.get_element_size_bytes()
+            + SCRATCH_BYTES;
+        let (mut opened_bytes, mut start, mut estimates) = (0, 0, Vec::new());
         for (round, ends) in schedule.rounds.iter().enumerate() {
             let size_bytes = self.get_round_size_bytes(round);
             opened_bytes += size_bytes;
-            estimate = estimate.max(peaks[start] + opened_bytes + size_bytes);
+            estimates.push(fixed_bytes + peaks[start] + opened_bytes + size_bytes);
             start = ends.sent.min(peaks.len() - 1);
         }
-        let graph_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len());
-        estimate
-            + self.count_kept_elements() * self.field.get_element_size_bytes()
-            + graph_bytes
-            + SCRATCH_BYTES
+        for round in (1..estimates.len()).rev() {
+            estimates[round - 1] = estimates[round - 1].max(estimates[round]);
+        }
+        estimates
     }
 
     /// Counts the elements of the output variables and of the retained variables that are read.

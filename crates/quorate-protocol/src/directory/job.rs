@@ -40,6 +40,7 @@ pub(super) struct Job {
     /// Per bank, the header digests of its uploads.
     pub(super) uploaded_headers: Vec<BTreeSet<Digest>>,
     referenced_blobs: BTreeSet<Digest>,
+    pub(super) referenced_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -81,6 +82,7 @@ impl Job {
             requested_views: BTreeSet::new(),
             uploaded_headers: vec![BTreeSet::new(); bank_count],
             referenced_blobs: BTreeSet::new(),
+            referenced_bytes: 0,
         };
         job.reference_blobs(now, content, blobs);
         job
@@ -208,6 +210,7 @@ impl Job {
         blobs: impl Iterator<Item = ContentId>,
     ) {
         for id in blobs.filter(|id| self.referenced_blobs.insert(id.digest)) {
+            self.referenced_bytes += id.size_bytes;
             content.add_reference(id, now + REPAIR_DELAY);
         }
     }

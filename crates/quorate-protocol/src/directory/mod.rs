@@ -189,6 +189,14 @@ impl Directory {
         directory
     }
 
+    /// Returns the size of the blobs of the jobs that are still collecting inputs.
+    pub fn get_collected_bytes(&self) -> usize {
+        let jobs = self.open_jobs.iter().filter_map(|id| self.jobs.get(id));
+        jobs.filter(|job| !job.is_closing)
+            .map(|job| job.referenced_bytes as usize)
+            .sum()
+    }
+
     /// Returns whether the party has synchronized its registers and holds any PRSS keys it needs.
     pub fn is_ready(&self) -> bool {
         self.registers.is_synced() && self.find_key_epoch().is_some()

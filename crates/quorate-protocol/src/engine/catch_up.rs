@@ -116,6 +116,13 @@ impl CatchUpBudget {
         self.requests.retain(|_, request| request.source != source);
     }
 
+    /// Restarts the timers of all requests, whose answers waited while this process was frozen.
+    pub fn restart_timers(&mut self, now: Timestamp) {
+        self.requests
+            .values_mut()
+            .for_each(|request| request.sent_at = now);
+    }
+
     /// Drops the requests that have timed out, so that they go to other sources.
     pub fn expire_requests(&mut self, now: Timestamp) {
         let request_count = self.requests.len();

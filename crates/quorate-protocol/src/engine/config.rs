@@ -16,12 +16,12 @@ pub struct EngineConfig {
     pub buffer_budget_bytes: usize,
     /// Catch-up data that may be requested and not yet received, across all jobs.
     pub catch_up_window_bytes: usize,
-    /// A layer takes the two-hop coded form if that saves more than this many sent bytes,
-    /// counted once for each running job.
+    /// A layer of a report takes the two-hop coded form if that saves more than this many bytes.
+    /// A larger value makes a lone job faster, at the cost of traffic (`journal/wire-forms.md`).
     pub coding_threshold_bytes: usize,
-    /// The same for users' programs. A link of 1 Gbit/s sends the default in about the time of the
-    /// second hop, so it minimizes time, where the report's smaller value saves traffic.
-    pub program_coding_threshold_bytes: usize,
+    /// What the party can send in the time of one hop. Any layer is coded if the saving exceeds
+    /// this when it is counted once for each running job.
+    pub hop_bytes: usize,
     /// How much later each layer ranks than the one before it. With zero, jobs run strictly in the
     /// order in which they became due, which lowers the median job time of a burst and raises its
     /// p99 (`journal/scheduling.md`). All parties should use the same value.
@@ -35,8 +35,8 @@ impl Default for EngineConfig {
             memory_budget_bytes: 600 * MIB,
             buffer_budget_bytes: 1024 * MIB,
             catch_up_window_bytes: 16 * MIB,
-            coding_threshold_bytes: 2 * MIB,
-            program_coding_threshold_bytes: 8 * MIB,
+            coding_threshold_bytes: 1_400_000,
+            hop_bytes: 8 * MIB,
             layer_rank_ms: 200,
         }
     }

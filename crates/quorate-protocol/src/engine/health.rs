@@ -19,6 +19,7 @@ const SMOOTHING_WEIGHT: u32 = 7;
 pub struct PeerHealth {
     threshold: usize,
     hop_time: Duration,
+    thawed_at: Timestamp,
     suspect_until: Vec<Timestamp>,
     reports: Vec<(PartySet, Timestamp)>,
 }
@@ -29,6 +30,7 @@ impl PeerHealth {
         Self {
             threshold,
             hop_time: INITIAL_HOP_TIME,
+            thawed_at: Timestamp::default(),
             suspect_until: vec![Timestamp::default(); party_count],
             reports: vec![Default::default(); party_count],
         }
@@ -36,9 +38,18 @@ impl PeerHealth {
 
     /// Records the time from sending shares to having those of t+1 parties. A slow minority does
     /// not affect it, and load on all links does.
-    pub fn record_hop_time(&mut self, sample: Duration) {
+    pub fn record_hop_time(&mut self, sent_at: Timestamp, majority_time: Timestamp) {
+        if sent_at < self.thawed_at {
+            return;
+        }
+        let sample = majority_time - sent_at;
         self.hop_time =
             (self.hop_time * SMOOTHING_WEIGHT + sample.min(MAX_HOP_TIME)) / (SMOOTHING_WEIGHT + 1);
+    }
+
+    /// Discards the hops that span a freeze of this process, which say nothing about the links.
+    pub fn record_thaw(&mut self, now: Timestamp) {
+        self.thawed_at = now;
     }
 
     /// Returns a timeout of `base_ms` plus `hop_count` typical hops.

@@ -229,6 +229,12 @@ impl Engine {
         self.dispatch_message(context, sender, message);
     }
 
+    /// Handles that this process was frozen until now.
+    pub fn handle_thaw(&mut self, now: Timestamp) {
+        self.shared.health.record_thaw(now);
+        self.shared.catch_up.restart_timers(now);
+    }
+
     /// Handles that messages to and from `peer` may have been lost.
     pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
         self.shared.catch_up.cancel_source(peer);

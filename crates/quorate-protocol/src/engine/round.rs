@@ -11,7 +11,7 @@ use super::message::LayerHeader;
 use super::opening::OwnShares;
 use super::progress::Mark;
 use super::snapshot::Snapshot;
-use super::task::Evaluated;
+use super::task::{Evaluated, StageCosts};
 use super::{Assignment, RandomnessSource};
 use crate::dealing::Demand;
 use crate::evaluation::{
@@ -105,7 +105,12 @@ impl RoundTask {
                 checkpoint,
                 masks,
             }),
-            next_stage,
+            next_stage: next_stage.map(|stage| {
+                (
+                    stage.clone(),
+                    StageCosts::from_stage(&stage, self.parameters),
+                )
+            }),
         })
     }
 }

@@ -34,13 +34,13 @@ pub struct Shared {
 impl Shared {
     /// Returns the size above which a layer of `program` is sent in the coded form.
     pub fn get_direct_limit_bytes(&self, program: &Program) -> usize {
-        let threshold_bytes = match program {
-            Program::Report(_) => self.config.coding_threshold_bytes,
-            Program::Custom(_) => self.config.program_coding_threshold_bytes,
-        };
         let quorum_size = self.parameters.get_quorum_size();
         let saving_per_quorum = (self.committee_size - 1) * (quorum_size - 2);
-        threshold_bytes.saturating_mul(quorum_size)
-            / (saving_per_quorum * self.statistics.admitted_job_count.max(1))
+        let share_bytes = self.config.hop_bytes / self.statistics.admitted_job_count.max(1);
+        let threshold_bytes = match program {
+            Program::Report(_) => self.config.coding_threshold_bytes.min(share_bytes),
+            Program::Custom(_) => share_bytes,
+        };
+        threshold_bytes.saturating_mul(quorum_size) / saving_per_quorum
     }
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::Stage;
-use quorate_math::Field;
+use quorate_math::{Field, SharingParameters};
 
 use super::certificate::{CheckClaim, CheckVote};
 use super::error::AttemptError;
@@ -61,7 +62,7 @@ pub enum SnapshotSource {
 
 pub enum Evaluated {
     /// The stage after the execution's base snapshot.
-    Stage(Arc<Stage>),
+    Stage(Arc<Stage>, StageCosts),
     /// The evaluator waits for the value of `header`.
     Round {
         evaluator: Box<StageEvaluator>,
@@ -72,6 +73,37 @@ pub enum Evaluated {
     Checkpoint {
         evaluator: Box<StageEvaluator>,
         snapshot: Arc<Snapshot>,
-        next_stage: Option<Arc<Stage>>,
+        next_stage: Option<(Arc<Stage>, StageCosts)>,
     },
+}
+
+/// What scheduling needs to know about a stage. Computing it is too slow for the event loop.
+#[derive(Default)]
+pub struct StageCosts {
+    /// The size of all opened values.
+    pub size_bytes: usize,
+    /// For each round, and for the end of the stage, the peak memory from there on.
+    pub memory_bytes: Vec<usize>,
+}
+
+impl StageCosts {
+    pub fn from_stage(stage: &Stage, parameters: SharingParameters) -> Self {
+        let bit_shares = if parameters.is_dealt {
+            BitShares::Bytes
+        } else {
+            BitShares::Subfield
+        };
+        let rounds = 0..stage.get_round_count();
+        let mut memory_bytes = stage.estimate_remaining_memory_bytes(bit_shares);
+        // A malformed stage has no estimate. It is admitted, and its evaluator reports the cause.
+        memory_bytes.resize(rounds.len() + 1, 0);
+        let input_bytes = stage.get_input_size_bytes(bit_shares);
+        memory_bytes
+            .iter_mut()
+            .for_each(|bytes| *bytes += input_bytes);
+        Self {
+            size_bytes: rounds.map(|round| stage.get_round_size_bytes(round)).sum(),
+            memory_bytes,
+        }
+    }
 }

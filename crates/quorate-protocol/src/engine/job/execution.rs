@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{InputId, Stage};
 
 use super::Job;
@@ -15,7 +14,7 @@ use crate::engine::opening::OwnShares;
 use crate::engine::round::{RoundTask, build_stage};
 use crate::engine::shared::Shared;
 use crate::engine::snapshot::Snapshot;
-use crate::engine::task::{Evaluated, JobOutput};
+use crate::engine::task::{Evaluated, JobOutput, StageCosts};
 use crate::evaluation::{InputShares, JobRandomness, StageEvaluator};
 
 /// The evaluation of the stage that follows `base`.
@@ -24,8 +23,9 @@ pub struct Execution {
     id: u64,
     base: Arc<Snapshot>,
     stage: Option<Arc<Stage>>,
-    memory_bytes: usize,
-    stage_size_bytes: usize,
+    costs: StageCosts,
+    /// The round of the stage that the evaluator has reached.
+    round: usize,
     /// With dealt randomness, that of the stage once it has arrived.
     pub randomness: Option<Arc<JobRandomness>>,
     phase: Phase,
@@ -54,8 +54,8 @@ impl Execution {
             id: shared.execution_count,
             base,
             stage: None,
-            memory_bytes: 0,
-            stage_size_bytes: 0,
+            costs: StageCosts::default(),
+            round: 0,
             randomness: None,
             phase: Phase::Idle,
         }
@@ -80,7 +80,7 @@ impl Execution {
 
     /// Returns the size of all values of the stage, or zero until the stage is built.
     pub fn get_stage_size_bytes(&self) -> usize {
-        self.stage_size_bytes
+        self.costs.size_bytes
     }
 
     /// Returns whether the evaluator of the stage exists or is being created.
@@ -95,16 +95,8 @@ impl Execution {
         (round < stage.get_round_count()).then(|| stage.get_round_size_bytes(round))
     }
 
-    fn set_stage(&mut self, shared: &Shared, stage: Arc<Stage>) {
-        let bit_shares = match shared.parameters.is_dealt {
-            true => BitShares::Bytes,
-            false => BitShares::Subfield,
-        };
-        self.memory_bytes =
-            stage.estimate_memory_bytes(bit_shares) + stage.get_input_size_bytes(bit_shares);
-        self.stage_size_bytes = (0..stage.get_round_count())
-            .map(|round| stage.get_round_size_bytes(round))
-            .sum();
+    fn set_stage(&mut self, stage: Arc<Stage>, costs: StageCosts) {
+        self.costs = costs;
         self.stage = Some(stage);
         self.phase = Phase::Idle;
     }
@@ -116,8 +108,8 @@ impl Job {
         let execution = &self.run.as_ref()?.execution;
         let is_ready = self.committee.is_member() && !self.commit.is_reading();
         let is_superseded = !execution.is_evaluating() && self.is_acquiring_snapshot(context);
-        (is_ready && !is_superseded && execution.memory_bytes > 0)
-            .then(|| execution.memory_bytes + self.get_reserved_bytes())
+        let memory_bytes = execution.costs.memory_bytes.get(execution.round)?;
+        (is_ready && !is_superseded).then(|| memory_bytes + self.get_reserved_bytes())
     }
 
     /// Returns whether a preemption would discard work.
@@ -137,6 +129,7 @@ impl Job {
             shared.execution_count += 1;
             run.execution.id = shared.execution_count;
             run.execution.phase = Phase::Idle;
+            run.execution.round = 0;
         }
     }
 
@@ -169,10 +162,16 @@ impl Job {
                 Phase::Idle
             ) {
                 let (assignment, base) = (self.assignment.clone(), execution.base.clone());
+                let parameters = shared.parameters;
                 self.spawn_evaluation(context, move || {
                     let stage = build_stage(&assignment, &base.checkpoint)?;
                     stage
-                        .map(Evaluated::Stage)
+                        .map(|stage| {
+                            Evaluated::Stage(
+                                stage.clone(),
+                                StageCosts::from_stage(&stage, parameters),
+                            )
+                        })
                         .ok_or_else(|| AttemptError::from_evaluation("it has no stage"))
                 });
             }
@@ -222,8 +221,9 @@ impl Job {
             } => {
                 // Unmasked values are opened only from a state that has passed the check.
                 let base_layer = execution.get_base_layer();
-                let may_send = !stage.has_reveal((header.layer - base_layer) as usize)
-                    || (self.assignment.is_final && run.checks.get_certified_layer() >= base_layer);
+                let may_send = unsent_shares.is_none()
+                    || (self.assignment.is_final && run.checks.get_certified_layer() >= base_layer)
+                    || !stage.has_reveal((header.layer - base_layer) as usize);
                 let shares = unsent_shares.take_if(|_| may_send);
                 if has_deferred_work && unsent_shares.is_none() {
                     self.spawn_evaluation(context, move || {
@@ -267,13 +267,16 @@ impl Job {
         };
         let execution = &mut run.execution;
         match outcome? {
-            Evaluated::Stage(stage) => execution.set_stage(shared, stage),
+            Evaluated::Stage(stage, costs) => execution.set_stage(stage, costs),
             Evaluated::Round {
                 evaluator,
                 header,
                 shares,
             } => {
                 let has_deferred_work = shares.is_some();
+                if !has_deferred_work {
+                    execution.round = (header.layer - execution.get_base_layer()) as usize + 1;
+                }
                 execution.phase = Phase::Waiting {
                     evaluator,
                     header,
@@ -288,8 +291,8 @@ impl Job {
             } => {
                 let finished =
                     std::mem::replace(execution, Execution::new(shared, snapshot.clone()));
-                if let Some(stage) = next_stage {
-                    execution.set_stage(shared, stage);
+                if let Some((stage, costs)) = next_stage {
+                    execution.set_stage(stage, costs);
                 }
                 if let Some(stage) = &finished.stage {
                     self.start_check(

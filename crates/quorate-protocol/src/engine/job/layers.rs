@@ -122,19 +122,25 @@ impl Job {
         let majority_time = opening.get_first_majority_time();
         let works: Vec<_> = std::iter::from_fn(|| opening.poll_work(context.party)).collect();
         if kind == PieceKind::Value {
+            tracing::debug!(plan = ?self.assignment.plan, layer = header.layer, source = %sender, "layer opened");
             if let Some(((_, sent_at), majority_time)) = layers
                 .last_sent
                 .take_if(|(layer, _)| *layer == header.layer)
                 .zip(majority_time)
             {
-                shared.health.record_hop_time(majority_time - sent_at);
+                shared.health.record_hop_time(sent_at, majority_time);
             }
             let key = (self.assignment.plan, CatchUpItem::Value(header.layer));
             shared.catch_up.finish_request(context.now, key, sender);
             layers.update_opened_count();
             // A peer that is two layers behind pulls the value, which is smaller than the pieces.
+            // One that is a layer behind needs no more shares of its symbol, since 2t+1 symbols exist.
             let last_opened = layers.opened_count.saturating_sub(1);
-            self.cancel_pieces(context, context.peers, 0..self.get_sequence(last_opened));
+            self.cancel_pieces(
+                context,
+                context.peers,
+                0..self.get_sequence(last_opened) + 1,
+            );
         }
         for (kind, work) in works {
             self.spawn_task(context, move || JobOutput::Piece {
@@ -202,7 +208,7 @@ impl Job {
                 self.cancel_pieces(
                     context,
                     receivers,
-                    self.get_sequence(layer)..self.get_sequence(layer) + 1,
+                    self.get_sequence(layer)..self.get_sequence(layer.saturating_add(1)),
                 );
             }
             if let Some(shares) = &opening.own_shares {
@@ -297,8 +303,9 @@ impl Job {
         });
     }
 
+    /// Returns the sequence number of the first-hop pieces of `layer`. Its other pieces have the next.
     fn get_sequence(&self, layer: u32) -> u64 {
-        u64::from(self.attempt) << 32 | u64::from(layer)
+        u64::from(self.attempt) << 33 | u64::from(layer) << 1
     }
 
     fn send_own_shares(
@@ -339,7 +346,7 @@ impl Job {
     ) {
         let tag = SendTag {
             group: self.assignment.plan.to_prefix(),
-            sequence: self.get_sequence(header.layer),
+            sequence: self.get_sequence(header.layer) + u64::from(kind != PieceKind::SymbolShares),
         };
         let delivery = Delivery::Bulk {
             class: TrafficClass::Live,
