@@ -56,8 +56,8 @@ pub enum RosterError {
     /// A name is empty, too long, or has a forbidden character.
     #[error("member name {0:?} is not 1 to {MAX_NAME_LENGTH_BYTES} characters of a-z, 0-9 and '-'")]
     InvalidName(String),
-    /// A signing key is not a curve point of large order.
-    #[error("the signing key of member {0} is invalid")]
+    /// A signing or sealing key is not a curve point of large order.
+    #[error("the signing key or the sealing key of member {0} is invalid")]
     InvalidKey(String),
     /// Two members have the same name or key.
     #[error("member {0} repeats the name or a key of an earlier member")]
@@ -182,7 +182,7 @@ impl Roster {
 }
 
 impl Member {
-    /// Checks the name and the signing key.
+    /// Checks the name and the keys.
     pub fn validate(&self) -> Result<(), RosterError> {
         validate_member(self).map(drop)
     }
@@ -193,9 +193,11 @@ fn validate_member(Member { name, keys }: &Member) -> Result<VerifyingKey, Roste
     if !(1..=MAX_NAME_LENGTH_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) {
         return Err(RosterError::InvalidName(name.clone()));
     }
+    // Every agreement with a point of small order is zero, and so public (RFC 7748, section 6.1).
+    let is_contributory = x25519_dalek::x25519([1; 32], keys.sealing_key) != [0; 32];
     VerifyingKey::from_bytes(&keys.signing_key)
         .ok()
-        .filter(|key| !key.is_weak())
+        .filter(|key| !key.is_weak() && is_contributory)
         .ok_or_else(|| RosterError::InvalidKey(name.clone()))
 }
 

@@ -1,8 +1,8 @@
 //! Public-key encryption to one organization: HPKE (RFC 9180) in base mode with X25519,
 //! HKDF-SHA256 and AES-128-GCM.
 //!
-//! Base mode does not authenticate the sender, so a sealed value travels inside a signed one or
-//! over an authenticated connection.
+//! Base mode does not authenticate the sender, so sealed seeds travel inside a signed value. A
+//! result share is authenticated by its connection, which ends at the relay if it is relayed.
 
 use bytes::Bytes;
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};

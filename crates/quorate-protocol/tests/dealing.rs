@@ -183,8 +183,17 @@ fn dealing_and_bundle_match_their_snapshots() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[71dee6505ad6da49, 09c1d7eed3553a16]"
+        "[71dee6505ad6da49, 2d37512392792845]"
     );
+}
+
+#[test]
+fn a_header_whose_signer_is_no_bank_is_refused() {
+    let cluster = Cluster::new();
+    let mut header = cluster.create_bundle().header.to_vec();
+    header[0] |= 0x40;
+    let parts = DealtHeader::decode_parts(&header, cluster.roster.get_parameters(), PartyId(0));
+    assert!(parts.is_err());
 }
 
 #[test]

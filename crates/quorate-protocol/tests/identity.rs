@@ -119,4 +119,8 @@ fn invalid_member_lists_are_refused() {
         get_error(|members| members[0].keys.signing_key = [0; 32]),
         RosterError::InvalidKey("bank-01".into())
     );
+    assert_eq!(
+        get_error(|members| members[0].keys.sealing_key = [0; 32]),
+        RosterError::InvalidKey("bank-01".into())
+    );
 }

@@ -50,6 +50,9 @@ impl SimdLevel {
             Self::Avx512 => {
                 Self::Avx2Vaes.is_supported()
                     && is_detected!("avx512f")
+                    // The target feature `avx512f` enables these two.
+                    && is_detected!("fma")
+                    && is_detected!("f16c")
                     && is_detected!("avx512bw")
                     && is_detected!("gfni")
             }

@@ -152,6 +152,9 @@ impl DealtHeader {
     ) -> Result<Vec<DealtPart>, BundleError> {
         let signed: Signed<Self> =
             postcard::from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
+        if usize::from(signed.signer.0) >= parameters.party_count {
+            return Err(BundleError::Malformed);
+        }
         (signed.value).list_parts(parameters, PartyId(signed.signer.0 as u8), party)
     }
 

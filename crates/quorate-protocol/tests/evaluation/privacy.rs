@@ -275,3 +275,30 @@ fn plans_attempts_and_stages_have_independent_masks() {
         assert_rank(field, &changes, changes.len(), "plans, attempts and stages");
     }
 }
+
+/// A mask is expanded in parts. If two parts had one offset, results and checks would still be right.
+#[test]
+fn no_part_of_a_long_mask_repeats() {
+    const WIRE_LENGTH: usize = 1 << 17;
+    let mut rng = ChaCha8Rng::seed_from_u64(7);
+    let parameters = SharingParameters::new(3, 1).expect("allowed parameters");
+    let dealer = PrssDealer::generate(parameters, &mut rng).expect("a PRSS cluster");
+    for field in FIELDS {
+        let encodings: &[Encoding] = match field {
+            Field::Binary => &[Encoding::Elements, Encoding::Bits, Encoding::BytesToBits],
+            Field::Prime => &[Encoding::Elements],
+        };
+        let kinds: Vec<_> = encodings.iter().map(|&kind| (kind, false)).collect();
+        let stage = build_stage(field, &kinds, WIRE_LENGTH);
+        let mut cluster = Cluster::new(&dealer, parameters);
+        let zeros = vec![0; 16 * WIRE_LENGTH];
+        cluster.share_input(INPUT, get_input_kind(field), &zeros, &mut rng);
+        let shares: Vec<_> = (cluster.parties.iter())
+            .map(|party| party.start_stage(&stage).compute_shares())
+            .collect();
+        let masks = cluster.open_shares(field, &shares);
+        let blocks = masks.as_chunks::<16>().0;
+        let distinct_blocks = std::collections::BTreeSet::from_iter(blocks);
+        assert_eq!(distinct_blocks.len(), blocks.len(), "{field:?}");
+    }
+}

@@ -1,0 +1,73 @@
+# Privacy review
+
+## Problem
+
+The promise checkers see histories, and a history cannot show P5. So the code was reviewed against it.
+The review is model-labelled: a model that wrote none of the code read it, and no cryptographer has.
+
+## Method
+
+For every value that leaves a party or reaches its disk, the review asked what hides it, what names that
+mask, and which path could use the name twice.
+
+| path | what hides it | result |
+| --- | --- | --- |
+| opening | a mask and a sharing of zero, by plan, attempt, stage, opening and purpose | sound; a revealed opening keeps the sharing of zero |
+| replay after a restart, a preemption or a handoff | the same label covers the same value | sound within one release; finding 4 |
+| retry | the attempt is in the keys; the permutation repeats, and so do the revealed bits | sound |
+| tentative plan | its own digest; reveals, votes and dealer proposals wait for the decision | sound |
+| permutations | only an input of this occurrence supplies one; a replaced input never reaches a reveal | sound; finding 3 |
+| sample, filter, partitions | functions of uniform ranks; ties and padding rows have distinct keys | sound |
+| check shares, dealt state shares | a fresh degree-t mask, or a fresh sharing of zero | sound |
+| comparison, truncation, decomposition | 61 random bits, drawn in the stage that uses them | sound; 2^-61 from uniform |
+| radix select | the threshold is never opened; unselected rows are exactly zero | sound |
+| release | t shares and the view determine the polynomial; the ranks view and rounded totals read no exact total | sound |
+| users' programs | no operation lowers to a reveal; views are checked against the roster at every party | sound; finding 7 |
+| key setup, bundles | a coalition lacks the seed of its own subset; for a permutation, only if the bank is outside it, which one of the t+1 is | sound |
+| masks that are expanded in parts | the offset in the stream | sound, but a wrong offset would change no result; now tested |
+| dealing, extraction | any t+1 columns of the matrix are invertible; a register fixes the dealers | sound; findings 2 and 6 |
+| share recovery, forwarded dealt messages | pads between helpers, and a keystream to the receiver | sound |
+| slots | a keyed hash of the amounts | finding 1 |
+| logs, metrics, errors | counts and digests; a file error quotes a cell only to the bank that owns it | sound |
+
+Then amounts were planted. Every bank submits 731,942,658,103,577 hundredths or zero, in a pattern of 128
+rows. The search covers the sums of 1 to n of them as decimal, hexadecimal and formatted text, as
+fixed-width and variable-length integers, with each of the product's offsets and inside keys, and the
+pattern as packed bits, as field elements and as runs in byte planes.
+
+| searched | modes | matches |
+| --- | --- | --- |
+| every frame and disk write of 7 simulated parties, with a cut link and a lost disk; opened values are in the frames | PRSS and dealt; shuffle and radix select | 0 |
+| files, logs and metrics of 4 real parties, and a bank's command output, with a lost disk; once more with `QUORATE_LOG=trace` | PRSS and dealt | 0 |
+
+Both are tests now. To see whether the search can fail, the masks of the shuffled report's stage 0, and then
+of stage 1, were set to zero. The simulator test failed in both modes each time. A search finds only
+missing masks, not correlated ones; the rank tests and the `unique_mask` checker cover those.
+
+## Findings
+
+None exposes an amount in a run without faults.
+
+| | finding | effect | change |
+| --- | --- | --- | --- |
+| 1 | The tag of a bank's amounts was deterministic within a job. | Every party could see that a replacement restored earlier amounts, which the threat model denied. | The tag is salted. A repeated submission stays visible as such, and the threat model says so. |
+| 2 | A dealt handoff target was not updated during a disk read, and so could outlive its attempt. | A party could continue a new epoch from another checkpoint than the decided one, and cover a second value with the epoch's masks. | The party compares the snapshot with the decided base. Found by reading: the path has no test, and none of 1,500 dealt simulator seeds reached it. |
+| 3 | Permutations were sampled with a biased range function. | See the [dependency review](dependency-review.md). | |
+| 4 | Nothing tied a label to the compiled stage. | A release with another compiler would reuse the masks of a job that runs across the upgrade. | Snapshot tests pin the stages. The threat model names the assumption. |
+| 5 | The threat model excluded corrupted memory only at honest parties. | One wrong share from any party makes an honest one send `share + error * secret share` under the same mask. | The assumption covers all parties. Removing it needs verified products. |
+| 6 | With dealt randomness, one bank's identity key and one party's disk reveal that bank's inputs. | The docs said that t+1 identities are needed. P5 is not affected. | Documented. An ephemeral key per input would close it. |
+| 7 | Integer inputs are range-checked only by their own client. | A bank that bypasses its client can make an output wrong. | Documented, with what approving a program means. |
+| 8 | A dealt header with a corrupted signer index caused an arithmetic underflow. | A panic in debug builds, at a party with corrupted memory. | The header is refused. |
+
+## Changes to fault tests
+
+A fault test may be replaced only if it was wrong, and only by one as strict.
+
+| change | was the original wrong? | is the replacement as strict? |
+| --- | --- | --- |
+| The simulator drops a task that panics over a reused label at a party with corrupted memory. | Yes. The party read one input with two different bit flips, so the report is true, and P5 excludes the case. Release builds have no such check. | Yes. Only that message, at that party, during that fault is tolerated. The party then stalls, which is no easier for the others. |
+| Different input seeds give different amounts. | Yes. Equal amounts are a repeated submission, so both must succeed. | Stricter: the oracle can tell the inputs apart. Equal seeds still repeat. |
+| The workload sets `min_bank_count` to 0. | Yes. The default of a series became all banks, and the checker requires a result from t+2 inputs. | Yes: more jobs must succeed. The default is left to the client's tests. |
+| The rolling wipe waits for full repair, and runs a longer job. | Yes. Wiping unrepaired parties destroys more than t copies, which P2 excludes. | It asserts that the job outlasts all 11 wipes. It did not show that any state was handed off, and now requires 11 handoffs. |
+| Rollbacks are drawn only if they and the damaged disks are at most 4t+1-n. | For this register, yes. At n=11, two rollbacks, one lost disk and four parties that missed a decision form a quorum without it. | It is the register's limit, but that is a real narrowing of "4t+1-n rollbacks at a time": lost disks now count too. Recovery from 2t+1 sources would restore the wider limit, but then a wiped party could not join a bare quorum. The simulator also counts over the whole run; only the register's own test has successive rollbacks. |
+| With dealt randomness, damaged disks and parties that never return are together at most t, not 2t. | Yes. An input saved at 2t+1 parties then kept only t shares, and P2 covers t such faults. | It is the limit of P2. PRSS tolerates more because every party stores the whole bundle; dealt inputs could too, at n times the size. |
