@@ -4,6 +4,8 @@
 //! parties are zero-based indices. A shared bit is one GF(2^8) element. Vector functions panic
 //! when the lengths of their operands disagree, and never because of their contents.
 
+#[cfg(feature = "allocator")]
+pub mod allocator;
 mod binary;
 mod dealing;
 mod field;
