@@ -24,7 +24,7 @@ mask, and which path could use the name twice.
 | release | t shares and the view determine the polynomial; the ranks view and rounded totals read no exact total | sound |
 | users' programs | no operation lowers to a reveal; views are checked against the roster at every party | sound; finding 7 |
 | key setup, bundles | a coalition lacks the seed of its own subset; for a permutation, only if the bank is outside it, which one of the t+1 is | sound |
-| masks that are expanded in parts | the offset in the stream | sound, but a wrong offset would change no result; now tested |
+| masks that are expanded in parts | the offset in the stream | sound; the rank tests use short masks, so a new test looks for repeats in long ones |
 | dealing, extraction | any t+1 columns of the matrix are invertible; a register fixes the dealers | sound; findings 2 and 6 |
 | share recovery, forwarded dealt messages | pads between helpers, and a keystream to the receiver | sound |
 | slots | a keyed hash of the amounts | finding 1 |
@@ -46,7 +46,7 @@ missing masks, not correlated ones; the rank tests and the `unique_mask` checker
 
 ## Findings
 
-None exposes an amount in a run without faults.
+Finding 6 is the most serious. None let another organization compute an amount in a run without faults.
 
 | | finding | effect | change |
 | --- | --- | --- | --- |
@@ -55,7 +55,7 @@ None exposes an amount in a run without faults.
 | 3 | Permutations were sampled with a biased range function. | See the [dependency review](dependency-review.md). | |
 | 4 | Nothing tied a label to the compiled stage. | A release with another compiler would reuse the masks of a job that runs across the upgrade. | Snapshot tests pin the stages. The threat model names the assumption. |
 | 5 | The threat model excluded corrupted memory only at honest parties. | One wrong share from any party makes an honest one send `share + error * secret share` under the same mask. | The assumption covers all parties. Removing it needs verified products. |
-| 6 | With dealt randomness, one bank's identity key and one party's disk reveal that bank's inputs. | The docs said that t+1 identities are needed. P5 is not affected. | Documented. An ephemeral key per input would close it. |
+| 6 | A dealt input was shared with keystreams from the bank's identity, which its party also holds. | That one party, or whoever took its host, could compute the bank's amounts from its disk. The docs said that t+1 identities are needed. | The client deals with an ephemeral key. |
 | 7 | Integer inputs are range-checked only by their own client. | A bank that bypasses its client can make an output wrong. | Documented, with what approving a program means. |
 | 8 | A dealt header with a corrupted signer index caused an arithmetic underflow. | A panic in debug builds, at a party with corrupted memory. | The header is refused. |
 

@@ -88,13 +88,13 @@ impl Identity {
         self.signing_key.sign(&Digest::from_value(context, value).0)
     }
 
-    /// Returns the secret that only this organization and the owner of `peer` can compute: a hash
+    /// Returns the secret that only this organization and the owner of `peer_key` can compute: a hash
     /// of the X25519 agreement of their sealing keys.
-    pub fn derive_pairwise_secret(&self, peer: &PublicKeys) -> Zeroizing<[u8; 32]> {
+    pub fn derive_pairwise_secret(&self, peer_key: [u8; 32]) -> Zeroizing<[u8; 32]> {
         let mut scalar = Zeroizing::new([0; 32]);
         self.sealing_secret.write_exact(scalar.as_mut());
-        let agreement = Zeroizing::new(x25519_dalek::x25519(*scalar, peer.sealing_key));
-        let mut keys = [self.public_keys.sealing_key, peer.sealing_key];
+        let agreement = Zeroizing::new(x25519_dalek::x25519(*scalar, peer_key));
+        let mut keys = [self.public_keys.sealing_key, peer_key];
         keys.sort_unstable();
         let mut hasher = blake3::Hasher::new_derive_key("quorate v1 pairwise secret");
         hasher

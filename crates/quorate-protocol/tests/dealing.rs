@@ -183,8 +183,17 @@ fn dealing_and_bundle_match_their_snapshots() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[71dee6505ad6da49, 2d37512392792845]"
+        "[71dee6505ad6da49, 5825350cc15b49d4]"
     );
+}
+
+/// The bank's party has the bank's identity, which must not give it the other parties' shares.
+#[test]
+fn the_shares_of_an_input_do_not_depend_on_the_identity_of_its_bank() {
+    let mut cluster = Cluster::new();
+    let bundle = cluster.create_bundle();
+    cluster.identities[BANK.to_index()] = Identity::from_secret_bytes(&[7; 32]);
+    assert_eq!(cluster.create_bundle().corrections, bundle.corrections);
 }
 
 #[test]

@@ -2,12 +2,15 @@
 //!
 //! The bank is the dealer of its input. The t parties after it derive their shares from the header
 //! alone. Every other party gets one correction per part, which only that party can decrypt.
+//!
+//! The client deals with a key that it then discards. With the bank's identity in its place, the
+//! bank's own party could derive t shares besides its own, and so the input.
 
 use bytes::Bytes;
 use quorate_circuit::machine::{Buffer, WireVector};
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::{Dealing, Field, Keystream, SharingKind, SharingParameters, unpack_bits};
-use rand::{CryptoRng, Rng};
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use super::PairwiseKeys;
@@ -31,7 +34,8 @@ pub struct DealtBundle {
 pub struct DealtHeader {
     /// The digest of the specification or series policy under which the input may be used.
     binding: Digest,
-    nonce: [u8; 16],
+    /// The X25519 key whose agreement with a party gives that party's keystream.
+    ephemeral_key: [u8; 32],
     layout: Vec<InputPart>,
     /// The digests of [`DealtBundle::corrections`].
     corrections: Vec<Vec<Digest>>,
@@ -44,7 +48,7 @@ impl Signable for DealtHeader {
 /// What one party knows about its share of one part.
 #[derive(Clone, Copy, Debug)]
 pub struct DealtPart {
-    bank: PartyId,
+    ephemeral_key: [u8; 32],
     label: Digest,
     stream: u64,
     layout: InputPart,
@@ -67,9 +71,9 @@ impl DealtBundle {
         if !sizes.eq(layout.iter().map(InputPart::get_size_bytes)) {
             return Err(BundleError::WrongLayout);
         }
-        let (parameters, nonce) = (roster.get_parameters(), random.random());
-        let keystreams = PairwiseKeys::new(roster, identity, bank)
-            .derive_keystreams(compute_label(bank, binding, nonce));
+        let (parameters, ephemeral) = (roster.get_parameters(), Identity::generate(random));
+        let keystreams = PairwiseKeys::new(roster, &ephemeral, bank)
+            .derive_keystreams(compute_label(bank, binding));
         let mut corrections = vec![Vec::new(); parameters.party_count];
         for (index, (part, values)) in layout.iter().zip(values).enumerate() {
             let dealing = build_dealing(parameters, bank, part.kind, index as u64);
@@ -97,7 +101,7 @@ impl DealtBundle {
             |parts: &Vec<Bytes>| parts.iter().map(|part| Digest::from_bytes(part)).collect();
         let header = DealtHeader {
             binding,
-            nonce,
+            ephemeral_key: ephemeral.get_public_keys().sealing_key,
             layout: layout.to_vec(),
             corrections: corrections.iter().map(hash_parts).collect(),
         };
@@ -170,13 +174,13 @@ impl DealtHeader {
         if !self.corrections.iter().map(Vec::len).eq(expected_counts) {
             return Err(BundleError::WrongLayout);
         }
-        let label = compute_label(bank, self.binding, self.nonce);
+        let label = compute_label(bank, self.binding);
         let parts = self
             .layout
             .iter()
             .enumerate()
             .map(|(index, &layout)| DealtPart {
-                bank,
+                ephemeral_key: self.ephemeral_key,
                 label,
                 stream: index as u64,
                 layout,
@@ -224,7 +228,7 @@ impl DealtPart {
     }
 
     fn derive_keystream(&self, keys: &PairwiseKeys) -> Keystream {
-        keys.derive_keystream(self.bank, self.label)
+        keys.derive_ephemeral_keystream(self.ephemeral_key, self.label)
     }
 }
 
@@ -255,6 +259,6 @@ fn build_dealing(
     }
 }
 
-fn compute_label(bank: PartyId, binding: Digest, nonce: [u8; 16]) -> Digest {
-    Digest::from_value("quorate v1 dealt input", &(bank, binding, nonce))
+fn compute_label(bank: PartyId, binding: Digest) -> Digest {
+    Digest::from_value("quorate v1 dealt input", &(bank, binding))
 }

@@ -13,6 +13,7 @@ pub struct PairwiseKeys {
     pub party: PartyId,
     /// n and t.
     pub parameters: SharingParameters,
+    identity: Identity,
     secrets: Vec<Zeroizing<[u8; 32]>>,
 }
 
@@ -24,18 +25,25 @@ impl PairwiseKeys {
         Self {
             party,
             parameters,
+            identity: Identity::from_secret_bytes(&identity.to_secret_bytes()),
             secrets: banks
-                .map(|bank| identity.derive_pairwise_secret(&bank.keys))
+                .map(|bank| identity.derive_pairwise_secret(bank.keys.sealing_key))
                 .collect(),
         }
     }
 
     /// Returns the keystream that this party and `peer` derive for `label`.
     pub(super) fn derive_keystream(&self, peer: PartyId, label: Digest) -> Keystream {
-        let hash = Zeroizing::new(
-            *blake3::keyed_hash(&self.secrets[peer.to_index()], &label.0).as_bytes(),
-        );
-        Keystream::new(hash.as_chunks().0[0])
+        expand_secret(&self.secrets[peer.to_index()], label)
+    }
+
+    /// Returns the keystream that this party and the owner of `ephemeral_key` derive for `label`.
+    pub(super) fn derive_ephemeral_keystream(
+        &self,
+        ephemeral_key: [u8; 32],
+        label: Digest,
+    ) -> Keystream {
+        expand_secret(&self.identity.derive_pairwise_secret(ephemeral_key), label)
     }
 
     /// Returns the keystream for `label` with each party.
@@ -44,4 +52,9 @@ impl PairwiseKeys {
             .map(|index| self.derive_keystream(PartyId(index as u8), label))
             .collect()
     }
+}
+
+fn expand_secret(secret: &[u8; 32], label: Digest) -> Keystream {
+    let hash = Zeroizing::new(*blake3::keyed_hash(secret, &label.0).as_bytes());
+    Keystream::new(hash.as_chunks().0[0])
 }

@@ -276,7 +276,7 @@ fn plans_attempts_and_stages_have_independent_masks() {
     }
 }
 
-/// A mask is expanded in parts. If two parts had one offset, results and checks would still be right.
+/// A mask is expanded in parts. Two parts with one offset would cover two values.
 #[test]
 fn no_part_of_a_long_mask_repeats() {
     const WIRE_LENGTH: usize = 1 << 17;
