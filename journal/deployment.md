@@ -52,6 +52,9 @@ Nine targets ran for 240 s each under libFuzzer with overflow checks, and none f
 `table` 35,465, `workbook` 191,929, `roster` 505,146, `audit` 1,094,664, `stream` 1,235,682, `message`
 2,205,561, `request` 51,506, `response` 2,158,071 and `content` 2,687,620.
 
+A second round of 420 s, after users' programs were added, found nothing either: `content` 213,264,
+`program` 3,995,774, `request` 127,716, `table` 118,185, `workbook` 712,165 and `message` 6,084,866.
+
 Decoding alone would say little about requests, since postcard is generated code and a panic in a handler
 aborts the party. So `request` signs each mutated request again and hands it to four running parties. For
 the same reason `workbook` mutates the XML and then builds the archive, whose checksums would otherwise
@@ -65,6 +68,19 @@ A first run of 100 periods of 5 s, in the test profile, showed the largest resid
 pages and the allocator's purge delay turned off, stayed between 89 and 122 MiB for 100 periods with no
 trend. That run had periods of 2 s, and ended in period 102 at a load average near 200: the script wrote its
 files late, three banks missed the deadline, and the occurrence failed as specified.
+
+The run of a release build (`docs/operations.md`) drifted upward too, so 11 parties ran without restarts
+over 8,000 counterparties. The table has the largest resident size in MiB.
+
+| period | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| default allocator | 275 | 292 | 297 | 294 | 331 | 318 | 325 | 322 | | | |
+| no huge pages, no purge delay | 102 | 108 | 117 | 119 | 128 | 123 | 122 | 122 | 118 | 146 | 138 |
+
+Both level off by period 50. The last two values coincide with a load average above 300, which also made
+a bank of the first run miss its deadline in period 87. A slow leak is not excluded: four such runs over
+40,000 counterparties ended after 19 to 24 periods, in pairs, when the overloaded machine made a bank miss
+its 5 s deadline. `scripts/soak-series --no-restart --periods 1000` on an idle machine would settle it.
 
 Disk use doubles during a rolling restart, because a restarted party deletes nothing until it has been in
 contact with a quorum for the shorter of a minute and the retention period. It falls back afterwards.
