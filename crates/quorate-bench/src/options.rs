@@ -16,6 +16,9 @@ pub struct Options {
     /// Number of repetitions, each on a new cluster with new latencies [default: by scenario]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub rounds: Option<u64>,
+    /// Omits the rounds without faults that a scenario is compared with
+    #[arg(long)]
+    pub skip_reference: bool,
     /// Number of parties [default: 11, or by scenario]
     #[arg(long, value_name = "N")]
     pub parties: Option<usize>,

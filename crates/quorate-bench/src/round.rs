@@ -167,6 +167,20 @@ pub fn measure_usage(
         ),
     );
     measurement.add_to_mean(
+        "forwarded_mb",
+        scale(
+            after.get_increases(before, "quorate_forwarded_bytes"),
+            MEGA * job_count,
+        ),
+    );
+    measurement.add_to_mean(
+        "preemption_count",
+        scale(
+            after.get_increases(before, "quorate_preemption_count"),
+            job_count,
+        ),
+    );
+    measurement.add_to_mean(
         "cpu_before_due_seconds",
         scale(before.get_values(CPU_SECONDS), job_count),
     );

@@ -37,14 +37,15 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Summary> {
         Scenario::FourDown => 6,
         _ => 1,
     });
-    let has_reference = matches!(
-        scenario,
-        Scenario::BurstFaults
-            | Scenario::FourDown
-            | Scenario::HandoffStorm
-            | Scenario::LateBank
-            | Scenario::RollingRestart
-    );
+    let has_reference = !options.skip_reference
+        && matches!(
+            scenario,
+            Scenario::BurstFaults
+                | Scenario::FourDown
+                | Scenario::HandoffStorm
+                | Scenario::LateBank
+                | Scenario::RollingRestart
+        );
     let (mut measurement, mut reference) = (Measurement::default(), Measurement::default());
     for index in 0..round_count {
         let seed = options.seed.wrapping_mul(1000).wrapping_add(index);

@@ -41,6 +41,8 @@ pub struct PartyStatistics {
     pub is_ready: bool,
     /// Number of other parties that respond.
     pub responsive_peer_count: usize,
+    /// Bytes that this party sent around cut links, its own and those of others.
+    pub forwarded_bytes: u64,
     /// The figures of job execution.
     #[serde(flatten)]
     pub engine: EngineStatistics,
@@ -57,6 +59,7 @@ pub struct Party {
     outbox: Outbox,
     /// The copies of a message for receivers that need a relay.
     forwarded_actions: VecDeque<Action>,
+    forwarded_bytes: u64,
 }
 
 impl Party {
@@ -86,6 +89,7 @@ impl Party {
             directory: Directory::new(&mut context, directory, roster, identity, &stored, seed),
             outbox,
             forwarded_actions: VecDeque::new(),
+            forwarded_bytes: 0,
         }
     }
 
@@ -138,6 +142,8 @@ impl Party {
         for peer in self.router.poll_heartbeat_receivers(now).iter() {
             self.send_heartbeat(now, peer);
         }
+        self.engine
+            .set_relayed_peers(self.router.get_relayed_peers());
         for peer in changes.rerouted_peers.iter() {
             self.reset_link(now, peer);
         }
@@ -212,6 +218,7 @@ impl Party {
         PartyStatistics {
             is_ready: self.directory.is_ready(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
+            forwarded_bytes: self.forwarded_bytes,
             engine: self.engine.get_statistics(),
         }
     }
@@ -329,6 +336,7 @@ impl Party {
     }
 
     fn send_forward(&mut self, receiver: PartyId, forward: Forward) {
+        self.forwarded_bytes += forward.frame.len() as u64;
         self.forwarded_actions.push_back(Action::Send {
             receivers: PartySet::from_iter([receiver]),
             delivery: forward.delivery,

@@ -16,6 +16,9 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the heartbeat rate of a party constant in large clusters.
 const HEARTBEAT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(6);
 const SILENT_INTERVAL_COUNT: u32 = 4;
+/// A peer is sent to through a relay only after its direct link has failed for this long. A party
+/// that returns is heard by its nearest peers first, and must not send everything through them.
+const RELAY_DELAY: Duration = Duration::from_millis(600);
 /// A longer gap between two events means that this process was frozen.
 const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 
@@ -32,10 +35,10 @@ struct Peer {
     last_message_at: Option<Timestamp>,
     /// The latest report and the local time of its arrival.
     report: Option<(LinkReport, Timestamp)>,
-    /// The first party on the path to the peer, if there is a path.
-    next_hop: Option<PartyId>,
-    /// The first party on the path that the latest messages took.
-    used_hop: Option<PartyId>,
+    /// Since when every path to the peer has led through other parties.
+    indirect_since: Option<Timestamp>,
+    /// The party that forwards messages to the peer.
+    relay: Option<PartyId>,
 }
 
 /// One party's view of the links.
@@ -78,10 +81,15 @@ impl Router {
 
     /// Returns the party that must forward messages to `target`, unless they go directly.
     pub fn get_relay(&self, target: PartyId) -> Option<PartyId> {
-        self.peers
-            .get(target.to_index())?
-            .next_hop
-            .filter(|&hop| hop != target)
+        self.peers.get(target.to_index())?.relay
+    }
+
+    /// Returns the peers that messages reach through a relay.
+    pub fn get_relayed_peers(&self) -> PartySet {
+        self.responsive_peers
+            .iter()
+            .filter(|&peer| self.get_relay(peer).is_some())
+            .collect()
     }
 
     /// Records the time of an event. A freeze of this process does not count as silence of a peer.
@@ -183,16 +191,17 @@ impl Router {
         let previous_peers = std::mem::take(&mut self.responsive_peers);
         for party in PartySet::with_all(self.peers.len()).iter() {
             let peer = &mut self.peers[party.to_index()];
-            peer.next_hop = next_hops[party.to_index()];
-            let hop = peer.next_hop.unwrap_or(party);
-            if peer
-                .used_hop
-                .replace(hop)
-                .is_some_and(|used_hop| used_hop != hop)
-            {
+            let next_hop = next_hops[party.to_index()];
+            let relay = next_hop.filter(|&hop| hop != party);
+            peer.indirect_since = relay.map(|_| peer.indirect_since.unwrap_or(now));
+            let relay = relay.filter(|_| {
+                peer.indirect_since
+                    .is_some_and(|time| now - time >= RELAY_DELAY)
+            });
+            if std::mem::replace(&mut peer.relay, relay) != relay {
                 changes.rerouted_peers.insert(party);
             }
-            if peer.next_hop.is_some() {
+            if next_hop.is_some() {
                 self.responsive_peers.insert(party);
             }
         }
@@ -230,13 +239,13 @@ mod tests {
 
     const START: Timestamp = Timestamp(1_000_000_000);
 
-    /// Runs four routers for two seconds over the links for which `is_linked(sender, receiver)`.
+    /// Runs four routers for three seconds over the links for which `is_linked(sender, receiver)`.
     fn run_routers(is_linked: impl Fn(u8, u8) -> bool) -> (Vec<Router>, Timestamp) {
         let mut routers: Vec<_> = (0..4)
             .map(|index| Router::new(PartyId(index), 4, START))
             .collect();
         let mut now = START;
-        for _ in 0..100 {
+        for _ in 0..150 {
             now = now + TICK_INTERVAL;
             for sender in PartySet::with_all(4).iter() {
                 routers[sender.to_index()].advance_time(now);

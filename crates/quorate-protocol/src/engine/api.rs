@@ -126,6 +126,8 @@ pub struct EngineStatistics {
     pub handoff_count: u64,
     /// Attempts that were stopped because of corrupted data since the party started.
     pub stopped_attempt_count: u64,
+    /// Times that a job was preempted and discarded a stage's state.
+    pub preemption_count: u64,
     /// Bytes of opened values and snapshots that this party sent to lagging peers.
     pub catch_up_sent_bytes: u64,
     /// The size of the dealt randomness that is ready and belongs to unfinished stages.

@@ -229,6 +229,15 @@ impl Engine {
         self.dispatch_message(context, sender, message);
     }
 
+    /// Sets the peers whose messages cost the bandwidth of a relay too.
+    pub fn set_relayed_peers(&mut self, peers: PartySet) {
+        for plan in &self.active_jobs {
+            if let Some(job) = self.jobs.get_mut(plan) {
+                job.relayed_peers = peers;
+            }
+        }
+    }
+
     /// Handles that this process was frozen until now.
     pub fn handle_thaw(&mut self, now: Timestamp) {
         self.shared.health.record_thaw(now);

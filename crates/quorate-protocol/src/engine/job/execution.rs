@@ -126,6 +126,7 @@ impl Job {
             && let Some(run) = &mut self.run
             && run.execution.stage.is_some()
         {
+            shared.statistics.preemption_count += u64::from(run.execution.is_evaluating());
             shared.execution_count += 1;
             run.execution.id = shared.execution_count;
             run.execution.phase = Phase::Idle;

@@ -344,6 +344,15 @@ impl Job {
         kind: PieceKind,
         payload: Bytes,
     ) {
+        // A relay cannot drop what has become useless, so it carries pieces only to peers that keep up.
+        let is_current = |peer: &Progress| peer.attempt == self.attempt;
+        let finished_peers = self.find_peers(receivers, |peer| {
+            is_current(peer) && peer.layer > header.layer
+        });
+        let lagging_peers = self.find_peers(self.relayed_peers, |peer| {
+            is_current(peer) && peer.layer + 2 < header.layer
+        });
+        let receivers = receivers - finished_peers - lagging_peers;
         let tag = SendTag {
             group: self.assignment.plan.to_prefix(),
             sequence: self.get_sequence(header.layer) + u64::from(kind != PieceKind::SymbolShares),

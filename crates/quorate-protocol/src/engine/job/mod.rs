@@ -46,6 +46,8 @@ pub struct Job {
     pub is_admitted: bool,
     /// The progress that the peers were last told.
     pub announced: Option<Progress>,
+    /// The peers that messages reach through a relay.
+    pub relayed_peers: PartySet,
     layer_rank_us: u64,
     attempt: u32,
     /// The volatile state of `attempt`, until the job has a result or has failed.
@@ -83,6 +85,7 @@ impl Job {
         let mut job = Self {
             is_admitted: false,
             announced: None,
+            relayed_peers: PartySet::default(),
             layer_rank_us: u64::from(layer_rank_ms) * 1000,
             attempt: 0,
             run: None,
