@@ -7,7 +7,7 @@ use quorate_protocol::ids::PartyId;
 use quorate_sim::checker::{Property, check_history, measure_job_times};
 use quorate_sim::history::{EventKind, History, InputSeed, SubmitOutcome};
 
-use super::programs::ShapeOracle;
+use super::programs::{FIRST_PROGRAM_CLASS, ShapeOracle};
 use super::recording::Recording;
 use crate::measurement::Measurement;
 
@@ -68,11 +68,22 @@ fn assign_no_fault_times(recording: &mut Recording) -> BTreeMap<usize, Duration>
     let fault_index = (prefix.events.iter()).position(|event| is_fault(&event.kind));
     prefix.events.truncate(fault_index.unwrap_or(usize::MAX));
     let get_class = |job: &String| recording.shapes.get(job).map(|shape| shape.get_class());
-    let mut times = BTreeMap::new();
+    let deadline_jobs = find_deadline_jobs(&prefix);
+    let (mut times, mut deadline_times) = (BTreeMap::new(), BTreeMap::new());
     for (job, time) in measure_job_times(&prefix) {
         if let Some(class) = get_class(&job) {
-            let slowest = times.entry(class).or_insert(time);
-            *slowest = time.max(*slowest);
+            record_slowest_time(&mut times, class, time);
+            if deadline_jobs.contains(&job) {
+                record_slowest_time(&mut deadline_times, class, time);
+            }
+        }
+    }
+    // A class of programs may have a single sample, and a short program may end before its last
+    // submission returns. A deadline is an exact due time, and more rounds are never faster.
+    for (class, time) in times.split_off(&FIRST_PROGRAM_CLASS) {
+        let shorter_classes = deadline_times.range(FIRST_PROGRAM_CLASS..=class);
+        if let Some(&lower_bound) = shorter_classes.map(|(_, time)| time).max() {
+            times.insert(class, time.max(lower_bound));
         }
     }
     for event in &mut recording.history.events {
@@ -84,6 +95,25 @@ fn assign_no_fault_times(recording: &mut Recording) -> BTreeMap<usize, Duration>
         }
     }
     times
+}
+
+fn record_slowest_time(times: &mut BTreeMap<usize, Duration>, class: usize, time: Duration) {
+    let slowest = times.entry(class).or_default();
+    *slowest = time.max(*slowest);
+}
+
+/// Returns the jobs whose result lacks a bank, so that their deadline made them due.
+fn find_deadline_jobs(history: &History) -> BTreeSet<&String> {
+    let events = history.events.iter();
+    (events.filter_map(|event| match &event.kind {
+        EventKind::ResultReceived {
+            job,
+            included_banks,
+            ..
+        } if included_banks.len() < history.parameters.party_count => Some(job),
+        _ => None,
+    }))
+    .collect()
 }
 
 /// What the clients of one bank sent to one job so far.

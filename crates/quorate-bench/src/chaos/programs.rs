@@ -23,7 +23,7 @@ const COUNTERPARTY_COUNTS: [usize; 15] = [
 /// One job in this many runs a random program.
 const PROGRAM_INTERVAL: u64 = 4;
 /// Exceeds the size of any report.
-const FIRST_PROGRAM_CLASS: usize = 10_000_000;
+pub const FIRST_PROGRAM_CLASS: usize = 10_000_000;
 const TOP_COUNTS: [usize; 4] = [1, 20, 200, 200];
 
 /// What a job computes.

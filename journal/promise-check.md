@@ -1,0 +1,105 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulator replaces TLS, the disk and the scheduler by their contracts, and runs at most three jobs.
+Nothing had compared what real clients see, under load and faults, with what the documents promise.
+This check was written from the promises, separately from the product.
+
+## Method
+
+`quorate-bench chaos` records the clients' history under random faults; [testing.md](../docs/testing.md)
+describes it. Two shell sessions of about 60 commands in all covered the rest of the command line, on
+11 parties with 20-150 ms links, once with a committee of 11 and once of 8.
+
+| promise | checked by | outcome |
+| --- | --- | --- |
+| P1: a result is correct | every result against a cleartext computation over the admissible inputs | kept |
+| P1: one result per ID | a second fetch by a new client; IDs created again before and after deletion | kept |
+| P2: saved at 2t+1 | the bundle's files counted on the disks when a submission returns | kept; `fsync` itself is not visible here |
+| P2: survives t lost disks | every saved input is in the result; a result served by 3 wiped and 4 absent parties | kept |
+| P3 | each job against the slowest of its size without faults | findings 2, 3 and 4 |
+| P4: resumes in 30 s | outages below quorum; total restarts with the most different quorum | kept |
+| P4: from the committed layer | every status against the earlier ones | kept; finding 5 |
+| P5 | planted amounts, totals and a bit plane searched in all files and logs; banks ask for results | none found; traffic was not searched |
+| no step waits for a named party | random victims; exactly 2t+1 parties until all jobs end | kept |
+| a cut link inside the only quorum | its own episode | kept; jobs took up to 9.6 s against 4.2 s |
+| repeated, conflicting, replaced and late submissions | the history, and the command line | kept |
+| every call gets its answer | a timeout of 150 s | finding 1 |
+| a damaged party recovers by itself | readiness within 30 s | kept |
+| exit statuses, roles, policies, thresholds, `paused`, too few inputs, cancellation, stale inputs of a series | the command line | kept |
+
+Not checked here: power loss, wrong clocks, corrupted memory, the ranks of the masks, the stated size
+limits, bounded memory, HTTP and Python.
+
+## Runs
+
+All ran on one 32-core machine that was also compiling, with a load average of 35 to 290. No result was
+wrong. The runs used successive commits.
+
+| parties, committee | options | results | faults | violations |
+| --- | --- | --- | --- | --- |
+| 11, 11 | 1 min, seed 1 | 285 | 15 | none |
+| 11, 11 | 5 min, seed 2 | 807 | 60 | finding 1; finding 3, once |
+| 11, 7 | 4 min, seed 3 | 477 | 35 | finding 2 |
+| 11, 7 | the same, after its fix | 665 | 21 | finding 3, twice |
+| 11, 7 | 5 min, seed 3, `nice -n -15` | 767 | 47 | none |
+| 11, 8 | 3 min, seed 5, 12 jobs, scale 6 | 226 | 42 | none |
+| 16, 16 | 4 min, seed 4, 10 jobs, scale 0.1 | 214 | 77 | none |
+| 16, 16 | 200 s, seed 2, 15 jobs, scale 0.3, `nice -n -15` | 167 | 56 | none |
+| 7, 7 | 40 s, 10 jobs, scale 0.1, `nice -n -15` | 62 | 5 | none |
+| 7, 7 | 1 min, `--dealt`, `nice -n -15` | 231 | 7 | none |
+
+The load also inflated the no-fault times, to as much as 18 s at 16 parties, which loosens the limit of P3.
+
+## Findings
+
+**1. A request that raced with a deletion waited until its timeout.** Six parties answered a repeated
+`job create`, and the others already had the tombstone. The client needed seven answers or seven
+refusals, and never asks a party again that has answered. One tombstone is final, so the client now
+reports the first.
+
+**2. With a committee below n, jobs ran one at a time.** Seven healthy parties remained, and jobs took
+up to 28 s, nearly all of it at layer 0. Only unsuspected standbys were recruited, so one suspected party
+left every job a member short. The rule that gives the first job every party moved that job alone. The
+party joined it late, was suspected again for that, and so the stall continued. The first guess
+was the party with a full disk, which the episode also had; the simulator reproduces the stall
+without one. Suspected parties are now recruited last instead of never, and a member is not late before
+it has had time to answer. With the fix, no job that fell due in the same episode took over 9 s.
+The two changes were not measured separately.
+
+**3. An overloaded host looks like a violation of P3.** Three jobs took 3.05 to 3.3 times their no-fault
+time with at most two faults active. In those seconds the parties logged event loop stalls of 0.25 to
+1.1 s, and deleting one data directory took up to 50 s. The limit stays as it is. The seed of the last two
+passed at a higher scheduling priority, where a sampled party logged 1 stall instead of 44. That points to
+the host, but does not prove it: P3 needs an idle machine.
+
+**4. The check gave some random programs a no-fault time of zero.** The history takes the return of the
+last submission as the due time, and a program of few rounds can end before that. With one sample per
+round count, any later job then failed. Such a class now takes at least the time of a program with no more
+rounds that its deadline made due, which is an exact time, and is skipped if there is none. The limit for
+reports is unchanged.
+
+**5. One damaged disk turned off the check of committed layers** for the whole history, and so for every
+long run. It now excuses only the jobs that existed during the damage.
+
+**Left as it is.** After a total restart, `committed_layer` can show less than before, until the parties have
+exchanged their positions. `layer` never fell below an earlier `committed_layer`.
+
+## Two replaced tests
+
+**The rollback limit of the registers' randomized test** changed from "at any instant" to "in the course
+of one sync" ([register recovery](register-recovery.md)). The old test was wrong. Let A be rolled back and
+syncing. B is rolled back, answers A, and recovers from C; then C is rolled back and answers A. Only two
+parties are ever behind at once, yet A sees exactly what it sees in a restart of all parties with slow
+messages, where P4 requires it to finish. The new test still injects up to 4t+1-n faults, and up to 2t if all
+are detected. It keeps counting a party until every sync in progress has ended, so it draws somewhat fewer
+rollbacks than the guarantee allows. A party that knows its own damage could wait for synced sources, which
+would close the recorded trace but not this one. The guarantee is weaker than "at a time" suggests, and the
+threat model says so.
+
+**The rolling wipe** (`every_party_in_turn_loses_its_disk_during_one_job`) is stricter than before. It still
+wipes all 11 parties within one job and asserts at each step that the job is running. The job is five times
+as large, and each step must now open a layer with only six intact parties up, so a wiped party has to
+compute. The same commit expects `paused` instead of a timeout from the status of a cut-off bank. That is
+right: the bank reaches its own party, and below quorum the status comes from the reachable parties.
