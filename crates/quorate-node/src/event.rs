@@ -32,7 +32,7 @@ pub(crate) enum Event {
 /// The channel itself has no bound, because a blocked producer could deadlock the event loop. Each
 /// producer has one: the transport's receive budget, or the operations that the party has started.
 #[derive(Clone)]
-pub(crate) struct EventSender(pub(crate) crossbeam_channel::Sender<Event>);
+pub(crate) struct EventSender(pub(crate) flume::Sender<Event>);
 
 impl EventSender {
     /// Queues `event`, or drops it if the event loop has ended.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Receiver;
+use flume::Receiver;
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::ids::encode_value;
 use quorate_protocol::party::Party;

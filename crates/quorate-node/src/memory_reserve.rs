@@ -5,7 +5,7 @@
 
 use std::io;
 
-use crossbeam_channel::{Receiver, Sender};
+use flume::{Receiver, Sender};
 
 const BLOCK_SIZE_BYTES: usize = 16 << 20;
 
@@ -19,7 +19,7 @@ pub(crate) struct MemoryReserve {
 impl MemoryReserve {
     /// Starts the thread with an empty reserve.
     pub(crate) fn new(max_size_bytes: usize) -> io::Result<Self> {
-        let (sender, receiver) = crossbeam_channel::unbounded();
+        let (sender, receiver) = flume::unbounded();
         std::thread::Builder::new()
             .name("reserve".to_owned())
             .spawn(move || hold_blocks(&receiver))?;

@@ -55,7 +55,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         .enable_all()
         .build()?;
     let _runtime_context = runtime.enter();
-    let (sender, receiver) = crossbeam_channel::unbounded();
+    let (sender, receiver) = flume::unbounded();
     let sender = EventSender(sender);
     forward_shutdown_signals(&sender)?;
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
-use crossbeam_channel::{Receiver, Sender};
+use flume::{Receiver, Sender};
 use quorate_protocol::ids::Digest;
 use quorate_protocol::storage::{DiskCondition, StoredState, WriteId};
 
@@ -171,7 +171,7 @@ pub(super) struct RecordWriter {
 impl RecordWriter {
     /// Starts the thread.
     pub(super) fn start(store: RecordStore, sink: EventSink) -> io::Result<Self> {
-        let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_COMMAND_COUNT);
+        let (sender, receiver) = flume::bounded(MAX_QUEUED_COMMAND_COUNT);
         let thread = std::thread::Builder::new()
             .name("records".to_owned())
             .spawn(move || store.run_commands(&receiver, &sink))?;
