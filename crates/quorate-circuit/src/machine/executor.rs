@@ -8,13 +8,14 @@ use quorate_math::{add_packed_bits, pack_nibbles};
 use super::buffer::{Buffer, BufferPool, Scratch};
 use super::graph::Kind;
 use super::pass::Pass;
-use super::reader::{Reader, split_tiles};
+use super::reader::{Reader, compute_common_multiple, split_tiles};
 use super::schedule::{Instruction, Schedule};
 use super::{Backend, CheckTerm, Secret, SecretSource, Subject};
 use crate::stage::{Encoding, NodeId, OpeningId, Stage};
 
 /// The bits that one call of the keystream kernel yields.
 const SECRET_TILE_LENGTH: usize = 64 << 10;
+const MAX_SECRET_TILE_LENGTH: usize = 4 * SECRET_TILE_LENGTH;
 
 pub(super) struct Executor {
     pub schedule: Schedule,
@@ -76,12 +77,13 @@ impl Executor {
         let limit_bytes = self.remaining_peaks_bytes[self.position];
         let graph = &self.schedule.graph;
         match instruction {
+            // A block sum that was computed with its input.
+            Instruction::Store(id) if self.stored[id.0 as usize].is_some() => {}
             Instruction::Store(id) => {
                 let mut buffer = self.pool.take_buffer(graph.get_size_bytes(id), limit_bytes);
-                let value = graph.get_value(id);
-                match value.kind {
-                    Kind::Secret(secret) if value.is_compact => {
-                        self.write_compact_secret(secret, value.length, source, &mut buffer);
+                match graph.get_value(id).kind {
+                    Kind::Secret(secret) if graph.get_value(id).is_compact => {
+                        self.write_compact_secret(id, secret, source, &mut buffer);
                     }
                     Kind::Secret(secret) => source.write_secret(secret, &mut buffer),
                     _ => self.get_reader().write_value(id, &mut buffer),
@@ -97,20 +99,49 @@ impl Executor {
         }
     }
 
+    /// Writes the value `id` tile by tile, and stores those of its block sums that come next.
     fn write_compact_secret(
-        &self,
+        &mut self,
+        id: NodeId,
         secret: Secret,
-        length: usize,
         source: &mut impl SecretSource,
         output: &mut [u8],
     ) {
-        for (index, nibbles) in output.chunks_mut(SECRET_TILE_LENGTH / 2).enumerate() {
-            let start = index * SECRET_TILE_LENGTH;
-            let mut elements = self
-                .scratch
-                .take_tile(SECRET_TILE_LENGTH.min(length - start));
+        let graph = &self.schedule.graph;
+        let (mut sums, mut granularity) = (Vec::new(), 2);
+        for instruction in &self.schedule.instructions[self.position + 1..] {
+            let &Instruction::Store(sum) = instruction else {
+                break;
+            };
+            let Some((_, block_length)) = graph.get_summed_input(sum).filter(|&(input, _)| input == id)
+            else {
+                break;
+            };
+            let multiple = compute_common_multiple(granularity, block_length);
+            if multiple > MAX_SECRET_TILE_LENGTH {
+                break;
+            }
+            granularity = multiple;
+            let mut buffer = self.pool.take_buffer(graph.get_size_bytes(sum), usize::MAX);
+            buffer.fill(0);
+            sums.push((sum, buffer));
+        }
+        let tile_length = SECRET_TILE_LENGTH.next_multiple_of(granularity);
+        for (index, nibbles) in output.chunks_mut(tile_length / 2).enumerate() {
+            let start = index * tile_length;
+            let end = graph.get_value(id).length.min(start + tile_length);
+            let mut elements = self.scratch.take_tile(end - start);
             source.write_secret(secret.skip_elements(start), &mut elements);
             pack_nibbles(nibbles, &elements);
+            for (sum, buffer) in &mut sums {
+                if let Kind::SumAxis { count, inner, .. } = graph.get_value(*sum).kind {
+                    let sums = &mut buffer[start / count..end / count];
+                    graph.field.add_axis_sums(sums, &elements, count, inner);
+                }
+            }
+        }
+        for (sum, buffer) in sums {
+            self.stored[sum.0 as usize] = Some(buffer);
         }
     }
 

@@ -12,6 +12,8 @@ use crate::stage::{
     Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term,
 };
 
+const MAX_SUMMED_BLOCK_LENGTH: usize = 128 << 10;
+
 /// Values in topological order. A [`NodeId`] inside the graph is an index into `values`.
 pub(super) struct Graph {
     pub field: Field,
@@ -130,6 +132,15 @@ impl Graph {
             true => value.length.div_ceil(2),
             false => value.length * self.field.get_element_size_bytes(),
         }
+    }
+
+    /// If `id` sums an input within blocks that fit the cache, returns the input and the block length.
+    pub fn get_summed_input(&self, id: NodeId) -> Option<(NodeId, usize)> {
+        let Kind::SumAxis { source, count, inner } = self.get_value(id).kind else {
+            return None;
+        };
+        let is_input = matches!(self.get_value(source).kind, Kind::Secret(Secret::Input { .. }));
+        (is_input && count * inner <= MAX_SUMMED_BLOCK_LENGTH).then_some((source, count * inner))
     }
 
     /// Returns the byte range of `opening` within the wire form of its round.

@@ -30,8 +30,7 @@ pub(super) fn split_tiles<'a>(
     for term in terms {
         if let Term::MatrixProduct(_, _, shape) = term {
             let matrix_length = shape.row_count * shape.column_count;
-            granularity = (granularity / compute_gcd(granularity, matrix_length))
-                .saturating_mul(matrix_length);
+            granularity = compute_common_multiple(granularity, matrix_length);
             tile_bytes = tile_bytes.min(MATRIX_TILE_BYTES * shape.row_count / shape.inner_count);
         }
     }
@@ -48,6 +47,11 @@ fn split_range(
         (tile_bytes / field.get_element_size_bytes() / granularity).max(1) * granularity;
     let starts = (0..length).step_by(tile_length);
     starts.map(move |start| start..length.min(start.saturating_add(tile_length)))
+}
+
+/// Returns the least common multiple of two positive numbers, saturated.
+pub(super) fn compute_common_multiple(left: usize, right: usize) -> usize {
+    (left / compute_gcd(left, right)).saturating_mul(right)
 }
 
 fn compute_gcd(left: usize, right: usize) -> usize {

@@ -1,6 +1,6 @@
 //! Orders the work of a stage: each value as late as possible, and freed after its last use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::compaction::{BitShares, mark_compact_values};
 use super::graph::{Graph, Kind};
@@ -125,15 +125,25 @@ struct Scheduler<'a> {
     usages: Vec<Usage>,
     /// Per value, one more than the opened round count of the last traversal that reached it.
     visit_marks: Vec<usize>,
+    /// Per input, the values for which [`Graph::get_summed_input`] returns it.
+    block_sums: BTreeMap<NodeId, Vec<NodeId>>,
     instructions: Vec<Instruction>,
 }
 
 impl<'a> Scheduler<'a> {
     fn new(graph: &'a Graph, passes: &'a [Pass], result: Option<NodeId>) -> Self {
+        let usages = place_values(graph, passes, result);
+        let mut block_sums = BTreeMap::<_, Vec<_>>::new();
+        for (id, usage) in (0..).map(NodeId).zip(&usages) {
+            if let Some((input, _)) = graph.get_summed_input(id).filter(|_| usage.is_stored) {
+                block_sums.entry(input).or_default().push(id);
+            }
+        }
         Self {
             graph,
             passes,
-            usages: place_values(graph, passes, result),
+            usages,
+            block_sums,
             visit_marks: vec![0; graph.values.len()],
             instructions: Vec::new(),
         }
@@ -215,9 +225,11 @@ impl<'a> Scheduler<'a> {
         while let Some((id, are_operands_done)) = stack.pop() {
             let (index, value) = (id.0 as usize, self.graph.get_value(id));
             if are_operands_done {
-                if self.usages[index].is_stored && value.ready_round <= opened_count {
+                let is_block_sum = self.graph.get_summed_input(id).is_some();
+                if self.usages[index].is_stored && value.ready_round <= opened_count && !is_block_sum {
                     self.instructions.push(Instruction::Store(id));
                     self.release_values(value.kind.get_operands());
+                    self.store_block_sums(id);
                 }
             } else if self.visit_marks[index] <= opened_count.min(value.ready_round) {
                 self.visit_marks[index] = opened_count + 1;
@@ -225,6 +237,15 @@ impl<'a> Scheduler<'a> {
                 let operands = value.kind.get_operands().into_iter().rev();
                 stack.extend(operands.map(|operand| (operand, false)));
             }
+        }
+    }
+
+    /// Stores the sums over small blocks of the input `id`, which has just been stored. The executor
+    /// computes them while the blocks are in the cache.
+    fn store_block_sums(&mut self, id: NodeId) {
+        for sum in self.block_sums.remove(&id).unwrap_or_default() {
+            self.instructions.push(Instruction::Store(sum));
+            self.release_values(vec![id]);
         }
     }
 
