@@ -1,18 +1,182 @@
-//! The setting of mimalloc that has no safe interface. It is here because no other crate has `unsafe`.
+//! The global allocator of the `quorate` binary. It is here because no other crate has `unsafe`.
+//!
+//! Small objects come from mimalloc, whose pages belong to one thread and one size class. Buffers
+//! move between threads and change size from stage to stage, so they come from the C library's
+//! heap, which coalesces free space for all threads (`journal/allocator.md`).
 
-use std::ffi::c_long;
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-/// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
-const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+use mimalloc::MiMalloc;
 
-/// Makes mimalloc keep freed memory for `delay` before it returns it to the operating system, unless
-/// the environment variable `MIMALLOC_PURGE_DELAY` is set. Call it before the process starts threads.
-#[allow(unsafe_code)]
-pub fn set_purge_delay(delay: Duration) {
-    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
-        let delay_ms = c_long::try_from(delay.as_millis()).unwrap_or(c_long::MAX);
-        // SAFETY: the option exists, and the call only stores a machine word.
-        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, delay_ms) };
+/// The smallest buffer, which is larger than a TLS record.
+const MIN_BUFFER_BYTES: usize = 18 << 10;
+
+/// Free space stays resident for one to two of these intervals after the load has dropped.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The total size of the buffers.
+static LIVE_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// The maximum of [`LIVE_BYTES`] in the current [`RELEASE_INTERVAL`].
+static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Chooses a heap by the size of the allocation.
+pub struct Allocator;
+
+impl Allocator {
+    /// Configures the buffer heap for a long-running process, and starts the thread that returns
+    /// its free space to the operating system. Call it before other threads allocate buffers.
+    pub fn start_retention() -> std::io::Result<()> {
+        heap::retain_free_space();
+        let builder = std::thread::Builder::new().name("heap".to_owned());
+        builder.spawn(release_periodically).map(drop)
+    }
+}
+
+fn release_periodically() {
+    let mut resident_bytes = 0;
+    loop {
+        std::thread::sleep(RELEASE_INTERVAL);
+        let peak_bytes = PEAK_BYTES.swap(LIVE_BYTES.load(Relaxed), Relaxed);
+        resident_bytes = peak_bytes.max(resident_bytes);
+        if peak_bytes < resident_bytes / 2 {
+            heap::release_free_space();
+            resident_bytes = peak_bytes;
+        }
+    }
+}
+
+fn is_buffer(size_bytes: usize) -> bool {
+    size_bytes >= MIN_BUFFER_BYTES
+}
+
+fn record_buffer(pointer: *mut u8, size_bytes: usize) -> *mut u8 {
+    if !pointer.is_null() {
+        PEAK_BYTES.fetch_max(
+            LIVE_BYTES.fetch_add(size_bytes, Relaxed) + size_bytes,
+            Relaxed,
+        );
+        heap::request_huge_pages();
+    }
+    pointer
+}
+
+// SAFETY: the size in a layout selects the heap, so each block returns to the heap that it came from.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's guarantees are those of the two heaps.
+        unsafe {
+            match is_buffer(layout.size()) {
+                true => record_buffer(System.alloc(layout), layout.size()),
+                false => MiMalloc.alloc(layout),
+            }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        unsafe {
+            match is_buffer(layout.size()) {
+                true => record_buffer(System.alloc_zeroed(layout), layout.size()),
+                false => MiMalloc.alloc_zeroed(layout),
+            }
+        }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe {
+            if is_buffer(layout.size()) {
+                LIVE_BYTES.fetch_sub(layout.size(), Relaxed);
+                System.dealloc(pointer, layout);
+            } else {
+                MiMalloc.dealloc(pointer, layout);
+            }
+        }
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    const GROWTH_BYTES: i32 = 64 << 20;
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+    /// The end of the part of the heap that has huge pages, or zero if none are requested.
+    static ADVISED_END: AtomicUsize = AtomicUsize::new(0);
+
+    /// Makes all threads and sizes share one heap, which shrinks only on request.
+    pub(super) fn retain_free_space() {
+        for (parameter, value) in [
+            (libc::M_ARENA_MAX, 1),
+            (libc::M_MMAP_MAX, 0),
+            (libc::M_TOP_PAD, GROWTH_BYTES),
+            (libc::M_TRIM_THRESHOLD, -1),
+        ] {
+            // SAFETY: `mallopt` takes no pointer, and ignores a value that it does not support.
+            unsafe { libc::mallopt(parameter, value) };
+        }
+        ADVISED_END.store(get_end(), Relaxed);
+    }
+
+    pub(super) fn release_free_space() {
+        // SAFETY: `malloc_trim` locks the heap, and discards free pages only.
+        unsafe { libc::malloc_trim(0) };
+        ADVISED_END.fetch_min(get_end(), Relaxed);
+    }
+
+    /// Asks for transparent huge pages where the heap has grown.
+    pub(super) fn request_huge_pages() {
+        let (start, end) = (ADVISED_END.load(Relaxed), get_end());
+        if start != 0 && start < end {
+            ADVISED_END.store(end, Relaxed);
+            let start = start - start % HUGE_PAGE_BYTES;
+            // SAFETY: this advice changes no content, and skips addresses that are not mapped.
+            unsafe { libc::madvise(start as *mut _, end - start, libc::MADV_HUGEPAGE) };
+        }
+    }
+
+    fn get_end() -> usize {
+        // SAFETY: with an increment of zero, `sbrk` only reads the program break.
+        unsafe { libc::sbrk(0) as usize }
+    }
+}
+
+/// Other C libraries keep their defaults.
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod heap {
+    pub(super) fn retain_free_space() {}
+
+    pub(super) fn release_free_space() {}
+
+    pub(super) fn request_huge_pages() {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn content_survives_moves_between_the_heaps_and_a_release() {
+        heap::retain_free_space();
+        let mut layout = Layout::from_size_align(100, 64).unwrap();
+        // SAFETY: every call passes the current pointer and layout, and 100 bytes are initialized.
+        unsafe {
+            let mut pointer = Allocator.alloc_zeroed(layout);
+            assert_eq!(*pointer.add(99), 0);
+            pointer.write_bytes(7, 100);
+            for size_bytes in [MIN_BUFFER_BYTES, 80 << 20, MIN_BUFFER_BYTES - 1] {
+                pointer = Allocator.realloc(pointer, layout, size_bytes);
+                layout = Layout::from_size_align(size_bytes, 64).unwrap();
+                heap::release_free_space();
+                assert_eq!(std::slice::from_raw_parts(pointer, 100), [7; 100]);
+                assert_eq!(pointer as usize % 64, 0);
+            }
+            Allocator.dealloc(pointer, layout);
+        }
+        assert_eq!(LIVE_BYTES.load(Relaxed), 0);
+        assert!(PEAK_BYTES.load(Relaxed) >= 80 << 20);
     }
 }

@@ -5,6 +5,7 @@
 //! when the lengths of their operands disagree, and never because of their contents.
 
 #[cfg(feature = "allocator")]
+#[allow(unsafe_code)]
 pub mod allocator;
 mod binary;
 mod dealing;

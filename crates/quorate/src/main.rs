@@ -5,9 +5,10 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::Parser;
+use quorate_math::allocator::Allocator;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// Secure multiparty computation that keeps running when parties are slow, cut off or gone
 #[derive(Parser)]

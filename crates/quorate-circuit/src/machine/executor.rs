@@ -113,7 +113,9 @@ impl Executor {
             let &Instruction::Store(sum) = instruction else {
                 break;
             };
-            let Some((_, block_length)) = graph.get_summed_input(sum).filter(|&(input, _)| input == id)
+            let Some((_, block_length)) = graph
+                .get_summed_input(sum)
+                .filter(|&(input, _)| input == id)
             else {
                 break;
             };

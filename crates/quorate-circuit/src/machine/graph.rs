@@ -136,10 +136,18 @@ impl Graph {
 
     /// If `id` sums an input within blocks that fit the cache, returns the input and the block length.
     pub fn get_summed_input(&self, id: NodeId) -> Option<(NodeId, usize)> {
-        let Kind::SumAxis { source, count, inner } = self.get_value(id).kind else {
+        let Kind::SumAxis {
+            source,
+            count,
+            inner,
+        } = self.get_value(id).kind
+        else {
             return None;
         };
-        let is_input = matches!(self.get_value(source).kind, Kind::Secret(Secret::Input { .. }));
+        let is_input = matches!(
+            self.get_value(source).kind,
+            Kind::Secret(Secret::Input { .. })
+        );
         (is_input && count * inner <= MAX_SUMMED_BLOCK_LENGTH).then_some((source, count * inner))
     }
 

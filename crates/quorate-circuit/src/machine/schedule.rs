@@ -226,7 +226,10 @@ impl<'a> Scheduler<'a> {
             let (index, value) = (id.0 as usize, self.graph.get_value(id));
             if are_operands_done {
                 let is_block_sum = self.graph.get_summed_input(id).is_some();
-                if self.usages[index].is_stored && value.ready_round <= opened_count && !is_block_sum {
+                if self.usages[index].is_stored
+                    && value.ready_round <= opened_count
+                    && !is_block_sum
+                {
                     self.instructions.push(Instruction::Store(id));
                     self.release_values(value.kind.get_operands());
                     self.store_block_sums(id);

@@ -2,11 +2,8 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::time::Duration;
 
-/// Freed memory stays resident this long. With mimalloc's default of 1 s, a job faults in the same
-/// pages several times (`journal/allocator.md`).
-const PURGE_DELAY: Duration = Duration::from_secs(30);
+use quorate_math::allocator::Allocator;
 
 /// A command of the `party` group.
 #[derive(clap::Subcommand)]
@@ -29,7 +26,7 @@ impl PartyCommand {
             config,
             exit_on_stdin_close,
         } = self;
-        quorate_math::allocator::set_purge_delay(PURGE_DELAY);
+        Allocator::start_retention()?;
         if exit_on_stdin_close {
             std::thread::Builder::new()
                 .name("stdin".to_owned())
