@@ -82,3 +82,32 @@ comparisons more.
 - **All pairs of the survivors**, without a partition stage: 780,000 comparisons, over 8 MB.
 
 The shuffle grows with t: at 100 banks and t=33, one run counted 72 rounds and 67.7 MB.
+
+## Shuffle against radix select at 11 parties
+
+`quorate-bench single` and `single --radix-select`: 40,000 counterparties, k=200, 20-150 ms links of
+1 Gbit/s, three runs each on an idle AMD EPYC with 32 hardware threads, at commit c19a2d6.
+
+| | shuffle | radix select |
+| --- | --- | --- |
+| job time (s) | **3.62, 3.63, 3.65** | 15.31, 15.39, 15.41 |
+| rounds | 23 | 76 |
+| opened | 8.4 MB | 99.4 MB |
+| sent per party after due | 32 to 34 MB | 287 MB |
+| CPU per party after due | 0.71 to 0.76 s | 3.75 to 4.13 s |
+| peak memory per party | 171 to 180 MB | 283 to 292 MB |
+| input per bank | 3.11 MB | 0.32 MB |
+| counted at 100 banks, t=33 | 72 rounds, 67.7 MB | 81 rounds, 104 MB |
+
+The shuffle stays the algorithm with PRSS. The radix select grows only with the width of the totals,
+and its inputs are a tenth as large, which matters when every party gets explicit shares.
+
+The first design of the radix select added a secret offset and revealed the threshold's digits, for a
+counted 57 rounds and 92 MB. The one that was built keeps the digits secret, at three more openings per
+element and digit. Its stages are then static, so randomness is dealt ahead, no round waits for an
+integrity check, and no offset has to survive a repeated stage. The bit decomposition lets the borrow
+ripple through two bits per layer. On paper a prefix circuit saves 9 rounds and opens 12% more.
+
+With a ranks view the radix select counts 95 rounds and 132 MB. With 1,000,000 counterparties and
+4 parties on a loaded machine, one run was correct after 151 s: 386 rounds, 2.5 GB opened, 2.4 GB of
+memory and 7.2 GB written per party, since every checkpoint holds the remaining bit planes.

@@ -160,7 +160,7 @@ impl ProgramBuilder {
     }
 
     /// Returns `floor(operand / divisor)`, exactly. It rescales a product of fixed-point values. A
-    /// power of two costs as much as one comparison, and another divisor up to seven times that.
+    /// power of two costs as much as one comparison, and another divisor up to six times that.
     pub fn divide_array(&mut self, operand: Array, divisor: i64) -> Outcome {
         self.push_operation(Operation::Divide { operand, divisor })
     }

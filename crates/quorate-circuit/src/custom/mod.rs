@@ -25,6 +25,7 @@
 //! # Ok::<(), quorate_circuit::ProgramError>(())
 //! ```
 
+mod array_type;
 mod boolean;
 mod boolean_lowering;
 mod bristol;
@@ -39,6 +40,7 @@ mod reference;
 mod shape;
 mod typing;
 
+pub use array_type::ArrayType;
 pub use boolean::{BooleanCircuit, Gate, MAX_GATE_COUNT};
 pub use builder::ProgramBuilder;
 pub use definition::{
@@ -48,6 +50,5 @@ pub use exchange::{BankInput, OutputArray};
 pub use generator::{generate_input, generate_program};
 pub use program::{CustomProgram, MAX_OPERATION_COUNT};
 pub use shape::MAX_ELEMENT_COUNT;
-pub use typing::ArrayType;
 
 pub use crate::integer::MAX_MAGNITUDE;
