@@ -113,6 +113,13 @@ impl Kernels {
                 "coefficient {last_index} is missing"
             );
         }
+        #[cfg(target_arch = "x86_64")]
+        if (self.0, field) == (SimdLevel::Avx512, Field::Prime)
+            && x86::ifma::is_suitable(outputs, &combination)
+        {
+            // SAFETY: the level implies AVX-512F, and `is_suitable` has detected IFMA.
+            return unsafe { x86::ifma::combine(outputs, combination) };
+        }
         dispatch!(self, combine(field, outputs, combination));
     }
 

@@ -90,6 +90,30 @@ fn combinations_match() {
     }
 }
 
+#[test]
+fn large_prime_matrices_match_up_to_the_greatest_limbs() {
+    compare_levels(60, |kernels, rng| {
+        let size_bytes = 8 * rng.random_range(60..100);
+        let (output_count, input_count) = (rng.random_range(3..10), rng.random_range(120..132));
+        let is_extreme = rng.random_ratio(1, 4);
+        let mut sample_operand = |size_bytes: usize, extreme: u64| match is_extreme {
+            true => extreme.to_le_bytes().repeat(size_bytes / 8),
+            false => sample_bytes(rng, size_bytes),
+        };
+        let inputs = sample_operand(input_count * size_bytes, u64::MAX);
+        let coefficients = sample_operand(8 * output_count * input_count, crate::PRIME_MODULUS - 1);
+        let mut outputs = sample_operand(output_count * size_bytes, u64::MAX);
+        let inputs: Vec<_> = inputs.chunks(size_bytes).collect();
+        let mut slices: Vec<_> = outputs.chunks_mut(size_bytes).collect();
+        kernels.combine(
+            Field::Prime,
+            &mut slices,
+            Combination::new(&coefficients, &inputs),
+        );
+        outputs
+    });
+}
+
 /// Returns elements of the subfield GF(16), of which one is sometimes replaced by any byte.
 fn sample_subfield_bytes(rng: &mut ChaCha8Rng, size_bytes: usize) -> Vec<u8> {
     let elements = &crate::binary::EVALUATION_POINTS[..15];

@@ -60,6 +60,7 @@ pub struct Engine {
     early_messages: EarlyMessages,
     announced_suspects: PartySet,
     next_full_announcement_at: Timestamp,
+    next_layer_announcement_at: Timestamp,
 }
 
 impl Engine {
@@ -108,6 +109,7 @@ impl Engine {
             early_messages: EarlyMessages::default(),
             announced_suspects: PartySet::default(),
             next_full_announcement_at: Timestamp::default(),
+            next_layer_announcement_at: Timestamp::default(),
         }
     }
 

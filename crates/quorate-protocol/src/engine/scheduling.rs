@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use super::Engine;
 use super::message::Message;
+use super::progress::Progress;
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::ids::{Digest, PartySet};
 
 /// Changes are announced on the next tick; everything is repeated at this interval.
 const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// In a cluster with dealt randomness, a change of only the layer is announced at most once in
+/// this time per party, which keeps the rate of messages constant as the cluster grows.
+const LAYER_ANNOUNCEMENT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(5);
 /// The most jobs in one progress message.
 const MAX_ANNOUNCED_JOB_COUNT: usize = 512;
 
@@ -96,13 +100,30 @@ impl Engine {
         if is_full {
             self.next_full_announcement_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
         }
+        let parameters = self.shared.parameters;
+        let is_layer_due = !parameters.is_dealt || context.now >= self.next_layer_announcement_at;
         let mut plans = self.get_active_plans();
         plans.retain(|plan| {
             self.jobs.get_mut(plan).is_some_and(|job| {
                 let progress = job.get_progress();
-                job.announced.replace(progress) != Some(progress) || is_full
+                let is_known = job.announced.is_some_and(|announced| {
+                    let layer = if is_layer_due {
+                        announced.layer
+                    } else {
+                        progress.layer
+                    };
+                    Progress { layer, ..announced } == progress
+                });
+                if is_full || !is_known {
+                    job.announced = Some(progress);
+                }
+                is_full || !is_known
             })
         });
+        if is_layer_due && !plans.is_empty() {
+            self.next_layer_announcement_at =
+                context.now + LAYER_ANNOUNCEMENT_INTERVAL_PER_PARTY * parameters.party_count as u32;
+        }
         self.send_progress(context, context.peers, &plans);
     }
 }

@@ -9,6 +9,7 @@
 mod arithmetic;
 mod avx2;
 mod avx512;
+pub(super) mod ifma;
 mod keystream;
 mod layout;
 mod linear;
