@@ -225,3 +225,21 @@ async fn clients_that_reach_one_party_of_a_quorum_work_through_it() {
         "the result needed a resend: {delay:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_replaces_a_copy_that_was_lost_unnoticed() {
+    let cluster = Cluster::start().await;
+    cluster
+        .create_job(&build_parameters("first"))
+        .await
+        .unwrap();
+    sleep_seconds(1).await;
+    let expected = cluster.count_blobs();
+    cluster.lock_world().nodes[0].blobs.clear();
+    cluster.stop_parties([1]);
+    cluster
+        .create_job(&build_parameters("second"))
+        .await
+        .unwrap();
+    assert_eq!(cluster.count_blobs(), expected);
+}

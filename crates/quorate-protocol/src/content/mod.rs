@@ -149,7 +149,8 @@ impl Content {
     }
 
     /// Writes `data`, whose hash the caller has verified to be `digest`, and keeps it until the
-    /// sweep horizon passes `pinned_until`. Emits [`Event::Stored`] unless it is already durable.
+    /// sweep horizon passes `pinned_until`. Emits [`Event::Stored`]. An existing copy is
+    /// overwritten, because it may have been corrupted since it was last read.
     pub fn store_blob(
         &mut self,
         context: &mut Context,
@@ -159,7 +160,7 @@ impl Content {
     ) {
         let entry = self.entries.entry(digest).or_default();
         entry.pinned_until = entry.pinned_until.max(pinned_until);
-        if entry.is_durable || entry.unwritten_data.is_some() {
+        if entry.unwritten_data.is_some() {
             return;
         }
         if entry.load_priority.take().is_some() {
@@ -310,9 +311,9 @@ impl Content {
         };
         if let Some(entry) = self.entries.get_mut(&digest) {
             self.unwritten_bytes -= entry.unwritten_data.take().map_or(0, |data| data.len());
-            entry.is_durable = result.is_ok();
+            entry.is_durable |= result.is_ok();
         }
-        if result.is_err() {
+        if !self.is_durable(digest) {
             self.fetch_blob(context, digest, WRITE_RETRY_DELAY);
         }
         self.events.push_back(Event::Stored(digest, result.clone()));
@@ -332,6 +333,8 @@ impl Content {
                 self.events.push_back(Event::Loaded(digest, data));
             }
             Some(_) => {}
+            // The write that follows this read replaces the copy.
+            None if entry.unwritten_data.is_some() => entry.is_durable = false,
             None => {
                 tracing::warn!(%digest, "a stored blob is missing or corrupted");
                 entry.is_durable = false;

@@ -111,7 +111,7 @@ impl Directory {
         for (digest, data) in blobs {
             self.content
                 .store_blob(context, digest, data, upload.pinned_until);
-            remaining_blobs.extend(Some(digest).filter(|digest| !self.content.is_durable(*digest)));
+            remaining_blobs.insert(digest);
         }
         if remaining_blobs.is_empty() {
             return requester.send_response(context, response);
