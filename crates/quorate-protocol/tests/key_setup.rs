@@ -120,6 +120,6 @@ fn the_value_and_its_keys_match_their_snapshot() {
     let content = (&value, cluster.reconstruct_secret(1, &value));
     assert_eq!(
         Digest::from_value("snapshot", &content).to_string(),
-        "d8a6cd586c6c299b688560dc7e18f809de2a9a99709b60f6e5816ca4c2653c9c"
+        "92ffffd188dbdb1c9324f04534db011bcf9d872cc27d46fe46d82d4dd0e0ce7f"
     );
 }
