@@ -18,7 +18,8 @@ use crate::workload::Workload;
 
 const SENT_BYTES: &str = "quorate_sent_bytes_total";
 const MEGA: f64 = 1e6;
-/// The name, the metric and the unit of each figure that only dealt randomness has.
+/// The name, the metric and the unit of each figure that only dealt randomness has. They count
+/// from the start of each process, so they include parties that were restarted.
 const DEALT_FIGURES: [(&str, &str, f64); 4] = [
     ("dealt_sent_mb", "quorate_dealt_sent_bytes", MEGA),
     ("randomness_wait_seconds", "quorate_randomness_wait_ms", 1e3),
@@ -214,10 +215,7 @@ pub fn measure_usage(
             .iter()
             .any(|&value| value > 0.0)
         {
-            measurement.add_to_mean(
-                name,
-                scale(after.get_increases(before, metric), unit * job_count),
-            );
+            measurement.add_to_mean(name, scale(after.get_values(metric), unit * job_count));
         }
     }
     measurement.add_to_maximum(
