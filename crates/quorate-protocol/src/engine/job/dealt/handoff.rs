@@ -92,10 +92,9 @@ impl Job {
             .as_ref()
             .and_then(|dealt| dealt.handoff.get_pending_mark());
         match self.get_handoff_target() {
-            Some(mark) if Some(mark) != pending_mark && !self.commit.is_on_disk(mark) => self
-                .find_peers(context.responsive_peers, |peer| {
-                    peer.certified == Some(mark)
-                }),
+            Some(mark) if Some(mark) != pending_mark && !self.commit.is_on_disk(mark) => {
+                self.find_mask_holders(context, mark)
+            }
             _ => PartySet::default(),
         }
     }
@@ -235,6 +234,13 @@ impl Job {
         }
     }
 
+    /// Returns the responsive peers that serve the snapshot at `mark` and its masks.
+    pub(super) fn find_mask_holders(&self, context: &Context, mark: Mark) -> PartySet {
+        self.find_peers(context.responsive_peers, |peer| {
+            peer.certified == Some(mark)
+        })
+    }
+
     /// Returns the responsive parties, this one included, whose progress satisfies `predicate`.
     pub(super) fn find_parties(
         &self,
@@ -299,10 +305,11 @@ impl Job {
         let is_needed =
             |mark: &Mark| mark.attempt == self.attempt && self.is_snapshot_needed(*mark);
         let pending = dealt.handoff.pending.as_ref();
+        // Peers return to a base on their disks, but not to an earlier snapshot of this attempt.
         let is_obtainable = |mark: Mark| {
             pending.is_none_or(|pending| {
                 pending.certified.snapshot.mark != mark || !pending.needs_recovery
-            }) || has_helpers(mark)
+            }) || self.find_mask_holders(context, mark).len() > dealt.keys.parameters.threshold
         };
         // A snapshot that is being completed stays the target, or the party would chase the front.
         if let Some((pending, mark)) = pending.zip(dealt.handoff.get_pending_mark())

@@ -98,9 +98,7 @@ impl Job {
         };
         let (plan, mark) = (self.assignment.plan, certified.snapshot.mark);
         let sources = self.find_mask_sources(context, &certified);
-        let holders = self.find_peers(context.responsive_peers, |peer| {
-            peer.certified == Some(mark)
-        });
+        let holders = self.find_mask_holders(context, mark);
         let (party_count, quorum_size) =
             (shared.committee_size, shared.parameters.get_quorum_size());
         let has_slack = self

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::dealers::Selection;
-use super::{DealtBody, DealtOutput, REGISTERS_PER_ATTEMPT};
+use super::{Dealt, DealtBody, DealtOutput, REGISTERS_PER_ATTEMPT};
 use crate::action::{Delivery, SendTag, TrafficClass};
 use crate::context::Context;
 use crate::dealing::{Demand, PairwiseKeys, Segment, SegmentId};
@@ -289,10 +289,10 @@ impl Job {
     ) {
         let id = self.build_segment_id(stage_index, demand);
         let is_over_budget = shared.statistics.buffered_bytes > shared.config.buffer_budget_bytes;
-        if let Some(dealt) = self
-            .dealt
-            .as_mut()
-            .filter(|_| self.is_admitted || !is_over_budget || dealer == context.party)
+        let is_awaited =
+            |dealt: &Dealt| self.is_admitted || dealt.handoff.needs_segment(stage_index);
+        if let Some(dealt) = (self.dealt.as_mut())
+            .filter(|dealt| !is_over_budget || is_awaited(dealt) || dealer == context.party)
             && correction.len()
                 == id.get_correction_size_bytes(shared.parameters, dealer, context.party)
             && let Some(entry) = dealt

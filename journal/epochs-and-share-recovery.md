@@ -1,0 +1,56 @@
+# Epochs and share recovery
+
+## Problem
+
+With PRSS a snapshot is public, and any party derives its shares from it. With dealt masks a party that
+missed a segment, restarted or lost its disk has no shares, and the same holds for inputs and results.
+
+## Options
+
+| | resharing in a new epoch | share recovery |
+| --- | --- | --- |
+| how | holders open `x + rho` with `rho` from a new segment | t+1 holders give one party its share of the same polynomial |
+| traffic for a state of size S | about 6 S at every party, however few join | (t+1) S per joining party, at that party |
+| break-even at 100 parties | | about 18 joining parties |
+| a running job | stops for an epoch change | goes on |
+| a stored result or input | changes polynomial, so all parties rewrite it | stays as it is; an input is checked against the bank's digest |
+
+These are counts; only share recovery was built. The common case is one party that restarts, and an
+epoch change usually needs no new holder at all. One mechanism also repairs inputs and results in the
+background. An epoch is then only an attempt with fresh segments and an agreed base.
+
+The weakness is the receiver's link when many bytes are missing. A party therefore first asks the
+dealers to repeat the segment, and puts a large recovery off while the job has slack. Summing the pieces
+among the helpers would remove the factor t+1 at the receiver; it was not built.
+
+## A wrong helper
+
+If one helper's share is wrong, the t+1 helpers define another polynomial, and t parties that recover
+from them land on it too. That makes 2t+1 consistent shares of a wrong result. So each vote carries a
+share of a hash of the masks, and a party checks its masks against the certificate. Asking 2t+1 helpers
+instead would not work, since only t+1 holders are guaranteed.
+
+## Why the base needs a register
+
+Two parties that continue from different snapshots would cover different values with one segment. A
+review found one such path after all, a stale target after a disk read, and added a guard at the point
+of adoption.
+
+## Two slots
+
+With one slot, the 2t+1 holders of a committed snapshot can move on to different later ones, none of
+which keeps t+1 holders in the next quorum. The job would then start from its inputs.
+
+## What the simulator showed
+
+- Two of the first 1,500 seeds never ended. With t=1, an input was saved at 3 parties, one lost its
+  disk and another became unresponsive for good, which leaves t shares. No Shamir sharing survives
+  that; a PRSS bundle does, because one copy is enough. The dealt seeds now keep damaged and
+  permanently absent parties at t together, and `docs/dealing.md` states the limit.
+- An epoch change takes about 12 hops after the failure is detected. A job of one layer takes 0.7 s
+  without faults and took 2.7 s with one, which misses P3's factor of 3 (one seed in 1,600). Dealing
+  during the decision of the base did not fix that seed. Jobs of a few layers remain exposed to this.
+- The 15 s stall timer hid two bugs, which showed only as slow jobs. A joining party waited for helpers
+  that had its snapshot on disk but served only their latest one. And a party over its buffer budget
+  dropped the very corrections that it had asked for. Running the seeds with that timer disabled exposes
+  such bugs.
