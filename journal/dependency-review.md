@@ -28,6 +28,6 @@ hpke 0.13.0, rand 0.9.5). The system calls and RFCs were checked from memory, wi
 | Ed25519 | Strict verification, weak keys refused, and one context per signed type. |
 | AES | The counter block holds the block, the group and the stream in disjoint bytes. A stream ends at 2^41 bytes with an assertion. Keys are per attempt, bundle or dealing, so none comes near the birthday bound. The kernels that skip two rounds are tested against the `aes` crate. |
 | Random generators | `ThreadRng` seeds ChaCha20 at each start of a party. |
-| CPU features | Each level's intrinsics are within its `target_feature` list, and that list is within what the level detects. |
-| `unsafe` | All of it is in `quorate-math/src/kernel`. Loads take checked slices or masks, except in the linear combinations, whose sizes and last coefficient are asserted before dispatch. |
+| CPU features | Each level's intrinsics are within its `target_feature` list, and that list is within what the level detects. The IFMA kernel detects its feature itself, and its partial sums stay below 2^64. |
+| `unsafe` | It is in `quorate-math`: the kernels, and the allocator, which returns a block to the heap that its size selects. Loads take checked slices or masks, except in the linear combinations, whose sizes and last coefficient are asserted before dispatch. |
 | Floating point | The cost model that shapes stages uses only addition, multiplication and division, so all parties build equal stages. |

@@ -71,3 +71,4 @@ A fault test may be replaced only if it was wrong, and only by one as strict.
 | The rolling wipe waits for full repair, and runs a longer job. | Yes. Wiping unrepaired parties destroys more than t copies, which P2 excludes. | It asserts that the job outlasts all 11 wipes. It did not show that any state was handed off, and now requires 11 handoffs. |
 | Rollbacks are drawn only if they and the damaged disks are at most 4t+1-n. | For this register, yes. At n=11, two rollbacks, one lost disk and four parties that missed a decision form a quorum without it. | It is the register's limit, but that is a real narrowing of "4t+1-n rollbacks at a time": lost disks now count too. Recovery from 2t+1 sources would restore the wider limit, but then a wiped party could not join a bare quorum. The simulator also counts over the whole run; only the register's own test has successive rollbacks. |
 | With dealt randomness, damaged disks and parties that never return are together at most t, not 2t. | Yes. An input saved at 2t+1 parties then kept only t shares, and P2 covers t such faults. | It is the limit of P2. PRSS tolerates more because every party stores the whole bundle; dealt inputs could too, at n times the size. |
+| `chaos` bounds a random program's no-fault time from below by that of a shorter program that its deadline made due. | Yes. A no-fault time of zero measured the client's return, not the job. | Not quite. A class with no such shorter program is not checked for P3 at all, even if its own sample was sound. Reports are unaffected. |

@@ -1,0 +1,88 @@
+//! Pins the stages that programs compile to.
+//!
+//! A label names a mask by plan, attempt, stage and opening. Two releases that compile one program
+//! differently would cover two values with one mask, during a rolling upgrade or when a job resumes
+//! after one. Once a release is published, a change of these digests needs a new `Program` variant.
+
+use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
+use quorate_circuit::stage::Step;
+use quorate_circuit::{Program, ProgramContext};
+use quorate_protocol::ids::Digest;
+use quorate_sim::random_program::RandomProgram;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const BANK_COUNT: usize = 5;
+/// Arbitrary revealed bits can prolong a selection.
+const MAX_STEP_COUNT: usize = 12;
+
+fn compute_steps_digest(programs: impl Iterator<Item = Program>) -> String {
+    let context = ProgramContext {
+        threshold: 2,
+        included_banks: (0..BANK_COUNT).collect(),
+        fresh_banks: (0..BANK_COUNT).collect(),
+    };
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut digests = Vec::new();
+    for program in programs {
+        let mut revealed = Vec::new();
+        while revealed.len() < MAX_STEP_COUNT {
+            let step = (program.build_step(&context, &revealed)).expect("the program is valid");
+            digests.push(Digest::from_bytes(format!("{step:?}").as_bytes()));
+            let Step::Stage(stage) = step else { break };
+            let reveals = stage.openings.iter().filter(|opening| opening.is_revealed);
+            let mut bytes = vec![
+                0;
+                reveals
+                    .map(|opening| opening.get_size_bytes(stage.field))
+                    .sum()
+            ];
+            random.fill_bytes(&mut bytes);
+            revealed.push(bytes.into());
+        }
+    }
+    Digest::from_value("snapshot", &digests).to_string()
+}
+
+fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
+    let exact = ReportParameters {
+        algorithm,
+        ..ReportParameters::new(20_000, 10)
+    };
+    let rounded = ReportParameters {
+        counterparty_count: 300,
+        rounding_unit_hundredths: 1000,
+        is_floored: true,
+        has_ranks_view: true,
+        ..exact.clone()
+    };
+    [exact, rounded].into_iter().map(Program::Report)
+}
+
+#[test]
+fn the_stages_of_a_shuffled_report_match_their_snapshot() {
+    assert_eq!(
+        compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
+        "7fe10aa8a218fa3338e848103b0de4289115f5d2121b865ebaccf1cefc7570fb"
+    );
+}
+
+#[test]
+fn the_stages_of_a_radix_select_match_their_snapshot() {
+    assert_eq!(
+        compute_steps_digest(iter_reports(TopKAlgorithm::RadixSelect)),
+        "c8969f6d5bffbe5d8e696e4fba2ed47baf5a7d2ad475b24e86a232a3306151b9"
+    );
+}
+
+#[test]
+fn the_stages_of_random_programs_match_their_snapshot() {
+    let build_program = |seed| {
+        let bank_count = BANK_COUNT;
+        Program::Custom(RandomProgram { seed, bank_count }.build_program())
+    };
+    assert_eq!(
+        compute_steps_digest((0..40).map(build_program)),
+        "df6d8adc0b67e69eb7cee62e496aa060c7bcb056c8f04404b1aa23b754c1fb0e"
+    );
+}
