@@ -292,6 +292,20 @@ mod tests {
     }
 
     #[test]
+    fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
+        let (mut routers, now) = run_routers(|_, _| true);
+        let report = LinkReport {
+            party: PartyId(3),
+            time: now,
+            heard_parties: PartySet::from_iter([PartyId(1)]),
+        };
+        routers[0].handle_heartbeat(now, PartyId(3), &[report]);
+        assert!(routers[0].update_routes(now).rerouted_peers.is_empty());
+        assert!(routers[0].get_responsive_peers().contains(PartyId(3)));
+        assert_eq!(routers[0].get_relay(PartyId(3)), None);
+    }
+
+    #[test]
     fn own_freeze_does_not_mark_peers_unresponsive() {
         let (mut routers, now) = run_routers(|_, _| true);
         let now = now + Duration::from_secs(2);

@@ -1,0 +1,76 @@
+# Scheduling a burst, with and without faults
+
+## Problem
+
+The slowest of 30 jobs took 10.2 to 12.0 s at the [baseline](baseline.md), against a byte floor of 5.8 s. On
+separate machines with faults it took 18 to 19 s. [CPU](cpu.md) covers the arithmetic and the allocator; this
+entry covers the engine. Unless a row says otherwise, a figure is one burst, so differences below about 0.5 s are
+noise.
+
+## The order of layers
+
+In strict job order the last job starts its large layers when the links are nearly done, and then needs its whole
+chain of hops. Ranking each layer by a virtual deadline, `due + 200 ms per layer + 200 ms per MB of its stage`,
+moves the jobs together and overlaps all their tails. The rank still depends only on the plan.
+
+| 32 cores, emulated links | strict order, p50 / slowest | virtual deadlines |
+| --- | --- | --- |
+| no faults, CPU-bound | 7.18 / 10.24 s | 9.14 / 9.94 s |
+| faults, later commit | 6.76 / 9.58 s | 7.88 / 8.79 s |
+
+The p99 is the goal, so virtual deadlines are the default, at the cost of the median. `layer_rank_ms = 0` gives
+the strict order. The size term keeps a 400,000-row job from delaying small ones, and the absolute deadline keeps
+it from starving.
+
+## Other settings, on the CPU-bound version
+
+| change from 9.94 s, 1.77 GB | slowest | sent per job | peak memory |
+| --- | --- | --- | --- |
+| 5 shuffle stages instead of 3 | 10.04 s | 33 MB | 1.20 GB |
+| committee of 9 | 9.23 s | 19.6 MB | 1.68 GB |
+| memory budget of 400 MB instead of 600 MiB | 11.04 s | 24 MB | 1.25 GB |
+| no transparent huge pages | 10.09 s | 24 MB | 1.76 GB |
+
+Throughput is concurrency over latency: about 20 jobs must be in flight to fill 1 Gbit/s. A job is therefore
+admitted by the peak of its remaining rounds, not of its whole stage, which halves its demand in the second half
+of the sum. That change has no measurement of its own. Doubling the budget and tripling the catch-up window under
+faults gained nothing (8.84 against 8.79 s).
+
+## Page faults
+
+On separate machines the links were nearly idle for the first 2 s of a burst, with 75% system time. The first
+write to a page costs about 4 s per GB in these virtual machines. Keeping freed memory for longer gave 8.9 against
+9.9 s. Touching memory while the jobs collect their inputs, and freeing it when they become due, gave 8.9 against
+9.4 s, and 12.4 against 15.9 s of compute time.
+
+## The storm after a thaw
+
+The same faults cost 10 to 25% on emulated links and over 100% on separate machines, where a party sent 1,050 to
+1,200 MB instead of the expected 560.
+
+A thawed party is heard again by its nearest peer first. For up to 300 ms that peer was its only route, so it sent
+everything through it. Each of the following changes of route repeated all its pieces, for layers that the others had
+long opened. Three changes went in together: a relay is used only after 600 ms without a direct link; no piece goes
+to a peer that has opened its layer; and none is relayed to a peer that lags. The same fault schedule then took
+14.4 s instead of 19.2 s, with 573 MB instead of 1,203 MB.
+
+Two smaller changes have no measurement of their own: first-hop pieces are dropped once their layer is open, and a
+party's own freeze no longer inflates its hop time or expires its requests.
+
+## The remaining gap to the emulated links
+
+| slowest of 30 | no faults | faults |
+| --- | --- | --- |
+| one 32-core machine, emulated links | 8.55 s | 8.79 and 8.85 s |
+| 11 machines of 4 cores, real TCP | 9.3 s | 15.1 and 14.0 s |
+
+Without faults the two agree. With faults exactly 7 parties respond for much of the time, and then every layer waits
+for the slowest of them.
+
+- **The machines were unequal.** The same work took 12 s of compute time on the fastest and 28 s on the slowest, which is
+  7 s on its 4 cores. Without faults the slow ones are the four that nobody waits for. On one machine, the cores of the
+  absent parties go to the others. Quarter-size bursts with emulated links on the same kind of machine took 11.7 to
+  14.3 s with faults, which supports this as the main cause.
+- **A real 10 Mbit/s link delays heartbeats**, so its party looked reachable only through relays. Each party spent 40
+  to 85 MB on forwarding, about 0.5 s, against 0.4 MB on emulated links. This is not fixed.
+- **Congestion control was a wrong guess.** BBR gave 14.4 s and CUBIC 13.9 s.

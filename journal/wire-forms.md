@@ -1,0 +1,52 @@
+# Direct or coded openings
+
+## Problem
+
+The direct form takes one hop and sends 10 bytes per opened byte at 11 parties. The coded form takes two hops
+and sends 2.86. A hop is 92 ms, which is 11.5 MB at 1 Gbit/s. A report should take at most 4 s and send at most
+30 MB.
+
+## The layers of a report
+
+One run at 40,000 rows, in KB:
+
+| stage | layers |
+| --- | --- |
+| sum | 1806, 549, 330, 170, 250, 361 |
+| shuffle | 756, 748, 769, 761, 732, 362 |
+| three comparison stages | 225, 160, 35, 5; 299, 286, 38, 5; 134, 24, 3 |
+
+Counted from these sizes, with two hops for the check and the release:
+
+| coded above | hops | sent | hops x 92 ms + bytes / bandwidth |
+| --- | --- | --- | --- |
+| never | 25 | 88 MB | 3.0 s |
+| 1,170 KB | 26 | 75 MB | 3.0 s |
+| 294 KB (the baseline) | 36 | 35 MB | 3.6 s |
+| 196 KB | 39 | 29 MB | 3.8 s |
+| 154 KB (chosen) | 41 | 27 MB | 4.0 s |
+| always | 48 | 25 MB | 4.6 s |
+
+About three hops run before the last submission returns, so measured times are lower. The baseline measured
+3.3 to 3.9 s and 33 to 35 MB. With 196 KB, two jobs took 3.40 and 3.78 s and sent 31.3 MB, about 2 MB more than
+counted. The two targets pull against each other, and the default spends time to meet the one on bytes. A
+consortium that does not pay for traffic should raise `coding_threshold_bytes` to 8,000,000.
+
+## Under load
+
+The first rule divided the threshold by the number of running jobs. With 30 jobs it coded every layer above
+10 KB, although saving 70 KB for each job is worth far less than a hop. The rule now compares the saving of all
+running jobs with `hop_bytes`. On quarter-size bursts on two noisy 8-core machines, raising the loaded threshold
+about fourfold gave 8.55 and 9.29 s, against 10.3 and 11.9 s on two others. The machines differ by more than
+that, so this is a direction, not a figure.
+
+## Not built
+
+- **Fewer senders and openers, with hedging.** With 8 of each among 11 members a party would send 1.77 bytes per
+  opened byte. That lowers the burst's byte floor from 5.8 to 3.6 s, but its hops from the 7th of 11 to the 7th of
+  8, and 46 such hops are 5.5 s. Under the faults of the main benchmark only 7 to 9 parties respond, and they
+  already send 15 MB per job instead of 25. The gain would be about 12% of the bytes in the case that counts, at
+  the cost of a timeout whenever two of the chosen parties stall.
+- **Mask products and sums before the job is due.** Masks are addressed by the plan's digest, which does not
+  exist before the last input. The speculative start on the probable plan
+  ([closing a job](closing-a-job.md)) hides the first layers instead.
