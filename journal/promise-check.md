@@ -16,7 +16,7 @@ describes it. Two shell sessions of about 60 commands in all covered the rest of
 | --- | --- | --- |
 | P1: a result is correct | every result against a cleartext computation over the admissible inputs | kept |
 | P1: one result per ID | a second fetch by a new client; IDs created again before and after deletion | kept |
-| P2: saved at 2t+1 | the bundle's files counted on the disks when a submission returns | kept; `fsync` itself is not visible here |
+| P2: saved at 2t+1 | the bundle's files counted on the disks when a submission returns | finding 6; `fsync` itself is not visible here |
 | P2: survives t lost disks | every saved input is in the result; a result served by 3 wiped and 4 absent parties | kept |
 | P3 | each job against the slowest of its size without faults | findings 2, 3 and 4 |
 | P4: resumes in 30 s | outages below quorum; total restarts with the most different quorum | kept |
@@ -49,8 +49,15 @@ wrong. The runs used successive commits.
 | 16, 16 | 200 s, seed 2, 15 jobs, scale 0.3, `nice -n -15` | 167 | 56 | none |
 | 7, 7 | 40 s, 10 jobs, scale 0.1, `nice -n -15` | 62 | 5 | none |
 | 7, 7 | 1 min, `--dealt`, `nice -n -15` | 231 | 7 | none |
+| 11, 7 | 4 min, seed 6, `nice -n -15`, after all fixes | 836 | 37 | none |
 
 The load also inflated the no-fault times, to as much as 18 s at 16 parties, which loosens the limit of P3.
+Two runs of 8 minutes had idle machines, before the fixes of findings 4 and 6. No result was wrong.
+
+| parties, committee | results | faults | violations |
+| --- | --- | --- | --- |
+| 11, 7 | 1,673 | 98 | finding 6 |
+| 11, 8 | 1,685 | 118 | finding 4, twice |
 
 ## Findings
 
@@ -78,10 +85,18 @@ the host, but does not prove it: P3 needs an idle machine.
 last submission as the due time, and a program of few rounds can end before that. With one sample per
 round count, any later job then failed. Such a class now takes at least the time of a program with no more
 rounds that its deadline made due, which is an exact time, and is skipped if there is none. The limit for
-reports is unchanged.
+reports is unchanged. On an idle machine, two programs that took 1.1 and 1.4 s had been held to a no-fault
+time of 0.3 s, while the 11 programs that a deadline made due without faults took 0.54 to 1.61 s. That history
+passes the corrected check.
 
 **5. One damaged disk turned off the check of committed layers** for the whole history, and so for every
 long run. It now excuses only the jobs that existed during the damage.
+
+**6. An input was saved with six copies.** A party acknowledged an upload without writing it if its index
+already listed the digest. One of the seven signers had lost files to corruption 45 s earlier, in an episode
+that had ended, and the input had a part of one byte, which repeats across jobs. The history does not name
+the disk that lacked it, but the code allowed exactly this, and a test now covers it. Programs and counterparty lists repeat
+too. An upload now always overwrites the stored copy, at the price of writing a shared list once per job.
 
 **Left as it is.** After a total restart, `committed_layer` can show less than before, until the parties have
 exchanged their positions. `layer` never fell below an earlier `committed_layer`.
