@@ -3,9 +3,9 @@
 The tag `baseline` is commit `8d8b36f`. It is the first commit on which a fresh clone was seen to pass
 `cargo test --workspace` and to run the full-size demo correctly. Speed work is measured against it.
 
-Its parent line had the figures below at `7a11421`, on an otherwise idle 32-core EPYC virtual machine,
-three runs each with different seeds. The commits between the two change tests, documents, the client's
-relay and a contested register, not the engine. [Performance](../docs/performance.md) times the tag itself,
+The figures below were taken nine minutes earlier, at `7a11421`, on an otherwise idle 32-core EPYC virtual
+machine, three runs each with different seeds. The commits between the two leave the engine alone, and speed up
+the machine's gathers. [Performance](../docs/performance.md) times the tag itself,
 alternately with the current code.
 
 | scenario | job time | sent after due | CPU after due | peak memory |
