@@ -185,8 +185,16 @@ impl Job {
                 front_layer > 0 || (!is_everyone_member && members.len() >= shared.committee_size),
             );
         }
-        self.committee.serving_members =
-            serving_members | (recruits & PartySet::from_iter([context.party]));
+        let own_party = recruits & PartySet::from_iter([context.party]);
+        // Slow members hold the state too, and are the committee while too few others serve.
+        let has_quorum = serving_members.len() >= shared.parameters.get_quorum_size();
+        let responsive_members = members - (context.peers - context.responsive_peers);
+        self.committee.serving_members = own_party
+            | if has_quorum {
+                serving_members
+            } else {
+                responsive_members
+            };
         let new_receivers = (members | recruits).without(context.party) - self.committee.receivers;
         if !new_receivers.is_empty() {
             self.committee.receivers = self.committee.receivers | new_receivers;
