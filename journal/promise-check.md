@@ -98,6 +98,12 @@ that had ended, and the input had a part of one byte, which repeats across jobs.
 the disk that lacked it, but the code allowed exactly this, and a test now covers it. Programs and counterparty lists repeat
 too. An upload now always overwrites the stored copy, at the price of writing a shared list once per job.
 
+**7. The check of P4 demanded the end of a job within 30 s** if it had no no-fault time, while the promise is
+its resumption. A simulated program of about 60 rounds resumed 6 s after quorum returned and ended after 31 s.
+Such a job may now outlast the 30 s only while its status shows a later layer at least every 5 s, up to its
+result. It must therefore have resumed by then, and any later stall still fails. Jobs with a no-fault time
+keep their limit.
+
 **Left as it is.** After a total restart, `committed_layer` can show less than before, until the parties have
 exchanged their positions. `layer` never fell below an earlier `committed_layer`.
 

@@ -182,3 +182,39 @@ fn a_failure_with_enough_inputs_and_a_leak_are_reported() {
         [Property::DurableInput, Property::Privacy]
     );
 }
+
+#[test]
+fn a_job_without_a_no_fault_time_may_outlast_the_timeout_only_while_it_advances() {
+    let check_progress = |statuses: &[(u64, u64)], result_seconds| {
+        let build_status = |&(seconds, layer): &(u64, u64)| {
+            let status = EventKind::StatusReceived {
+                job: JOB.into(),
+                requested_at: Duration::from_secs(seconds),
+                layer,
+                committed_layer: 0,
+            };
+            (seconds, status)
+        };
+        let untimed_creation = EventKind::JobCreated {
+            job: JOB.into(),
+            deadline: Duration::from_secs(1),
+            no_fault_time: None,
+        };
+        let events = [(1, untimed_creation)]
+            .into_iter()
+            .chain(build_outage(2, 100));
+        let events = events.chain(statuses.iter().map(build_status));
+        check_events(events.chain([build_result(result_seconds, 4, 4)]))
+    };
+    let violation = [Property::Resumption];
+    assert_eq!(check_progress(&[(110, 1), (128, 2), (132, 3)], 137), []);
+    assert_eq!(
+        check_progress(&[(110, 1), (128, 2), (132, 3)], 138),
+        violation
+    );
+    assert_eq!(
+        check_progress(&[(110, 1), (128, 2), (132, 2)], 137),
+        violation
+    );
+    assert_eq!(check_progress(&[(110, 1), (131, 2)], 132), violation);
+}

@@ -10,28 +10,56 @@ use crate::history::{EventKind, FaultKind, History};
 
 /// The time within which a paused job resumes.
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
+/// A job without a no-fault time may outlast [`RESUME_TIMEOUT`] while it advances this often.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let periods = list_quorum_periods(history, Duration::ZERO);
     let mut violations = check_committed_layers(history, jobs);
+    let progress_times = collect_progress_times(history);
     for (id, job) in jobs {
         let Some(due_at) = job.get_due_time(history.parameters.party_count) else {
             continue;
         };
         let allowance = RESUME_TIMEOUT + job.no_fault_time.unwrap_or_default() * MAX_SLOWDOWN;
+        let extensions = progress_times
+            .get(id)
+            .filter(|_| job.no_fault_time.is_none());
         let limit = periods.iter().find_map(|period| {
-            Some(period.start.max(due_at) + allowance).filter(|&limit| limit <= period.end)
+            let start = period.start.max(due_at);
+            let mut limit = start + allowance;
+            for &time in extensions.into_iter().flatten() {
+                if time <= limit {
+                    limit = limit.max(time + MAX_PROGRESS_INTERVAL);
+                }
+            }
+            (limit <= period.end).then_some((start, limit))
         });
         match (job.ended_at, limit) {
             (None, _) => violations.push(format!("job {id} was due at {due_at:?} and never ended")),
-            (Some(ended_at), Some(limit)) if ended_at > limit => violations.push(format!(
-                "job {id} was due and had a quorum from {:?}, but ended at {ended_at:?}",
-                limit - allowance
+            (Some(ended_at), Some((start, limit))) if ended_at > limit => violations.push(format!(
+                "job {id} was due and had a quorum from {start:?}, but ended at {ended_at:?}"
             )),
             _ => {}
         }
     }
     violations
+}
+
+/// Returns the times at which a status of each job showed a later layer than the one before it.
+fn collect_progress_times(history: &History) -> BTreeMap<&str, Vec<Duration>> {
+    let mut layers = BTreeMap::new();
+    let mut times: BTreeMap<&str, Vec<Duration>> = BTreeMap::new();
+    for event in &history.events {
+        if let EventKind::StatusReceived { job, layer, .. } = &event.kind
+            && layers
+                .insert(job, layer)
+                .is_some_and(|previous| previous < layer)
+        {
+            times.entry(job).or_default().push(event.time);
+        }
+    }
+    times
 }
 
 /// Two quorums intersect, so a later status shows at least the layer that an earlier one
