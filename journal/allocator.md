@@ -3,10 +3,10 @@
 ## Problem
 
 In a `perf` profile of the demo, the kernel's zeroing of new pages took 37% of all samples, and the
-processes used 18.4 s of system time against 7.9 s of user time. The binary uses mimalloc, which asks
+processes used 18.4 s of system time against 7.9 s of user time. The binary used mimalloc, which asks
 for transparent huge pages and returns free memory to the kernel after 1 s.
 
-## Options
+## mimalloc's settings
 
 Eleven local parties on 20-150 ms links ran waves of concurrent jobs of 40,000 counterparties. The
 figures are CPU seconds per party and job, submission included, and the largest peak resident size of
@@ -30,8 +30,44 @@ Three waves of 2 jobs, 3 s apart:
 Without huge pages the demo's system time fell to 6.2 s in one run, which suggested turning them off.
 That holds only for one job on new processes: from the second wave on it costs about 12% more CPU.
 
+The first choice was the defaults. With bursts measured, the variants ran side by side at a load average
+of 140 to 190 (`quorate-bench single`, two runs; `burst --jobs 12`, one run). CPU is seconds per party and
+job after due, and the peak is in MB.
+
+| variant | single, CPU | single, peak | 12 jobs, CPU | 12 jobs, peak |
+| --- | --- | --- | --- | --- |
+| mimalloc, default | 0.80, 0.83 | 167, 180 | 0.55 | 663 |
+| no huge pages | 0.57, 0.74 | 113, 111 | 0.56 | 586 |
+| no purging | 0.59, 0.74 | 195, 218 | 0.43 | 804 |
+| neither | 0.60, 0.69 | 144, 158 | 0.42 | 753 |
+| glibc, default | 0.60, 0.73 | 104, 116 | 0.45 | 835 |
+
+Purging costs about 0.12 s per job, so commit 55309e5 set the delay to 30 s. A burst then peaked at 1.26
+to 1.30 GB on a quiet machine, against a target of 1 GB.
+
+## Where the memory went
+
+A counting wrapper showed at most 587 MB live in a running burst, with 1,167 MB resident. A party that
+had run nothing held 49 MB for 3 MB live. The likely cause is that a mimalloc page belongs to one thread
+and one size class, and that huge pages make all of it resident. Buffers here are allocated on one thread
+and freed on another, and their sizes change with the stage.
+
 ## Choice
 
-The defaults. The longer purge delay saves about 10% of the CPU time of later jobs, and raises the peak
-by about 30%. Set it in the party's environment where memory is plentiful and jobs are less than a
-minute apart.
+Allocations of 18 KiB or more go to glibc's heap, set to one arena, no separate mappings and no automatic
+trimming, with huge pages requested as it grows. It coalesces free space across threads and sizes. Smaller
+objects, TLS records included, stay with mimalloc, so they never take the arena's lock. A thread trims the
+heap when the peak of 30 s falls below half of the earlier one.
+
+| peak in MB | mimalloc, 30 s delay | two heaps |
+| --- | --- | --- |
+| single, side by side | 208, 203 | 120, 113 |
+| 12 jobs | 909 | 645 |
+| 30 jobs, quiet Zen 3 machine | 1,260 to 1,300 | 912, 1,066, 1,067 |
+| hourly series, `scripts/soak-series`, in MiB | 341 to 411 (1 s delay) | 147 to 183 |
+
+The series run ended in period 91 of 100: a benchmark at a higher priority started on the same machine,
+and a submission missed its deadline.
+
+The two peaks of 1,066 MB match the memory reserve plus full upload buffers, so the reserve was then
+limited to three quarters of the budget. jemalloc was not tried, because it needs `make` to build.

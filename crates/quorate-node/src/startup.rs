@@ -93,7 +93,8 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     }
 
     let mut clock = Clock::new();
-    let memory_reserve = MemoryReserve::new(config.engine.memory_budget_bytes)?;
+    // The buffers of uploads touch the rest of the budget, at the same time.
+    let memory_reserve = MemoryReserve::new(config.engine.memory_budget_bytes / 4 * 3)?;
     let party_config = PartyConfig {
         party,
         roster,
