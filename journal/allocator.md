@@ -69,5 +69,8 @@ heap when the peak of 30 s falls below half of the earlier one.
 The series run ended in period 91 of 100: a benchmark at a higher priority started on the same machine,
 and a submission missed its deadline.
 
-The two peaks of 1,066 MB match the memory reserve plus full upload buffers, so the reserve was then
-limited to three quarters of the budget. jemalloc was not tried, because it needs `make` to build.
+The two peaks of 1,066 MB were first blamed on the memory reserve plus full upload buffers. Limiting the
+reserve to three quarters of the budget lowered the size before due from 885 to 636 MB on a busy machine,
+but one party still reached 1,074 MB while the jobs ran. So the default budget went from 600 to 512 MiB.
+
+jemalloc was not tried, because it needs `make` to build.

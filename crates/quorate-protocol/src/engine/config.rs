@@ -32,7 +32,7 @@ impl Default for EngineConfig {
     fn default() -> Self {
         Self {
             committee_size: None,
-            memory_budget_bytes: 600 * MIB,
+            memory_budget_bytes: 512 * MIB,
             buffer_budget_bytes: 1024 * MIB,
             catch_up_window_bytes: 16 * MIB,
             coding_threshold_bytes: 1_100_000,
