@@ -72,5 +72,6 @@ and a submission missed its deadline.
 The two peaks of 1,066 MB were first blamed on the memory reserve plus full upload buffers. Limiting the
 reserve to three quarters of the budget lowered the size before due from 885 to 636 MB on a busy machine,
 but one party still reached 1,074 MB while the jobs ran. So the default budget went from 600 to 512 MiB.
+The next run on that machine peaked at 772 MB, with a p99 of 12.57 s against 12.62 s (one run each).
 
 jemalloc was not tried, because it needs `make` to build.
