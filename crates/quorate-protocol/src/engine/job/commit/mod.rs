@@ -1,0 +1,115 @@
+//! The certified snapshot of a job: what is in memory, what is on disk and what is committed.
+
+mod adoption;
+mod summary;
+mod writing;
+
+use std::sync::Arc;
+
+pub use self::summary::{Summary, get_summary_key};
+use super::dealt::Slots;
+use crate::engine::progress::Mark;
+use crate::engine::snapshot::CertifiedSnapshot;
+use crate::ids::PartySet;
+use crate::storage::WriteId;
+use crate::time::Timestamp;
+
+/// The certified snapshot of a job, in memory and on disk.
+#[derive(Default)]
+pub struct Commit {
+    /// `None` with a stored result means that the result is read on demand.
+    cache: Option<Arc<CertifiedSnapshot>>,
+    last_used_at: Timestamp,
+    stored: Option<Mark>,
+    write: Option<(WriteId, Mark, Timestamp)>,
+    next_write_at: Timestamp,
+    is_reading: bool,
+    /// The greatest mark that 2t+1 parties have reported as stored.
+    committed: Option<Mark>,
+    finished_at: Option<Timestamp>,
+    waiting_peers: PartySet,
+    /// The view and the token of each requested release.
+    waiting_releases: Vec<(usize, u64)>,
+    /// Present with dealt randomness. Then `stored` is the snapshot that was last in use, and a
+    /// greater mark does not stand in for a smaller one.
+    pub(super) slots: Option<Slots>,
+}
+
+impl Commit {
+    pub fn new(is_dealt: bool) -> Self {
+        Self {
+            slots: is_dealt.then(Slots::default),
+            ..Self::default()
+        }
+    }
+
+    pub fn get_cache(&self) -> Option<&Arc<CertifiedSnapshot>> {
+        self.cache.as_ref()
+    }
+
+    /// Returns the snapshot in memory, and postpones its eviction.
+    pub fn use_cache(&mut self, now: Timestamp) -> Option<Arc<CertifiedSnapshot>> {
+        self.last_used_at = now;
+        self.cache.clone()
+    }
+
+    pub fn get_retained(&self) -> Option<Mark> {
+        self.slots.as_ref()?.get_other_mark(self.stored)
+    }
+
+    /// Returns whether the snapshot at `mark` needs no write.
+    pub fn is_on_disk(&self, mark: Mark) -> bool {
+        self.slots
+            .as_ref()
+            .map_or(self.stored >= Some(mark), |slots| slots.contains(mark))
+    }
+
+    pub fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
+        (self.slots.as_mut()).map_or_else(Vec::new, |slots| std::mem::take(&mut slots.loaded))
+    }
+
+    pub fn get_certified(&self) -> Option<Mark> {
+        let cached = self.cache.as_ref().map(|certified| certified.snapshot.mark);
+        let is_final = self.slots.is_none() || self.is_result_committed();
+        cached.or(self.stored.filter(|mark| mark.is_result && is_final))
+    }
+
+    pub fn get_stored(&self) -> Option<Mark> {
+        self.stored
+    }
+
+    pub fn get_committed_layer(&self) -> u32 {
+        self.committed.map_or(0, |mark| mark.layer)
+    }
+
+    pub fn get_finished_at(&self) -> Option<Timestamp> {
+        self.finished_at
+    }
+
+    pub fn has_pending_write(&self) -> bool {
+        self.write.is_some()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.is_reading
+    }
+
+    /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.
+    pub fn is_result_committed(&self) -> bool {
+        let is_committed = match self.slots {
+            Some(_) => self.committed == self.stored,
+            None => self.committed >= self.stored,
+        };
+        self.stored.is_some_and(|mark| mark.is_result) && is_committed
+    }
+
+    /// Returns whether the result is committed and no longer in use.
+    pub fn is_settled(&self) -> bool {
+        self.is_result_committed() && self.cache.is_none() && !self.is_reading
+    }
+
+    /// Drops the checkpoint of an attempt that has stopped.
+    pub fn discard_checkpoint(&mut self) {
+        self.cache = None;
+    }
+}
