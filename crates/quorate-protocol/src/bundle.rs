@@ -89,6 +89,18 @@ pub enum BundleError {
     Prss(#[from] PrssError),
 }
 
+/// Checks that `values` has one packed cleartext of the right size for each part of `layout`.
+pub(crate) fn check_part_sizes(
+    layout: &[InputPart],
+    values: &[impl AsRef<[u8]>],
+) -> Result<(), BundleError> {
+    let sizes = values.iter().map(|part| part.as_ref().len());
+    if !sizes.eq(layout.iter().map(InputPart::get_size_bytes)) {
+        return Err(BundleError::WrongLayout);
+    }
+    Ok(())
+}
+
 impl Bundle {
     /// Masks `values`, which has the packed cleartext of each part of `layout`.
     pub fn create(
@@ -100,10 +112,7 @@ impl Bundle {
         values: &[impl AsRef<[u8]>],
         random: &mut impl CryptoRng,
     ) -> Result<Self, BundleError> {
-        let sizes = values.iter().map(|part| part.as_ref().len());
-        if !sizes.eq(layout.iter().map(InputPart::get_size_bytes)) {
-            return Err(BundleError::WrongLayout);
-        }
+        check_part_sizes(layout, values)?;
         let parameters = roster.get_parameters();
         if parameters.is_dealt {
             return Err(PrssError::TooManyParties(parameters.party_count).into());

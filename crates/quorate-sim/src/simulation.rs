@@ -115,6 +115,11 @@ impl Simulation {
             .read_events(|events| events.iter().filter(|event| is_match(&event.kind)).count())
     }
 
+    /// Returns the number of results that clients have received so far.
+    pub fn count_results(&self) -> usize {
+        self.count_events(|kind| matches!(kind, EventKind::ResultReceived { .. }))
+    }
+
     /// Starts the clients of a job.
     pub fn start_job(&mut self, script: JobScript) {
         self.oracle
@@ -150,6 +155,22 @@ impl Simulation {
             self.run_for(POLL_INTERVAL);
         }
         Ok(())
+    }
+
+    /// Runs until a client has seen a committed layer of any job, or fails after `timeout`.
+    pub fn run_until_commit(&mut self, timeout: Duration) -> Result<(), RunError> {
+        let is_committed = |kind: &_| {
+            matches!(
+                kind,
+                EventKind::StatusReceived {
+                    committed_layer: 1..,
+                    ..
+                }
+            )
+        };
+        self.run_until("a layer is committed", timeout, |simulation| {
+            simulation.count_events(is_committed) > 0
+        })
     }
 
     /// Lets all clients finish, fetches every result once more, and checks the history.

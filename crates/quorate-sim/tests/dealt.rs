@@ -67,25 +67,6 @@ fn count_epoch_changes(simulation: &Simulation) -> u64 {
     find_maximum(simulation, |statistics| statistics.epoch_change_count)
 }
 
-fn count_results(simulation: &Simulation) -> usize {
-    simulation.count_events(|kind| matches!(kind, EventKind::ResultReceived { .. }))
-}
-
-fn wait_for_commit(simulation: &mut Simulation) -> TestResult {
-    let is_committed = |kind: &_| {
-        matches!(
-            kind,
-            EventKind::StatusReceived {
-                committed_layer: 1..,
-                ..
-            }
-        )
-    };
-    simulation.run_until("a layer is committed", TIMEOUT, |simulation| {
-        simulation.count_events(is_committed) > 0
-    })
-}
-
 /// Checks the promises, that no job failed, and that no party saw inconsistent shares.
 fn expect_results(simulation: &mut Simulation) -> TestResult {
     simulation.finish_run()?;
@@ -120,7 +101,7 @@ fn commit_with_bare_quorum(seed: u64) -> TestResult<(Simulation, FaultId)> {
     let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
     let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
     submit_jobs(&mut simulation, PARTY_COUNT, 1)?;
-    wait_for_commit(&mut simulation)?;
+    simulation.run_until_commit(TIMEOUT)?;
     Ok((simulation, outage))
 }
 
@@ -192,7 +173,7 @@ fn an_epoch_change_during_an_epoch_change_loses_no_committed_layer() {
         let second_outage = simulation.start_fault(FaultKind::PowerLoss, select_parties(2..4));
         simulation.end_fault(first_outage);
         simulation.run_until("an epoch starts", TIMEOUT, |simulation| {
-            count_epoch_changes(simulation) + count_results(simulation) as u64 > 0
+            count_epoch_changes(simulation) + simulation.count_results() as u64 > 0
         })?;
         simulation.run_for(delay);
         simulation.start_fault(FaultKind::PowerLoss, select_parties(4..6));
@@ -240,7 +221,7 @@ fn a_result_is_repaired_while_every_party_in_turn_is_wiped() -> TestResult {
     let mut simulation = start_cluster(build_config(PARTY_COUNT), 4)?;
     submit_jobs(&mut simulation, PARTY_COUNT, 1)?;
     simulation.run_until("the job finishes", TIMEOUT, |simulation| {
-        count_results(simulation) > 0
+        simulation.count_results() > 0
     })?;
     for index in 0..PARTY_COUNT as u8 {
         let loss = simulation.start_fault(FaultKind::LostDisk, select_parties([index]));
@@ -250,7 +231,7 @@ fn a_result_is_repaired_while_every_party_in_turn_is_wiped() -> TestResult {
     simulation.start_fault(FaultKind::Kill, select_parties(5..7));
     // The run ends by fetching the result again.
     expect_results(&mut simulation)?;
-    assert!(count_results(&simulation) > 1);
+    assert!(simulation.count_results() > 1);
     assert_eq!(count_epoch_changes(&simulation), 0);
     Ok(())
 }
@@ -265,9 +246,9 @@ fn a_job_finishes_while_every_party_in_turn_is_wiped() -> TestResult {
     };
     let mut simulation = start_cluster(config, 5)?;
     submit_jobs(&mut simulation, PARTY_COUNT, 1)?;
-    wait_for_commit(&mut simulation)?;
+    simulation.run_until_commit(TIMEOUT)?;
     for party in PartySet::with_all(PARTY_COUNT).iter() {
-        assert_eq!(count_results(&simulation), 0);
+        assert_eq!(simulation.count_results(), 0);
         let loss = simulation.start_fault(FaultKind::LostDisk, PartySet::from_iter([party]));
         simulation.end_fault(loss);
         simulation.run_until("the party takes over", TIMEOUT, |simulation| {
@@ -284,7 +265,7 @@ fn a_standby_replaces_a_dead_member_of_a_bare_committee() -> TestResult {
     config.engine.committee_size = Some(5);
     let mut simulation = start_cluster(config, 6)?;
     submit_jobs(&mut simulation, PARTY_COUNT, 6)?;
-    wait_for_commit(&mut simulation)?;
+    simulation.run_until_commit(TIMEOUT)?;
     simulation.start_fault(FaultKind::PowerLoss, select_parties(0..2));
     expect_results(&mut simulation)?;
     assert!(find_maximum(&simulation, |statistics| statistics.handoff_count) > 0);

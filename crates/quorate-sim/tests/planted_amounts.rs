@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_math::SharingParameters;
 use quorate_protocol::ids::{PartyId, PartySet, encode_value};
-use quorate_sim::history::{EventKind, FaultKind, InputSeed};
+use quorate_sim::history::{FaultKind, InputSeed};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::planted::{CleartextSearcher, PLANTED_AMOUNT, generate_planted_amounts};
 use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation};
@@ -40,23 +40,12 @@ fn run_planted_job(is_dealt: bool, algorithm: TopKAlgorithm) -> Result<(), RunEr
     }
     simulation.start_fault(FaultKind::LinkCut, PartySet::with_all(2));
     simulation.start_job(job);
-    let is_committed = |kind: &_| {
-        matches!(
-            kind,
-            EventKind::StatusReceived {
-                committed_layer: 1..,
-                ..
-            }
-        )
-    };
-    simulation.run_until("a layer is committed", TIMEOUT, |simulation| {
-        simulation.count_events(is_committed) > 0
-    })?;
+    simulation.run_until_commit(TIMEOUT)?;
     let loss = simulation.start_fault(FaultKind::LostDisk, PartySet::from_iter([PartyId(6)]));
     simulation.end_fault(loss);
     simulation.run_until("the party is repaired", TIMEOUT, Simulation::is_repaired)?;
     simulation.finish_run()?;
-    assert!(simulation.count_events(|kind| matches!(kind, EventKind::ResultReceived { .. })) > 0);
+    assert!(simulation.count_results() > 0);
     Ok(())
 }
 

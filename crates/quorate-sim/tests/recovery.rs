@@ -36,10 +36,6 @@ fn start_cluster(config: ClusterConfig, seed: u64) -> TestResult<Simulation> {
     Ok(simulation)
 }
 
-fn count_results(simulation: &Simulation) -> usize {
-    simulation.count_events(|kind| matches!(kind, EventKind::ResultReceived { .. }))
-}
-
 /// Checks the promises, and that no job failed.
 fn expect_results(simulation: &mut Simulation) -> TestResult {
     simulation.finish_run()?;
@@ -53,21 +49,6 @@ fn expect_results(simulation: &mut Simulation) -> TestResult {
 fn wait_for_submissions(simulation: &mut Simulation, count: usize) -> TestResult {
     simulation.run_until("the banks submit", TIMEOUT, |simulation| {
         simulation.count_events(|kind| matches!(kind, EventKind::SubmitEnded(..))) == count
-    })
-}
-
-fn wait_for_commit(simulation: &mut Simulation) -> TestResult {
-    let is_committed = |kind: &_| {
-        matches!(
-            kind,
-            EventKind::StatusReceived {
-                committed_layer: 1..,
-                ..
-            }
-        )
-    };
-    simulation.run_until("a layer is committed", TIMEOUT, |simulation| {
-        simulation.count_events(is_committed) > 0
     })
 }
 
@@ -97,13 +78,13 @@ fn a_job_finishes_while_every_party_in_turn_is_wiped() -> TestResult {
         shape,
         ..build_job("job")
     });
-    wait_for_commit(&mut simulation)?;
+    simulation.run_until_commit(TIMEOUT)?;
     for index in 0..11 {
         let fault = simulation.start_fault(FaultKind::LostDisk, select_parties([index]));
         simulation.end_fault(fault);
         simulation.run_until("the party recovers", TIMEOUT, Simulation::is_repaired)?;
     }
-    assert_eq!(count_results(&simulation), 0);
+    assert_eq!(simulation.count_results(), 0);
     expect_results(&mut simulation)?;
     // Each party counts only the handoffs since it was wiped.
     assert!(count_handoffs(&simulation) >= PARTY_COUNT as u64);
@@ -231,12 +212,12 @@ fn a_different_quorum_resumes_after_a_total_power_loss() -> TestResult {
     let mut simulation = start_cluster(build_config(), 4)?;
     let outage = simulation.start_fault(FaultKind::Kill, select_parties(7..11));
     simulation.start_job(build_job("job"));
-    wait_for_commit(&mut simulation)?;
+    simulation.run_until_commit(TIMEOUT)?;
     simulation.start_fault(FaultKind::PowerLoss, select_parties(0..4));
     let power_loss = simulation.start_fault(FaultKind::PowerLoss, select_parties(4..7));
     simulation.end_fault(outage);
     simulation.run_for(TIMEOUT);
-    assert_eq!(count_results(&simulation), 0);
+    assert_eq!(simulation.count_results(), 0);
     simulation.end_fault(power_loss);
     expect_results(&mut simulation)
 }

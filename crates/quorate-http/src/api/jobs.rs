@@ -2,13 +2,13 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use quorate_client::{JobDescription, JobOptions, JobParameters, JobStatus};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiState, CSV_CONTENT_TYPE, ErrorResponses};
+use super::{ApiState, ErrorResponses, build_csv_response};
 use crate::error::{ApiError, ErrorCode};
 use crate::extract::{JobPath, Parameters, TimeoutQuery};
 use crate::upload::{CounterpartyRow, TableFile, Upload};
@@ -116,7 +116,7 @@ async fn get_counterparties(
         )
     })?;
     let text = state.run_blocking(move || Ok(list.to_csv())).await?;
-    Ok(([(header::CONTENT_TYPE, CSV_CONTENT_TYPE)], text))
+    Ok(build_csv_response(text))
 }
 
 /// Cancel a job or an occurrence before it is due, or end a series

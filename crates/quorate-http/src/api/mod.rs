@@ -11,6 +11,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::header;
 use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use quorate_client::NetworkClient;
 use tokio::sync::Semaphore;
@@ -25,7 +26,6 @@ use crate::upload::UploadBudget;
 
 /// Bounds the memory of parsing, which can be several times that of a body.
 const MAX_BLOCKING_TASK_COUNT: usize = 4;
-const CSV_CONTENT_TYPE: &str = "text/csv; charset=utf-8";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -106,4 +106,8 @@ pub(crate) fn build_router(state: ApiState, token: Token) -> Router {
     router
         .route("/openapi.json", get(response))
         .with_state(state)
+}
+
+fn build_csv_response(text: String) -> Response {
+    ([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], text).into_response()
 }

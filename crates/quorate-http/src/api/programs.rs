@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 use super::inputs::SubmitQuery;
 use super::jobs::create_job;
 use super::results::{ResultFormat, ResultQuery, fetch_result};
-use super::{ApiState, CSV_CONTENT_TYPE, ErrorResponses};
+use super::{ApiState, ErrorResponses, build_csv_response};
 use crate::error::ApiError;
 use crate::extract::{JobPath, Parameters, TimeoutQuery};
 use crate::upload::TableFile;
@@ -133,10 +133,7 @@ async fn get_outputs(
                 certificate,
             })
             .into_response(),
-            ResultFormat::Csv => {
-                let headers = [(header::CONTENT_TYPE, CSV_CONTENT_TYPE)];
-                (headers, result.render(OutputFormat::Csv)).into_response()
-            }
+            ResultFormat::Csv => build_csv_response(result.render(OutputFormat::Csv)),
         })
     };
     state.run_blocking(render_outputs).await

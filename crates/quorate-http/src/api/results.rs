@@ -2,7 +2,6 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use quorate_client::{AuditDocument, JobId, JobResult};
 use quorate_files::{Report, format_amount};
@@ -12,7 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiState, CSV_CONTENT_TYPE, ErrorResponses};
+use super::{ApiState, ErrorResponses, build_csv_response};
 use crate::error::ApiError;
 use crate::extract::{JobPath, Parameters, TimeoutQuery};
 
@@ -118,10 +117,7 @@ async fn get_report(
         let report = result.to_report()?;
         Ok(match query.format {
             ResultFormat::Json => Json(ReportResult::new(report, certificate)).into_response(),
-            ResultFormat::Csv => {
-                let headers = [(header::CONTENT_TYPE, CSV_CONTENT_TYPE)];
-                (headers, report.render_csv(query.names)).into_response()
-            }
+            ResultFormat::Csv => build_csv_response(report.render_csv(query.names)),
         })
     };
     state.run_blocking(render_report).await
