@@ -39,7 +39,7 @@ pub enum Faults {
 }
 
 /// Returns the parties in random order, without the last bank, whose client makes the jobs due.
-pub fn draw_victims(cluster: &LocalCluster, random: &mut impl Rng) -> Vec<PartyId> {
+pub fn draw_fault_targets(cluster: &LocalCluster, random: &mut impl Rng) -> Vec<PartyId> {
     let mut parties: Vec<_> = cluster.get_parties().iter().collect();
     parties.pop();
     parties.shuffle(random);

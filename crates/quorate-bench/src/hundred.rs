@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorate::cluster::LocalCluster;
 use rand_chacha::ChaCha8Rng;
 
-use crate::faults::{Faults, Outage, draw_outages, draw_victims};
+use crate::faults::{Faults, Outage, draw_fault_targets, draw_outages};
 use crate::measurement::{Measurement, Summary};
 use crate::options::Options;
 use crate::scenarios::{MAX_SLOWDOWN, run_round};
@@ -34,9 +34,9 @@ impl Variant {
         match self {
             Self::Healthy => Faults::None,
             Self::Down => {
-                let victims = draw_victims(cluster, random);
+                let targets = draw_fault_targets(cluster, random);
                 let outages =
-                    draw_outages(&victims[..slack], &[Outage::Kill, Outage::Freeze], random);
+                    draw_outages(&targets[..slack], &[Outage::Kill, Outage::Freeze], random);
                 Faults::Outages(OUTAGE_DELAY, outages)
             }
             Self::Stalls => Faults::Stalls {

@@ -7,7 +7,7 @@ use quorate_protocol::ids::PartySet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::faults::{Faults, Outage, draw_outages, draw_victims, start_outages};
+use crate::faults::{Faults, Outage, draw_fault_targets, draw_outages, start_outages};
 use crate::jobs::BenchJob;
 use crate::measurement::{Measurement, Summary};
 use crate::options::{Options, Scenario};
@@ -155,11 +155,11 @@ impl Round<'_> {
     }
 
     fn draw_faults(&mut self) -> Faults {
-        let victims = draw_victims(&self.testbed.cluster, &mut self.random);
+        let targets = draw_fault_targets(&self.testbed.cluster, &mut self.random);
         let slack = self.testbed.get_slack();
         match self.options.scenario {
             Scenario::BurstFaults => Faults::Stalls {
-                slow_and_killed: (slack >= 2).then(|| [victims[0], victims[1]]),
+                slow_and_killed: (slack >= 2).then(|| [targets[0], targets[1]]),
                 random: Box::new(self.random.clone()),
             },
             Scenario::FourDown => {
@@ -169,7 +169,7 @@ impl Round<'_> {
                     self.random.random_range(500..3000)
                 };
                 let outages = draw_outages(
-                    &victims[..slack],
+                    &targets[..slack],
                     &[Outage::Kill, Outage::Freeze, Outage::Cut],
                     &mut self.random,
                 );
@@ -177,7 +177,7 @@ impl Round<'_> {
             }
             Scenario::HandoffStorm => Faults::Outages(
                 HANDOFF_KILL_DELAY,
-                draw_outages(&victims[..slack.min(2)], &[Outage::Kill], &mut self.random),
+                draw_outages(&targets[..slack.min(2)], &[Outage::Kill], &mut self.random),
             ),
             Scenario::Hundred => {
                 self.options.variants[0].draw_faults(&self.testbed.cluster, slack, &mut self.random)
@@ -190,7 +190,7 @@ impl Round<'_> {
     async fn run_late_bank(&mut self) -> anyhow::Result<Measurement> {
         let testbed = self.testbed;
         let workload = self.generate_workload(self.options.counterparties);
-        let absent_party = draw_victims(&testbed.cluster, &mut self.random)[0];
+        let absent_party = draw_fault_targets(&testbed.cluster, &mut self.random)[0];
         testbed.cluster.kill_party(absent_party)?;
         let parties: PartySet = testbed.cluster.get_parties().without(absent_party);
         let bank_indices = parties.iter().map(|party| party.to_index()).collect();

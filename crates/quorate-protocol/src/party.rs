@@ -117,7 +117,7 @@ impl Party {
         });
     }
 
-    /// Forgets the pending requests of a connection.
+    /// Drops the pending requests of a connection.
     pub fn handle_client_closed(&mut self, now: Timestamp, client: ClientId) {
         self.run_handler(now, |context, directory, engine| {
             directory.handle_client_closed(context, engine, client)

@@ -40,16 +40,16 @@ pub(crate) struct ScheduleBuilder<'a> {
 impl ScheduleBuilder<'_> {
     /// Returns outages of at most n-(2t+1) parties, so that P3 applies throughout.
     pub fn draw_minority_outages(&mut self) -> Vec<ScheduledFault> {
-        let victims = self.choose_parties(self.get_parties(), self.get_slack());
+        let targets = self.choose_parties(self.get_parties(), self.get_slack());
         let draw_outage = |party| {
             let mut fault = self.draw_fault(&OUTAGES, PartySet::from_iter([party]));
             fault.end.take_if(|_| self.random.random_bool(0.5));
             fault
         };
-        victims.iter().map(draw_outage).collect()
+        targets.iter().map(draw_outage).collect()
     }
 
-    /// Returns corrupted memory at up to t parties, often in a quorum that has no party to spare.
+    /// Returns corrupted memory at up to t parties, often in a quorum of exactly 2t+1.
     pub fn draw_corruption(&mut self) -> Vec<ScheduledFault> {
         let absent_count = self
             .random
@@ -112,12 +112,12 @@ impl ScheduleBuilder<'_> {
         }
 
         // An input is saved at 2t+1 parties. It needs one of them with PRSS, and t+1 with shares.
-        let spare_holder_count = if self.parameters.is_dealt {
+        let redundant_holder_count = if self.parameters.is_dealt {
             threshold
         } else {
             2 * threshold
         };
-        let max_absent_count = self.get_slack().min(spare_holder_count - damaged_count);
+        let max_absent_count = self.get_slack().min(redundant_holder_count - damaged_count);
         let absent_count = *[0, max_absent_count].choose(self.random).unwrap_or(&0);
         let absent = self.choose_parties(self.get_parties(), absent_count);
         let link = self.choose_parties(self.get_parties() - absent, 2);

@@ -25,7 +25,7 @@ use crate::random_program::{RandomProgram, compute_outputs_digest};
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// A bank gives up after this many commands with an unknown outcome.
+/// A bank stops retrying after this many commands with an unknown outcome.
 const MAX_SUBMIT_ATTEMPT_COUNT: usize = 3;
 const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
 

@@ -82,7 +82,7 @@ fn a_reused_mask_is_reported() {
     );
 }
 
-/// All machines forget a finished job without noticing, so its ID gets another plan.
+/// All machines lose a finished job undetected, so its ID gets another plan.
 #[test]
 fn a_second_plan_for_one_id_is_reported() {
     let mut simulation = start_cluster(None);

@@ -96,7 +96,7 @@ fn check_handoff(
     committee_size: usize,
     job_count: usize,
     kind: FaultKind,
-    victim_sets: &[PartySet],
+    target_sets: &[PartySet],
 ) -> TestResult {
     let mut config = build_config();
     config.engine.committee_size = Some(committee_size);
@@ -115,10 +115,10 @@ fn check_handoff(
         .for_each(|job| job.no_fault_time = Some(job_times[&job.id]));
 
     let mut handoff_count = 0;
-    for &victims in victim_sets {
+    for &targets in target_sets {
         let mut simulation = start_jobs(&jobs)?;
         simulation.run_for(job_times["job-0"] / 4);
-        simulation.start_fault(kind, victims);
+        simulation.start_fault(kind, targets);
         expect_results(&mut simulation)?;
         handoff_count += count_handoffs(&simulation);
     }
@@ -191,7 +191,7 @@ fn a_job_runs_when_four_of_its_seven_holders_are_exchanged_for_the_others() -> T
 
 /// Three wiped parties and four that were away form a quorum in which nobody knows the job.
 #[test]
-fn wiped_parties_do_not_help_to_forget_a_job() -> TestResult {
+fn wiped_parties_do_not_lose_a_job() -> TestResult {
     let (mut simulation, outage) = save_inputs_at_seven_parties()?;
     let freeze = simulation.start_fault(FaultKind::Freeze, select_parties(3..7));
     let loss = simulation.start_fault(FaultKind::LostDisk, select_parties(0..3));

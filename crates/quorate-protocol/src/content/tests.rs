@@ -89,16 +89,19 @@ fn build_blob(index: u8, size_bytes: u64) -> (ContentId, Bytes) {
 }
 
 #[test]
-fn a_fetch_moves_on_from_silent_empty_and_corrupted_peers() {
+fn a_fetch_skips_unresponsive_empty_and_corrupted_peers() {
     let mut harness = Harness::new();
     let (id, data) = build_blob(1, 1);
     harness.load_blob(id, 0);
-    let (silent, _) = harness.take_request();
+    let (unresponsive, _) = harness.take_request();
     harness.advance_time(Duration::from_millis(1100));
     let (empty, _) = harness.take_request();
     harness.deliver_message(empty, Message::Missing(id.digest));
     let (corrupted, _) = harness.take_request();
-    assert_eq!(PartySet::from_iter([silent, empty, corrupted]).len(), 3);
+    assert_eq!(
+        PartySet::from_iter([unresponsive, empty, corrupted]).len(),
+        3
+    );
     harness.deliver_message(
         corrupted,
         Message::Data(id.digest, Bytes::from_static(b"wrong")),
@@ -107,7 +110,7 @@ fn a_fetch_moves_on_from_silent_empty_and_corrupted_peers() {
 
     harness.advance_time(Duration::from_secs(1));
     harness.take_request();
-    harness.deliver_message(silent, Message::Data(id.digest, data.clone()));
+    harness.deliver_message(unresponsive, Message::Data(id.digest, data.clone()));
     assert_eq!(
         harness.content.poll_event(),
         Some(Event::Loaded(id.digest, data))

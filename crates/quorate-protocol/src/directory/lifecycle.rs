@@ -255,7 +255,7 @@ impl Directory {
     }
 }
 
-/// Who wants a value decided.
+/// The origin of a proposal.
 #[derive(Clone, Copy)]
 pub(super) enum ProposalKind {
     /// A client. One party's proposal suffices.

@@ -105,13 +105,13 @@ impl CatchUpBudget {
         }
     }
 
-    /// Forgets the requests of `plan` for which `is_obsolete`.
+    /// Drops the requests of `plan` for which `is_obsolete`.
     pub fn cancel_requests(&mut self, plan: Digest, is_obsolete: impl Fn(CatchUpItem) -> bool) {
         self.requests
             .retain(|&(request_plan, item), _| request_plan != plan || !is_obsolete(item));
     }
 
-    /// Forgets the requests to `source`, whose connection has lost messages.
+    /// Drops the requests to `source`, whose connection has lost messages.
     pub fn cancel_source(&mut self, source: PartyId) {
         self.requests.retain(|_, request| request.source != source);
     }

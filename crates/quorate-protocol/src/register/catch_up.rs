@@ -34,7 +34,7 @@ pub(super) struct CatchUp {
     /// The latest request of each peer, until it can be answered.
     pub unanswered_requests: BTreeMap<PartyId, PullRequest>,
     /// The only peer whose next page is requested at once, and the time of its last page. After
-    /// its log is read, the log digest usually spares reading those of the others.
+    /// its log is read, the log digest usually avoids reading those of the others.
     stream: Option<(PartyId, Timestamp)>,
     next_pull_at: Timestamp,
 }

@@ -69,16 +69,16 @@ impl Registers {
         self.incarnations.merge_vector(&own_entry);
         self.writer.mark_dirty(RecordName::Incarnations);
         self.writer.discard_unsent_votes();
-        self.forget_votes(context.party);
+        self.discard_votes(context.party);
         self.start_sync(context);
     }
 
     fn handle_new_incarnations(&mut self, context: &mut Context, parties: PartySet) {
         for peer in (parties & context.peers).iter() {
             self.writer.mark_dirty(RecordName::Incarnations);
-            self.forget_votes(peer);
+            self.discard_votes(peer);
             self.catch_up.unanswered_requests.remove(&peer);
-            self.forget_sync_answer(context, peer);
+            self.discard_sync_answer(context, peer);
             self.resend_votes(context, peer);
         }
         if parties.contains(context.party) {

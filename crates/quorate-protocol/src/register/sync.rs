@@ -61,7 +61,7 @@ impl Registers {
     }
 
     /// Replaces the answer of an earlier incarnation of `peer`, which may have forgotten giving it.
-    pub(super) fn forget_sync_answer(&mut self, context: &mut Context, peer: PartyId) {
+    pub(super) fn discard_sync_answer(&mut self, context: &mut Context, peer: PartyId) {
         if let Some(sync) = &mut self.sync
             && (sync.partial_reads.remove(&peer).is_some() || sync.responders.contains(peer))
         {

@@ -108,7 +108,7 @@ impl Registers {
     }
 
     /// Stops counting the votes of `party`, which has a new incarnation.
-    pub(super) fn forget_votes(&mut self, party: PartyId) {
+    pub(super) fn discard_votes(&mut self, party: PartyId) {
         for register in self.open_registers.values_mut() {
             register.instance.durable_votes.remove(&party);
         }

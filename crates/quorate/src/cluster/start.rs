@@ -17,7 +17,7 @@ pub const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(120);
 /// A party that was killed just now may still hold its lock for this long.
 const EXIT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Once a quorum is ready, the other parties get this long. They may be frozen or cut off.
-const STRAGGLER_GRACE_PERIOD: Duration = Duration::from_secs(5);
+const POST_QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
@@ -76,7 +76,7 @@ impl LocalCluster {
                     return Ok(false);
                 }
                 let elapsed = quorum_ready_at.get_or_insert_with(Instant::now).elapsed();
-                Ok(pending.is_empty() || elapsed > STRAGGLER_GRACE_PERIOD)
+                Ok(pending.is_empty() || elapsed > POST_QUORUM_GRACE_PERIOD)
             },
         );
         if quorum_ready_at.is_some() {

@@ -20,7 +20,7 @@ pub enum ClusterCommand {
         directory: PathBuf,
         #[command(flatten)]
         options: ClusterOptions,
-        /// Give up with exit status 3 if no quorum is ready after this time
+        /// Exit with status 3 if no quorum is ready after this time
         #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
         timeout: Duration,
     },

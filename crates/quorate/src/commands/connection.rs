@@ -15,7 +15,7 @@ pub struct ConnectionOptions {
     /// The organization's client.toml
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
-    /// Give up with exit status 3 after this time
+    /// Exit with status 3 after this time
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
 }

@@ -62,7 +62,7 @@ pub struct CheckCommand {
     /// The organization's client.toml, to read the job ID
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Give up with exit status 3 after this time
+    /// Exit with status 3 after this time
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }

@@ -56,7 +56,7 @@ fn a_substituted_roster_or_key_is_refused_before_any_connection() {
 }
 
 #[test]
-fn a_stranger_and_a_bank_under_another_name_are_refused() {
+fn an_unknown_key_and_a_bank_under_another_name_are_refused() {
     let mut consortium = Consortium::create();
     consortium.start_parties();
     consortium.write_file("list.csv", LIST);

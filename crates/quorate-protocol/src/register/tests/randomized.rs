@@ -20,7 +20,7 @@ struct Run {
     backups: Vec<StoredState>,
     /// The parties that were damaged or rolled back. Once one has recovered, it still counts until
     /// the listed parties have finished the syncs that may hold its earlier answer.
-    forgetful_parties: BTreeMap<usize, Option<Vec<usize>>>,
+    stale_parties: BTreeMap<usize, Option<Vec<usize>>>,
     /// Detected damage is mixed with rollbacks only within the limit for rollbacks.
     has_rollbacks: bool,
 }
@@ -36,16 +36,16 @@ impl Run {
         Self {
             has_rollbacks: cluster.rng.random(),
             backups: vec![StoredState::default(); party_count],
-            forgetful_parties: BTreeMap::new(),
+            stale_parties: BTreeMap::new(),
             cluster,
             threshold,
         }
     }
 
-    fn update_forgetful_parties(&mut self) {
+    fn update_stale_parties(&mut self) {
         let nodes = &self.cluster.nodes;
         let get_registers = |party: usize| nodes[party].registers.as_ref();
-        self.forgetful_parties.retain(|&party, syncing_parties| {
+        self.stale_parties.retain(|&party, syncing_parties| {
             if get_registers(party).is_some_and(|own| own.is_synced() && own.writer.is_idle()) {
                 syncing_parties.get_or_insert_with(|| (0..nodes.len()).collect());
             }
@@ -56,11 +56,11 @@ impl Run {
         });
     }
 
-    /// Returns whether one more party may forget its votes.
-    fn can_forget(&self) -> bool {
+    /// Returns whether one more party may lose its votes.
+    fn can_lose_votes(&self) -> bool {
         let nodes = &self.cluster.nodes;
         if self.has_rollbacks {
-            return self.forgetful_parties.len() < 4 * self.threshold + 1 - nodes.len();
+            return self.stale_parties.len() < 4 * self.threshold + 1 - nodes.len();
         }
         let conditions = nodes.iter().map(|node| node.disk.condition);
         conditions
@@ -70,7 +70,7 @@ impl Run {
     }
 
     fn damage_disk(&mut self, party: usize) {
-        self.forgetful_parties.insert(party, None);
+        self.stale_parties.insert(party, None);
         let cluster = &mut self.cluster;
         cluster.crash_parties([party]);
         let disk = &mut cluster.nodes[party].disk;
@@ -115,7 +115,7 @@ impl Run {
         match self.cluster.rng.random_range(0..100) {
             0..3 => self.cluster.crash_parties([party]),
             3..6 => self.cluster.start_parties([party]),
-            6..16 if self.can_forget() => {
+            6..16 if self.can_lose_votes() => {
                 self.damage_disk(party);
                 self.cluster.start_parties([party]);
             }
@@ -138,7 +138,7 @@ impl Run {
         }
         let pause_ms = self.cluster.rng.random_range(0..200);
         self.cluster.run_for(pause_ms);
-        self.update_forgetful_parties();
+        self.update_stale_parties();
     }
 
     fn repair_cluster(&mut self) {

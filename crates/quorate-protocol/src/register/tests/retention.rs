@@ -53,10 +53,10 @@ fn stale_and_wiped_parties_cannot_decide_a_deleted_register_again() {
     cluster.call_parties(0..7, delete_job);
     cluster.run_for(100);
     cluster.wipe_parties(0..3);
-    let forgetful_parties = [0, 1, 2, 7, 8, 9, 10];
-    cluster.partition(forgetful_parties);
-    cluster.start_parties(forgetful_parties);
-    cluster.propose(forgetful_parties, 0, OTHER_INPUT);
+    let stale_parties = [0, 1, 2, 7, 8, 9, 10];
+    cluster.partition(stale_parties);
+    cluster.start_parties(stale_parties);
+    cluster.propose(stale_parties, 0, OTHER_INPUT);
     cluster.run_for(10_000);
     cluster.heal_links();
     cluster.wait_until(|registers| is_job_deleted(registers) && registers.is_synced());
