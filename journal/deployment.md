@@ -80,7 +80,7 @@ over 8,000 counterparties. The table has the largest resident size in MiB.
 Both level off by period 50. The last two values coincide with a load average above 300, which also made
 a bank of the first run miss its deadline in period 87. A slow leak is not excluded: four such runs over
 40,000 counterparties ended after 19 to 24 periods, in pairs, when the overloaded machine made a bank miss
-its 5 s deadline. `scripts/soak-series --no-restart --periods 1000` on an idle machine would settle it.
+its 5 s deadline. `scripts/soak-series.py --no-restart --periods 1000` on an idle machine would settle it.
 
 Disk use doubles during a rolling restart, because a restarted party deletes nothing until it has been in
 contact with a quorum for the shorter of a minute and the retention period. It falls back afterwards.

@@ -3,6 +3,7 @@
 
 import resource
 import time
+from collections.abc import Callable
 
 import numpy as np
 
@@ -13,7 +14,7 @@ RUN_COUNT = 5
 BANKS = [f"bank-{number:02}" for number in range(1, 12)]
 WEIGHTS = np.random.default_rng(1).integers(0, 10_000, VALUE_COUNT) / 10_000
 ORDER = np.random.default_rng(2).permutation(VALUE_COUNT)
-EXPRESSIONS = {
+EXPRESSIONS: dict[str, Callable[[quorate.Array], quorate.Array]] = {
     "inner product": lambda totals: totals @ totals,
     "comparison": lambda totals: totals > 500,
     "public weights, rescaled": lambda totals: (totals * WEIGHTS).rescale(0),

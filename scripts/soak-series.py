@@ -15,32 +15,41 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 
 TOP_COUNT = 200
 RISK_DESK = "risk-desk"
 
 
-def parse_options():
+def parse_options() -> argparse.Namespace:
+    """Returns the command-line options."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("quorate", type=lambda path: Path(path).resolve(), help="the binary")
     parser.add_argument("--parties", type=int, default=11)
     parser.add_argument("--counterparties", type=int, default=40_000)
     parser.add_argument("--periods", type=int, default=100)
     parser.add_argument("--period-seconds", type=int, default=5)
-    parser.add_argument("--no-restart", action="store_true", help="to see the memory of long-lived processes")
-    parser.add_argument("--address-prefix", default="127.0.1", help="bank I listens on PREFIX.I:7400")
+    parser.add_argument(
+        "--no-restart", action="store_true", help="to see the memory of long-lived processes"
+    )
+    parser.add_argument(
+        "--address-prefix", default="127.0.1", help="bank I listens on PREFIX.I:7400"
+    )
     return parser.parse_args()
 
 
 class Consortium:
-    def __init__(self, options, directory):
+    """The directories and party processes of all organizations."""
+
+    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self.options = options
         self.directory = directory
         self.banks = [f"bank-{number:02}" for number in range(1, options.parties + 1)]
-        self.processes = {}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
-    def run_command(self, arguments, member=None):
+    def run_command(self, arguments: str, member: str | None = None) -> str:
+        """Runs `quorate` with the configuration of `member`, and returns its standard output."""
         command = [self.options.quorate, *arguments.split()]
         command += ["--config", f"{member}/client.toml"] if member else []
         outcome = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
@@ -48,7 +57,8 @@ class Consortium:
             raise RuntimeError(f"quorate {arguments} as {member}: {outcome.stderr}")
         return outcome.stdout
 
-    def create_files(self):
+    def create_files(self) -> None:
+        """Writes the keys, the roster and the configuration of every member."""
         for number, bank in enumerate(self.banks, 1):
             address = f"{self.options.address_prefix}.{number}:7400"
             self.run_command(f"key generate {bank} --address {address} --directory {bank}")
@@ -57,7 +67,9 @@ class Consortium:
         member_files = " ".join(f"{member}/{member}.member.toml" for member in members)
         for member in members:
             roster = self.run_command(f"roster create {member_files} --output {member}/roster.toml")
-            self.run_command(f"config create --fingerprint {roster.split()[-1]} --directory {member}")
+            self.run_command(
+                f"config create --fingerprint {roster.split()[-1]} --directory {member}"
+            )
         for bank in self.banks:
             path = self.directory / bank / "party.toml"
             text = path.read_text()
@@ -66,12 +78,14 @@ class Consortium:
                 text = re.sub(f"(?m)^{key} = .*", f'{key} = "{seconds}s"', text)
             path.write_text(text)
 
-    def start_party(self, bank):
-        with open(self.directory / bank / "party.log", "a") as log:
+    def start_party(self, bank: str) -> None:
+        """Starts the party process of `bank`."""
+        with (self.directory / bank / "party.log").open("a") as log:
             command = [self.options.quorate, "party", "run", "--config", f"{bank}/party.toml"]
             self.processes[bank] = subprocess.Popen(command, cwd=self.directory, stderr=log)
 
-    def restart_parties(self, start_time, downtime_seconds):
+    def restart_parties(self, start_time: float, downtime_seconds: float) -> None:
+        """Restarts one party after another, from the Unix time `start_time` on."""
         time.sleep(max(0, start_time - time.time()))
         for bank in self.banks:
             self.run_command("cluster status --safe-to-stop --min-slack 1 --wait", bank)
@@ -81,44 +95,65 @@ class Consortium:
             self.start_party(bank)
         print("every party has been restarted", flush=True)
 
-    def format_usage(self):
+    def format_usage(self) -> str:
         """Returns the largest disk use and the largest resident memory of any party."""
         paths = [f"{bank}/data" for bank in self.banks]
-        usage = subprocess.run(["du", "-sk", *paths], cwd=self.directory, capture_output=True, text=True)
+        usage = subprocess.run(
+            ["du", "-sk", *paths], cwd=self.directory, capture_output=True, text=True
+        )
         disk_kib = max(int(line.split()[0]) for line in usage.stdout.splitlines())
         process_ids = ",".join(str(process.pid) for process in self.processes.values())
-        memory_kib = max(map(int, subprocess.check_output(["ps", "-o", "rss=", "-p", process_ids]).split()))
+        memory_kib = max(
+            map(int, subprocess.check_output(["ps", "-o", "rss=", "-p", process_ids]).split())
+        )
         return f"disk {disk_kib / 1024:.1f} MiB, memory {memory_kib / 1024:.1f} MiB"
 
-    def submit_input(self, occurrence, bank, amounts):
+    def submit_input(self, occurrence: int, bank: str, amounts: list[int]) -> None:
+        """Submits `amounts`, in list order, as the input of `bank`."""
         rows = "".join(f"C{index},{amount}\n" for index, amount in enumerate(amounts))
         (self.directory / bank / "exposures.csv").write_text("counterparty_id,exposure\n" + rows)
         self.run_command(f"input submit soak@{occurrence} {bank}/exposures.csv", bank)
 
-    def verify_report(self, occurrence, amounts, stale_banks):
-        arguments = f"job result soak@{occurrence} --wait --format json --certificate {occurrence}.json"
+    def verify_report(
+        self, occurrence: int, amounts: list[list[int]], stale_banks: list[str]
+    ) -> None:
+        """Checks the report and the certificate of `occurrence` against all banks' `amounts`."""
+        arguments = (
+            f"job result soak@{occurrence} --wait --format json --certificate {occurrence}.json"
+        )
         report = json.loads(self.run_command(arguments, RISK_DESK))
         self.run_command(f"audit verify {occurrence}.json --roster {RISK_DESK}/roster.toml")
-        totals = sorted(enumerate(map(sum, zip(*amounts))), key=lambda row: -row[1])
+        totals = sorted(enumerate(map(sum, zip(*amounts, strict=True))), key=lambda row: -row[1])
         expected = [(f"C{index}", f"{total}.00") for index, total in totals[:TOP_COUNT]]
         rows = [(row["counterparty_id"], row["total_exposure"]) for row in report["rows"]]
         assert rows == expected, f"report {occurrence} is wrong"
         assert report["stale_banks"] == stale_banks, f"report {occurrence}: {report['stale_banks']}"
 
 
-def run_series(consortium, options, executor):
+def run_series(
+    consortium: Consortium, options: argparse.Namespace, executor: ThreadPoolExecutor
+) -> None:
+    """Creates the series, submits its inputs and verifies every report."""
     rows = "".join(f"C{index},Name {index}\n" for index in range(options.counterparties))
     (consortium.directory / "list.csv").write_text("counterparty_id,name\n" + rows)
     generator = random.Random(1)
-    pool = [int(1000 * generator.paretovariate(1.1)) - 1500 for _ in range(2 * options.counterparties)]
+    pool = [
+        int(1000 * generator.paretovariate(1.1)) - 1500 for _ in range(2 * options.counterparties)
+    ]
     period = options.period_seconds
-    consortium.run_command(f"job create soak --counterparties list.csv --every {period}s", RISK_DESK)
+    consortium.run_command(
+        f"job create soak --counterparties list.csv --every {period}s", RISK_DESK
+    )
     status = json.loads(consortium.run_command("job status soak@1 --json", RISK_DESK))
     opened_at = datetime.fromisoformat(status["opened_at"].replace("Z", "+00:00")).timestamp()
     duration = options.periods * period
     schedule = (opened_at + duration / 4, duration / 4 / options.parties)
-    restarts = [] if options.no_restart else [executor.submit(consortium.restart_parties, *schedule)]
-    amounts, checks, key_epochs = {}, [], set()
+    restarts = (
+        [] if options.no_restart else [executor.submit(consortium.restart_parties, *schedule)]
+    )
+    amounts: dict[str, list[int]] = {}
+    checks = []
+    key_epochs: set[str] = set()
     for occurrence in range(1, options.periods + 1):
         time.sleep(max(0, opened_at + (occurrence - 1) * period - time.time()))
         stale_banks = [generator.choice(consortium.banks)] if occurrence % 7 == 0 else []
@@ -126,8 +161,13 @@ def run_series(consortium, options, executor):
         for bank in fresh_banks:
             offset = generator.randrange(options.counterparties)
             amounts[bank] = pool[offset : offset + options.counterparties]
-        list(executor.map(lambda bank: consortium.submit_input(occurrence, bank, amounts[bank]), fresh_banks))
-        checks.append(executor.submit(consortium.verify_report, occurrence, list(amounts.values()), stale_banks))
+        submit_input = partial(consortium.submit_input, occurrence)
+        list(executor.map(submit_input, fresh_banks, [amounts[bank] for bank in fresh_banks]))
+        checks.append(
+            executor.submit(
+                consortium.verify_report, occurrence, list(amounts.values()), stale_banks
+            )
+        )
         if occurrence % 10 == 0:
             print(f"period {occurrence}: {consortium.format_usage()}", flush=True)
     for task in checks + restarts:
@@ -138,7 +178,8 @@ def run_series(consortium, options, executor):
     print(f"all {len(checks)} reports are correct; {len(key_epochs)} key epochs")
 
 
-def main():
+def main() -> None:
+    """Runs the series in a temporary directory."""
     options = parse_options()
     directory = Path(tempfile.mkdtemp(prefix="quorate-soak-"))
     print(f"the files are in {directory}, which is kept after a failure", file=sys.stderr)
