@@ -14,4 +14,4 @@ alternately with the current code.
 | `burst`, slowest of 30 | 11.98, 10.40 and 10.18 s | 24 MB per job | 0.78 to 1.05 s per job | 1.46 to 1.50 GB |
 
 The floors of the burst were 5.75 s of coded bytes, 8.1 to 10.8 s of CPU and 1.9 to 2.6 s of hops. So the
-first bottleneck was the CPU, not the links, which the design had expected.
+first bottleneck was the CPU, and not, as had been expected, the links.

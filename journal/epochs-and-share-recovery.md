@@ -33,8 +33,8 @@ instead would not work, since only t+1 holders are guaranteed.
 ## Why the base needs a register
 
 Two parties that continue from different snapshots would cover different values with one segment. A
-review found one such path after all, a stale target after a disk read, and added a guard at the point
-of adoption.
+model-labelled review found one such path after all, a stale target after a disk read, and added a
+guard at the point of adoption.
 
 ## Two slots
 

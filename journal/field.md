@@ -27,7 +27,7 @@ bytes is a broadcast: 113 to 167 x 10^9 products/s with GFNI, and 27 to 46 with 
 
 Products are also not the bottleneck. One shuffle stage is 72 million products
 (200 matrices of 9 x 200 by 200 x 200), which is under 1 ms with GFNI and under 3 ms with AVX2. The
-3.4 GB of AES that the design counts for a job take about 100 ms.
+3.4 GB of AES estimated for a job take about 100 ms.
 
 ## Choice
 

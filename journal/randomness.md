@@ -4,7 +4,7 @@
 
 Every opening needs a random degree-t sharing and a degree-2t sharing of zero. A stock of
 preprocessed sharings can run out or be lost in a handoff. PRSS has no stock, but at n=11, t=3 each
-byte of mask costs 120 bytes of AES output, and the design counts 3.4 GB per party for one job. That
+byte of mask costs 120 bytes of AES output, which gives an estimate of 3.4 GB per party for one job. That
 makes AES the largest CPU cost.
 
 All figures are for one vCPU of an AMD EPYC virtual machine that other work shared (load average 17
@@ -66,6 +66,6 @@ t-subsets. Every coalition must miss keys whose polynomials have rank t.
 | 13, 4 | 1,980 | 1,716 | 115 | 53.1 |
 | 13, 6 | 5,544 | 78 | 46 | 7.1 |
 
-At n=11 counting gives a lower bound of 50, and the design's prototype had 58. The search (simulated
+At n=11 counting gives a lower bound of 50, and an earlier prototype had 58. The search (simulated
 annealing, `examples/search_zero_family.rs`) took 321 CPU seconds for all 21 allowed pairs, so its
 result is a table in the source. A test checks the rank for every coalition, in both fields.
