@@ -25,11 +25,6 @@ pub fn unpack_bits(output: &mut [u8], packed: &[u8]) {
     get_kernels().expand_bit_planes(output, [1], [packed], false);
 }
 
-/// Like [`unpack_bits`], but adds to `output`.
-pub fn add_unpacked_bits(output: &mut [u8], packed: &[u8]) {
-    get_kernels().expand_bit_planes(output, [1], [packed], true);
-}
-
 /// Stores `elements` of the subfield GF(16), two to a byte. Other bytes do not survive this.
 ///
 /// `output.len()` must be `elements.len().div_ceil(2)`.

@@ -27,8 +27,8 @@ pub use field::{Field, MatrixShape};
 pub use kernel::{SimdLevel, get_simd_level};
 pub use keystream::Keystream;
 pub use layout::{
-    add_packed_bits, add_unpacked_bits, gather_strided, pack_bits, pack_nibbles,
-    transpose_elements, unpack_bits, unpack_nibbles,
+    add_packed_bits, gather_strided, pack_bits, pack_nibbles, transpose_elements, unpack_bits,
+    unpack_nibbles,
 };
 pub use linear_hash::LinearHash;
 pub use parameters::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError, SharingParameters};

@@ -22,7 +22,7 @@ use crate::storage::{Storage, StorageEvent};
 /// A tick that is this late means that the process was frozen.
 const FREEZE_THRESHOLD: Duration = Duration::from_millis(250);
 /// After a freeze, the I/O threads get this long to deliver what waits in the sockets, so that the
-/// next tick does not take the peers for silent.
+/// next tick does not count the peers as unresponsive.
 const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);
 const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 

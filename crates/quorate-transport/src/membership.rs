@@ -305,10 +305,10 @@ mod tests {
         fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
         assert!(get_error(&config, directory.path()).contains("chmod 600"));
 
-        let stranger = Identity::from_secret_bytes(&[0xab; 32]);
-        assert!(create_identity_file(&path, &stranger).is_err());
+        let other_identity = Identity::from_secret_bytes(&[0xab; 32]);
+        assert!(create_identity_file(&path, &other_identity).is_err());
         fs::remove_file(&path).unwrap();
-        create_identity_file(&path, &stranger).unwrap();
+        create_identity_file(&path, &other_identity).unwrap();
         assert_eq!(
             fs::read_to_string(&path).unwrap(),
             format!("quorate-identity-v1:{}\n", "ab".repeat(32))

@@ -97,11 +97,11 @@ async fn other_keys_and_rosters_are_refused() {
     let mut party = cluster.start_party(0);
     let unknown_key = create_key(9);
 
-    let mut stranger = cluster.build_config(1);
-    stranger.member_keys[1] = unknown_key.verifying_key().to_bytes();
-    stranger.signing_key = unknown_key.clone();
+    let mut unknown_config = cluster.build_config(1);
+    unknown_config.member_keys[1] = unknown_key.verifying_key().to_bytes();
+    unknown_config.signing_key = unknown_key.clone();
     assert!(
-        wait_for_refusal(stranger)
+        wait_for_refusal(unknown_config)
             .await
             .contains("does not accept this identity key")
     );
