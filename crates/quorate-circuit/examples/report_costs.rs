@@ -40,12 +40,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());
-    let banks = Vec::from_iter(0..bank_count);
-    let context = ProgramContext {
-        threshold,
-        included_banks: banks.clone(),
-        fresh_banks: banks,
-    };
+    let context = ProgramContext::with_fresh_banks(threshold, 0..bank_count);
     let (mut rng, mut evaluator) = (ChaCha8Rng::seed_from_u64(1), CleartextEvaluator::default());
     for bank in 0..bank_count {
         let amounts: Vec<i64> = (0..row_count)

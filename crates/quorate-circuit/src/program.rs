@@ -33,6 +33,16 @@ pub struct ProgramContext {
 }
 
 impl ProgramContext {
+    /// Returns the context of a plan that includes `banks`, none of them with a carried input.
+    pub fn with_fresh_banks(threshold: usize, banks: impl IntoIterator<Item = usize>) -> Self {
+        let banks = Vec::from_iter(banks);
+        Self {
+            threshold,
+            included_banks: banks.clone(),
+            fresh_banks: banks,
+        }
+    }
+
     /// Checks the number and the order of the banks.
     pub(crate) fn validate(&self) -> Result<(), ProgramError> {
         let Self {

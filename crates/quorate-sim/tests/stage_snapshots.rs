@@ -17,11 +17,7 @@ const BANK_COUNT: usize = 5;
 const MAX_STEP_COUNT: usize = 12;
 
 fn compute_steps_digest(programs: impl Iterator<Item = Program>) -> String {
-    let context = ProgramContext {
-        threshold: 2,
-        included_banks: (0..BANK_COUNT).collect(),
-        fresh_banks: (0..BANK_COUNT).collect(),
-    };
+    let context = ProgramContext::with_fresh_banks(2, 0..BANK_COUNT);
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut digests = Vec::new();
     for program in programs {

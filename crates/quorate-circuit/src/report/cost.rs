@@ -85,12 +85,7 @@ mod tests {
         plan: Option<FilterPlan>,
         run_count: u64,
     ) -> Vec<CostEstimate> {
-        let banks = Vec::from_iter(0..11);
-        let context = ProgramContext {
-            threshold: 3,
-            included_banks: banks.clone(),
-            fresh_banks: banks,
-        };
+        let context = ProgramContext::with_fresh_banks(3, 0..11);
         let mut layout = Layout::new(parameters);
         if let Some(plan) = plan {
             layout
@@ -132,12 +127,7 @@ mod tests {
     fn main_job_takes_23_rounds_and_the_estimate_is_typical() {
         let parameters = ReportParameters::new(40_000, 200);
         let costs = simulate_runs(&parameters, None, 40);
-        let banks = Vec::from_iter(0..11);
-        let context = ProgramContext {
-            threshold: 3,
-            included_banks: banks.clone(),
-            fresh_banks: banks,
-        };
+        let context = ProgramContext::with_fresh_banks(3, 0..11);
         let estimate = estimate_cost(&parameters, &context).unwrap();
         assert_eq!(
             [

@@ -39,12 +39,7 @@ impl Job {
             let parts = parameters.encode_input(amounts, &mut rng)?;
             inputs.insert(bank, parts.iter().map(|part| part.to_vec()).collect());
         }
-        let banks = Vec::from_iter(0..bank_count);
-        let context = ProgramContext {
-            threshold,
-            included_banks: banks.clone(),
-            fresh_banks: banks,
-        };
+        let context = ProgramContext::with_fresh_banks(threshold, 0..bank_count);
         Ok(Self {
             parameters,
             context,

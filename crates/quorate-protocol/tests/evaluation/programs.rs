@@ -73,12 +73,7 @@ fn run_program(
             cluster.share_input(InputId { bank, part }, layout.kind, &data, rng);
         }
     }
-    let banks = Vec::from_iter(inputs.keys().copied());
-    let context = ProgramContext {
-        threshold: sharing.threshold,
-        included_banks: banks.clone(),
-        fresh_banks: banks,
-    };
+    let context = ProgramContext::with_fresh_banks(sharing.threshold, inputs.keys().copied());
     loop {
         match job
             .build_step(&context, &cluster.parties[0].checkpoint.revealed)

@@ -71,11 +71,7 @@ impl ReportJob {
             ..
         } = self.cluster.parameters;
         let program = Program::Report(self.parameters.clone());
-        let context = ProgramContext {
-            threshold,
-            included_banks: (0..party_count).collect(),
-            fresh_banks: (0..party_count).collect(),
-        };
+        let context = ProgramContext::with_fresh_banks(threshold, 0..party_count);
         let mut stages = Vec::new();
         let release = loop {
             let revealed = &self.cluster.parties[0].checkpoint.revealed;

@@ -123,11 +123,10 @@ impl DemoCommand {
         cluster: &TemporaryCluster,
         bank_indices: &[usize],
     ) -> anyhow::Result<u64> {
-        let context = ProgramContext {
-            threshold: cluster.get_roster().get_parameters().threshold,
-            included_banks: bank_indices.to_vec(),
-            fresh_banks: bank_indices.to_vec(),
-        };
+        let context = ProgramContext::with_fresh_banks(
+            cluster.get_roster().get_parameters().threshold,
+            bank_indices.iter().copied(),
+        );
         let program = Program::Report(ReportParameters::new(self.counterparties, TOP_COUNT));
         Ok(program.estimate_cost(&context)?.round_count as u64)
     }
