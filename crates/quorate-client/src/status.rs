@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use quorate_protocol::directory::{
     JobFailure, JobId, JobState, JobView, Participation, RequestBody, ResponseBody,
 };
-use quorate_protocol::ids::PartyId;
+use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_protocol::time::Timestamp;
 use serde::{Serialize, Serializer};
 
@@ -218,6 +218,7 @@ impl<E: Environment> Client<E> {
             }
             state => state,
         };
+        let committee = select_committee(trusted.clone(), self.get_quorum_size());
         let banks = 0..self.roster.get_parties().len();
         let find_banks = |kind: Participation| {
             let has_kind = |bank: &usize| {
@@ -239,7 +240,7 @@ impl<E: Environment> Client<E> {
             failure: latest.failure.as_ref().map(JobFailure::to_string),
             layer: views.iter().map(|view| view.layer).max()?,
             committed_layer: views.iter().map(|view| view.committed_layer).max()?,
-            committee: get_bank_names(&self.roster, latest.committee.iter().map(PartyId::to_index)),
+            committee: get_bank_names(&self.roster, committee.iter().map(PartyId::to_index)),
             handoff_count: banks.clone().filter_map(count_handoffs).sum(),
             submitted_banks: find_banks(Participation::Fresh),
             stale_banks: find_banks(Participation::Stale),
@@ -252,5 +253,49 @@ impl<E: Environment> Client<E> {
             due_at: latest.due_at,
             finished_at: trusted.filter_map(|view| view.finished_at).min(),
         })
+    }
+}
+
+/// Returns the committee of the latest view that names a quorum, or else of the latest view. A
+/// party that has just restarted or reconnected can have the latest layer and know few members.
+fn select_committee<'a>(views: impl Iterator<Item = &'a JobView>, quorum_size: usize) -> PartySet {
+    views
+        .max_by_key(|view| (view.committee.len() >= quorum_size, view.state, view.layer))
+        .map(|view| view.committee)
+        .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_view(layer: u32, member_count: u8) -> JobView {
+        JobView {
+            id: "job".parse().unwrap(),
+            state: JobState::Running,
+            failure: None,
+            plan: None,
+            layer,
+            committed_layer: 0,
+            committee: (0..member_count).map(PartyId).collect(),
+            handoff_counts: Vec::new(),
+            participation: Vec::new(),
+            opened_at: Timestamp(0),
+            deadline_at: Timestamp(0),
+            due_at: None,
+            finished_at: None,
+        }
+    }
+
+    #[test]
+    fn the_committee_comes_from_the_latest_view_with_a_quorum() {
+        let views = [build_view(2, 11), build_view(3, 8), build_view(4, 3)];
+        assert_eq!(select_committee(views.iter(), 7).len(), 8);
+    }
+
+    #[test]
+    fn below_quorum_the_committee_comes_from_the_latest_view() {
+        let views = [build_view(4, 5), build_view(3, 6)];
+        assert_eq!(select_committee(views.iter(), 7).len(), 5);
     }
 }
