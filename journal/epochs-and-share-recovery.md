@@ -47,9 +47,11 @@ which keeps t+1 holders in the next quorum. The job would then start from its in
   disk and another became unresponsive for good, which leaves t shares. No Shamir sharing survives
   that; a PRSS bundle does, because one copy is enough. The dealt seeds now keep damaged and
   permanently absent parties at t together, and `docs/dealing.md` states the limit.
-- An epoch change takes about 12 hops after the failure is detected. A job of one layer takes 0.7 s
-  without faults and took 2.7 s with one, which misses P3's factor of 3 (one seed in 1,600). Dealing
-  during the decision of the base did not fix that seed. Jobs of a few layers remain exposed to this.
+- Two of 6,000 seeds missed P3's factor of 3, at 3.6 and 3.2, both with a committee of 2t+1. A standby
+  had no segment, and the member that it replaced was a dealer: a dead one forced an epoch change of
+  about 12 hops, and a slow one had to be waited for. Dealing during the decision of the base did not
+  help. Dealing to standbys too fixed both, at the traffic of a full committee.
+- After a total restart, a party reported layer 0 until it had read its disk. It now answers "busy".
 - The 15 s stall timer hid two bugs, which showed only as slow jobs. A joining party waited for helpers
   that had its snapshot on disk but served only their latest one. And a party over its buffer budget
   dropped the very corrections that it had asked for. Running the seeds with that timer disabled exposes

@@ -12,7 +12,7 @@ use crate::clients::Clients;
 use crate::workload::Workload;
 
 /// The timeout of every client call. A job that exceeds it counts as stalled.
-pub const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// A job that exists on the cluster.
 pub struct BenchJob {

@@ -44,7 +44,6 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Summary> {
                 | Scenario::FourDown
                 | Scenario::HandoffStorm
                 | Scenario::LateBank
-                | Scenario::RollingRestart
         );
     let (mut measurement, mut reference) = (Measurement::default(), Measurement::default());
     for index in 0..round_count {

@@ -31,6 +31,13 @@ impl Directory {
                 job => job,
             },
         };
+        if job
+            .filter(|job| job.ended_at.is_none())
+            .and_then(|job| job.plan.as_ref())
+            .is_some_and(|plan| engine.is_restoring(plan.digest))
+        {
+            return Ok(Some(ResponseBody::Busy));
+        }
         Ok(job.map(|job| ResponseBody::Status(Box::new(self.build_view(context, engine, job)))))
     }
 

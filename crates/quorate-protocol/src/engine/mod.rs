@@ -201,6 +201,12 @@ impl Engine {
         Some(self.jobs.get(&plan)?.get_status(context, &self.shared))
     }
 
+    /// Returns whether the job's status is unknown until its stored snapshot has been read.
+    pub fn is_restoring(&self, plan: Digest) -> bool {
+        (list_snapshot_names(plan).iter()).any(|name| self.stored_jobs.contains_key(name))
+            || self.jobs.get(&plan).is_some_and(Job::is_restoring)
+    }
+
     /// Returns the figures for monitoring.
     pub fn get_statistics(&self) -> EngineStatistics {
         let running_jobs = self

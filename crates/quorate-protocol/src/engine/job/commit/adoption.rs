@@ -17,6 +17,11 @@ use crate::engine::task::{JobOutput, SnapshotSource};
 use crate::storage::BlobName;
 
 impl Job {
+    /// Returns whether the first read of the disk after a start is in progress.
+    pub fn is_restoring(&self) -> bool {
+        self.commit.is_reading && self.commit.stored.is_none()
+    }
+
     /// Reads the snapshot on this party's disk.
     pub fn read_snapshot(&mut self, context: &mut Context) {
         if std::mem::replace(&mut self.commit.is_reading, true) {

@@ -404,9 +404,10 @@ impl Job {
         }
     }
 
-    /// Deals the earliest segment that a member lacks.
+    /// Deals the earliest segment that a party lacks. Standbys get it too, so that replacing a dead
+    /// or slow member does not depend on that member's dealing.
     fn start_dealing(&mut self, context: &mut Context) {
-        let members = self.committee.get_receivers() | PartySet::from_iter([context.party]);
+        let parties = context.peers | PartySet::from_iter([context.party]);
         let Some(dealt) = self.dealt.as_mut().filter(|dealt| !dealt.stock.is_dealing) else {
             return;
         };
@@ -424,7 +425,7 @@ impl Job {
                 let is_open = stage_index < window_end && entry.dealers.is_none();
                 let receivers = repeated
                     | if is_open {
-                        members - entry.served
+                        parties - entry.served
                     } else {
                         PartySet::default()
                     };
