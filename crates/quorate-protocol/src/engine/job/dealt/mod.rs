@@ -2,7 +2,7 @@
 //! the protocol.
 //!
 //! With PRSS a party derives any mask at any time. Here it must collect each stage's segment
-//! (`stock`, `dealers`), keep the masks of its checkpoint (`slots`), complete a peer's checkpoint
+//! (`supply`, `dealers`), keep the masks of its checkpoint (`slots`), complete a peer's checkpoint
 //! with its own masks (`handoff`), and move to fresh segments when too few parties can use the
 //! current ones (`epochs`).
 
@@ -12,6 +12,7 @@ mod handoff;
 mod masks;
 mod slots;
 mod stock;
+mod supply;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

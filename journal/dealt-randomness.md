@@ -1,0 +1,84 @@
+# Dealt randomness
+
+## Problem
+
+PRSS has one key per t-subset: 120 per party at 11 parties, and about 10^26 at 100. Above 13 parties
+the masks must be dealt, with no named party, and a dealer may die halfway or come back from a backup.
+
+## What a dealing is
+
+| option | outcome |
+| --- | --- |
+| A fresh nonce per dealing, with seeds sealed to the receivers. | Not built. The register must name 2t+1 nonces, a dealer must keep its dealings to deliver them late, and every restart of a dealer discards them. Relayed dealings need their own encryption. |
+| A function of static pairwise keys and the segment's label. | Chosen. Nothing is stored, the register holds a set of parties, and a restored dealer repeats itself instead of forking. The keystream that replaces a seed also encrypts the explicit shares. |
+
+The price is that there is no forward secrecy, which sealed PRSS seeds lack too.
+
+A dealing is sized for 2t+1 dealers, the fewest that can be waited for, although all n deal. At 100
+parties that is 2.9 dealt bytes per opened byte, against 1.5 if all 100 dealings were used.
+
+## How much one register covers
+
+One segment per stage. The report with the radix select has 6 stages, so it takes 6 registers beside
+the 201 that close the job. Smaller segments would lower the memory peak of the largest stage, and were
+not needed to stay within 640 MB per party on average.
+
+A first version asked programs whether their stages keep their shapes across reveals. The integer
+programs turned out to reveal nothing, so the rule became "deal ahead up to the next reveal" and the
+question was removed. The shuffle pays for that: at 16 parties it waited 3.3 s of 9.3 s for segments
+(on a loaded machine).
+
+Stock is not shared between jobs. A common stock would let dealing start before a job is due, but needs
+agreement on which job uses which part, and a lost part would stall several jobs.
+
+## Dealt against PRSS
+
+Dealing needs `n <= 3t+1`, so the comparison at 11 parties uses t=4. One run each of
+`quorate-bench single --rounds 1 --parties 11 --threshold 4 [--dealt]` at `6893a9c`; figures per party.
+
+| | PRSS | dealt |
+| --- | --- | --- |
+| job time | 5.9 s | 11.9 s |
+| layers | 25 | 35 |
+| waiting for segments | 0 | 3.3 s |
+| received before due | 39 MB | 44 MB |
+| sent after due | 23 MB | 101 MB |
+| CPU after due | 0.97 s | 1.81 s |
+| peak memory | 113 MB | 226 MB |
+
+The dealt job has more layers because its client picks a deeper shuffle network, whose inputs are
+smaller. PRSS wins on every line, so it stays the default up to 13 parties.
+
+## CPU at 100 parties
+
+The first run took 49.3 s with 13.6 CPU s per party after due, so the machine's 32 cores were the
+bound. A profile gave 59% to the I/O threads (36% in the kernel), 17% to the prime-field matrix kernel
+and 9% to the event loop.
+
+| change | effect by itself |
+| --- | --- |
+| IFMA kernel with one reduction per output | dealing 3.2 to 6.5, extraction 3.1 to 5.7, Reed-Solomon encoding 2.9 to 4.7 billion products per second on one thread of a busy machine |
+| Announce a change of only the layer at most every 5 ms per party | not measured alone |
+| Select the handoff target only when snapshots change | it was 1% of a profile |
+
+The first IFMA kernel was slower than the old one, at 1.7 billion: it loaded "no addend" through an
+empty mask at a dangling pointer, which costs a microcode assist per vector.
+
+The same first run on a fresh machine then still took 47.0 s. On a machine that had run before, with
+the new allocator too, it took 32.2 and 34.2 s with 7.8 and 8.8 CPU s per party. During a first run of
+39.8 s there, one sample showed 70% system time, so touching 60 GB of fresh virtual-machine memory is
+the likely cause. The peak comes from the 57 MB decomposition stage, which splitting would lower.
+
+Not built: dealing by finite differences, which needs only additions but consecutive evaluation points;
+and letting only some parties deal at first, which saves at most a third of the dealing and makes every
+segment depend on fewer parties.
+
+## Failures
+
+- A dealer that served a segment that it had passed recreated its entry, and then asked its own peers
+  for that segment. The requests circulated for good and kept the stall timer from firing. One
+  simulator seed in 1,600 found it.
+- On a starved machine the 15 s stall timer started an epoch while the parties were still computing
+  their dealings. Own dealing and the peers' announcements now count as progress.
+- The check of a mask that turns bytes into bits covered only the packed byte, so a dealer with
+  corrupted memory could have dealt a non-bit unnoticed. The check now includes `r * r = r` for them.
