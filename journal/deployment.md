@@ -78,9 +78,10 @@ over 8,000 counterparties. The table has the largest resident size in MiB.
 | no huge pages, no purge delay | 102 | 108 | 117 | 119 | 128 | 123 | 122 | 122 | 118 | 146 | 138 |
 
 Both level off by period 50. The last two values coincide with a load average above 300, which also made
-a bank of the first run miss its deadline in period 87. A slow leak is not excluded: four such runs over
+a bank of the first run miss its deadline in period 87. Four such runs over
 40,000 counterparties ended after 19 to 24 periods, in pairs, when the overloaded machine made a bank miss
-its 5 s deadline. `scripts/soak-series.py --no-restart --periods 1000` on an idle machine would settle it.
+its 5 s deadline. A run of 300 periods on an idle machine, with the later allocator, then held 160 to 163 MiB
+around period 90 and 169 to 172 MiB from period 240 to 300. That bounds a leak at about 50 KB per job.
 
 Disk use doubles during a rolling restart, because a restarted party deletes nothing until it has been in
 contact with a quorum for the shorter of a minute and the retention period. It falls back afterwards.

@@ -23,13 +23,22 @@ Counted from these sizes, with two hops for the check and the release:
 | never | 25 | 88 MB | 3.0 s |
 | 1,170 KB | 26 | 75 MB | 3.0 s |
 | 294 KB (the baseline) | 36 | 35 MB | 3.6 s |
-| 196 KB | 39 | 29 MB | 3.8 s |
-| 154 KB (chosen) | 41 | 27 MB | 4.0 s |
+| 196 KB (chosen) | 39 | 29 MB | 3.8 s |
+| 154 KB | 41 | 27 MB | 4.0 s |
 | always | 48 | 25 MB | 4.6 s |
 
 About three hops run before the last submission returns, so measured times are lower. The baseline measured
-3.3 to 3.9 s and 33 to 35 MB. With 196 KB, two jobs took 3.40 and 3.78 s and sent 31.3 MB, about 2 MB more than
-counted. The two targets pull against each other, and the default spends time to meet the one on bytes. A
+3.3 to 3.9 s and 33 to 35 MB. With 196 KB, two early jobs sent 31.3 MB, so the limit went down to 154 KB. That was
+a wrong conclusion from two jobs: five more took up to 4.05 s with 4.4 MB to spare. Three seeds, alternately, on
+one 8-core machine:
+
+| coded above | job time | sent after due |
+| --- | --- | --- |
+| 154 KB | 4.00, 3.75 and 4.02 s | 25.1 to 27.0 MB |
+| 196 KB | 4.02, 3.28 and 3.86 s | 27.4 to 28.2 MB |
+| 238 KB | 3.73, 3.03 and 3.58 s | 30.2 to 30.3 MB |
+
+The two targets pull against each other, and the default spends time to meet the one on bytes. A
 consortium that does not pay for traffic should raise `coding_threshold_bytes` to 8,000,000.
 
 ## Under load
