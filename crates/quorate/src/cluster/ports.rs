@@ -1,18 +1,21 @@
 //! Loopback ports that stay free while their party is stopped.
 //!
-//! The ports lie below the ephemeral range, so no outgoing connection takes one. A cursor in a shared
+//! The ports lie outside the ephemeral range, so no outgoing connection takes one. A cursor in a shared
 //! file hands them out in rotation, so clusters that start together or later get different ones.
 
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use super::ClusterError;
 
 const FIRST_PORT: u16 = 10_000;
-/// Linux starts its ephemeral range at 32,768, and other systems above that.
+/// By default, Linux starts its ephemeral range at 32,768, and other systems above that.
 const PORT_COUNT: u16 = 22_000;
+const MIN_PORT_COUNT: usize = 1000;
+const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 /// Returns `count` loopback addresses that nothing listens on.
 pub fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError> {
@@ -23,12 +26,19 @@ pub fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError>
         let _ = file.read_exact_at(&mut cursor, 0);
     }
     let start = u16::from_le_bytes(cursor) % PORT_COUNT;
+    let excluded_ports =
+        find_excluded_ports(&std::fs::read_to_string(EPHEMERAL_RANGE_PATH).unwrap_or_default());
     let addresses: Vec<_> = (1..=PORT_COUNT)
         .map(|step| {
             SocketAddr::from((
                 Ipv4Addr::LOCALHOST,
                 FIRST_PORT + (start + step) % PORT_COUNT,
             ))
+        })
+        .filter(|address| {
+            !excluded_ports
+                .as_ref()
+                .is_some_and(|ports| ports.contains(&address.port()))
         })
         .filter(|address| TcpListener::bind(address).is_ok())
         .take(count)
@@ -40,6 +50,14 @@ pub fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError>
         return Err(ClusterError::NoFreePorts(count));
     }
     Ok(addresses)
+}
+
+/// Parses the system's ephemeral range. Returns `None` if avoiding it would leave too few ports.
+fn find_excluded_ports(range_text: &str) -> Option<RangeInclusive<u16>> {
+    let mut bounds = range_text.split_whitespace().map(str::parse);
+    let ports = bounds.next()?.ok()?..=bounds.next()?.ok()?;
+    let free_ports = (FIRST_PORT..FIRST_PORT + PORT_COUNT).filter(|port| !ports.contains(port));
+    (free_ports.count() >= MIN_PORT_COUNT).then_some(ports)
 }
 
 fn lock_cursor_file() -> io::Result<File> {
@@ -64,6 +82,13 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn a_lowered_ephemeral_range_is_avoided_if_ports_remain() {
+        assert_eq!(find_excluded_ports("16384\t32767\n"), Some(16_384..=32_767));
+        assert_eq!(find_excluded_ports("1024\t65535\n"), None);
+        assert_eq!(find_excluded_ports(""), None);
+    }
 
     #[test]
     fn concurrent_allocations_are_disjoint_although_nothing_listens() {
