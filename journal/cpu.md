@@ -56,10 +56,11 @@ The 2.6 GB of AES take about 0.14 s there at the measured rate, and sending and 
 emulated links about 0.1 s ([transport.md](transport.md)). That leaves 0.06 s for 2 x 10^9 products in the
 shuffle, the check and everything else.
 
+Five shuffle stages cut the matrices from 91 to 27 million elements, and were slower
+([committee size](committee-size.md#other-defaults-in-the-same-runs)).
+
 Not tried:
 
-- Five shuffle stages would cut the matrices from 91 to 27 million elements, for four more rounds and
-  a third more bytes.
 - Never storing a matrix would put its AES on the critical path, twice for every other layer.
 - Buffers are zeroed when allocated and erased when dropped. A pool could save part of about 18 ms.
 - Link-time optimization. The hot loops are already inlined into their kernels.

@@ -124,3 +124,18 @@ wipes all 11 parties within one job and asserts at each step that the job is run
 as large, and each step must now open a layer with only six intact parties up, so a wiped party has to
 compute. The same commit expects `paused` instead of a timeout from the status of a cut-off bank. That is
 right: the bank reaches its own party, and below quorum the status comes from the reachable parties.
+
+## Runs on idle machines
+
+Each ran alone on an 8-core machine, with 30 overlapping jobs. No result was wrong.
+
+| commit | options | results | faults | violations |
+| --- | --- | --- | --- | --- |
+| before `4b6f2b4` | `--duration 1h --seed 1` | 9,940 | 925 | none |
+| `1512429` | `--duration 5m --seed 6 --parties 16` | 459 | 40 | a party did not restart |
+| `1c58417` | the same | 791 | 51 | none |
+| `1c58417` | `--duration 8m --seed 2 --committee-size 7` | 1,684 | 97 | none |
+| `1c58417` | `--duration 8m --seed 3 --committee-size 8` | 1,690 | 118 | none |
+
+That machine's ephemeral ports start at 16,384, so an outgoing connection could take the port of a stopped party, and
+its restart failed with "address already in use". A local cluster now reads the range and avoids it.
