@@ -132,6 +132,7 @@ Each ran alone on an 8-core machine, with 30 overlapping jobs. No result was wro
 | commit | options | results | faults | violations |
 | --- | --- | --- | --- | --- |
 | before `4b6f2b4` | `--duration 1h --seed 1` | 9,940 | 925 | none |
+| `46c4f84` | `--duration 1h --seed 4` | 10,889 | 947 | none |
 | `1512429` | `--duration 5m --seed 6 --parties 16` | 459 | 40 | a party did not restart |
 | `1c58417` | the same | 791 | 51 | none |
 | `1c58417` | `--duration 8m --seed 2 --committee-size 7` | 1,684 | 97 | none |
