@@ -52,7 +52,7 @@ browser refuse `innerHTML`, so a later change cannot turn a name into markup by 
 
 ## Speed
 
-The table is in `docs/http.md`. Over 20-150 ms links HTTP was 0.2 s faster for a submission and 0.35 s
+Over 20-150 ms links HTTP was 0.2 s faster for a submission and 0.35 s
 for a fetch, at 100 and at 40,000 rows: a command must first connect. On loopback the two fetch times
 overlap within the noise of the machine. At 1,000,000 rows a submission took 2.10 s against 2.88 s; the
 server downloads the counterparty list while it parses the upload, and does not wait for slower parties

@@ -14,7 +14,7 @@ protocol, the compiler or the file rules, and the Rust workspace must build wher
 
 An operation crosses the boundary as the JSON that the program file uses, so a new operation needs no
 native code. Constants and inputs cross as bytes. A program over 1,000,000 values builds in about 1 ms,
-and in 115 ms if it holds a constant of that length (`docs/python.md`).
+and in 115 ms if it holds a constant of that length.
 
 The crate is a workspace member, to share the lock file and the lints, and is empty without its feature
 `extension`. So `cargo test --workspace` does not compile it, and only `scripts/test-all` notices when a

@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-"""Plots the cumulative distribution of job times from `quorate-bench --json`, as SVG on stdout.
+"""Plots the cumulative distribution of job times, as SVG on standard output.
 
-Files of the same scenario are merged into one curve.
+Standard input is Markdown that contains the percentile table of `scripts/measure.py burst`.
 """
 
-import argparse
-import json
+import itertools
 import math
-from collections import defaultdict
-from pathlib import Path
+import sys
 
+Curve = dict[int, float]
+"""The job time in seconds at each percentile."""
+
+TABLE_HEADER_PREFIX = "| job time, s | p0 |"
 WIDTH_PX, HEIGHT_PX = 720, 380
 LEFT_PX, RIGHT_PX, TOP_PX, BOTTOM_PX = 70, 700, 20, 325
 LEGEND_LINE_PX = 22
@@ -17,18 +19,15 @@ COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7"]
 GRID_COLOR = "#e2e2e2"
 
 
-def read_job_seconds(paths: list[Path]) -> dict[str, list[float]]:
-    """Returns the sorted job times of each scenario in the summaries at `paths`."""
-    job_seconds: dict[str, list[float]] = defaultdict(list)
-    for path in paths:
-        summary = json.loads(path.read_text())
-        job_seconds[summary["scenario"]] += summary["job_seconds"]
-    return {scenario: sorted(seconds) for scenario, seconds in job_seconds.items()}
-
-
-def get_percentile(sorted_seconds: list[float], percent: int) -> float:
-    """Returns the percentile by nearest rank, as `quorate-bench` does."""
-    return sorted_seconds[math.ceil(percent * len(sorted_seconds) / 100) - 1]
+def parse_curves(markdown: str) -> dict[str, Curve]:
+    """Returns the curve of each scenario in the percentile table of `markdown`."""
+    lines = markdown[markdown.index(TABLE_HEADER_PREFIX) :].splitlines()
+    header, _, *rows = (line.strip("| ").split(" | ") for line in itertools.takewhile(bool, lines))
+    percents = [int(cell.removeprefix("p")) for cell in header[1:]]
+    return {
+        name.strip("`"): dict(zip(percents, map(float, cells), strict=True))
+        for name, *cells in rows
+    }
 
 
 def compute_x(fraction: float) -> float:
@@ -68,43 +67,35 @@ def draw_axes(limit_seconds: int) -> list[str]:
     return elements
 
 
-def draw_curve(
-    index: int, scenario: str, sorted_seconds: list[float], limit_seconds: int
-) -> list[str]:
-    """Returns the step curve of `scenario` and line `index` of the legend."""
+def draw_curve(index: int, scenario: str, curve: Curve, limit_seconds: int) -> list[str]:
+    """Returns the curve of `scenario` and line `index` of the legend."""
     color = COLORS[index % len(COLORS)]
-    job_count = len(sorted_seconds)
-    steps = "".join(
-        f"H{compute_x(seconds / limit_seconds)}V{compute_y(rank / job_count)}"
-        for rank, seconds in enumerate(sorted_seconds, start=1)
+    segments = "".join(
+        f"L{compute_x(seconds / limit_seconds)} {compute_y(percent / 100)}"
+        for percent, seconds in curve.items()
     )
-    legend = (
-        f"{scenario}: {job_count} jobs, p50 {get_percentile(sorted_seconds, 50):.1f} s,"
-        f" p99 {get_percentile(sorted_seconds, 99):.1f} s"
-    )
+    legend = f"{scenario}: p50 {curve[50]:.1f} s, p99 {curve[99]:.1f} s"
     legend_y = TOP_PX + LEGEND_LINE_PX * (index + 1)
     return [
-        draw_path(f"M{LEFT_PX} {BOTTOM_PX}{steps}", color, 2),
+        draw_path(f"M{LEFT_PX} {BOTTOM_PX}{segments}", color, 2),
         draw_path(f"M{LEFT_PX + 10} {legend_y - 4}h20", color, 2),
         draw_text(LEFT_PX + 36, legend_y, legend, "start"),
     ]
 
 
-def draw_plot(job_seconds: dict[str, list[float]]) -> str:
-    """Returns the SVG document for the sorted job times of each scenario."""
-    limit_seconds = math.ceil(max(seconds[-1] for seconds in job_seconds.values()))
+def draw_plot(curves: dict[str, Curve]) -> str:
+    """Returns the SVG document for the curve of each scenario."""
+    limit_seconds = math.ceil(max(curve[100] for curve in curves.values()))
     elements = [
         f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH_PX}" height="{HEIGHT_PX}"'
         ' font-family="sans-serif" font-size="13">',
         '<rect width="100%" height="100%" fill="white"/>',
         *draw_axes(limit_seconds),
     ]
-    for index, (scenario, seconds) in enumerate(job_seconds.items()):
-        elements += draw_curve(index, scenario, seconds, limit_seconds)
+    for index, (scenario, curve) in enumerate(curves.items()):
+        elements += draw_curve(index, scenario, curve, limit_seconds)
     return "\n".join([*elements, "</svg>"])
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("paths", nargs="+", type=Path, metavar="SUMMARY.json")
-    print(draw_plot(read_job_seconds(parser.parse_args().paths)))
+    print(draw_plot(parse_curves(sys.stdin.read())))

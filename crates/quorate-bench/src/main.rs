@@ -2,6 +2,7 @@
 
 mod chaos;
 mod clients;
+mod committees;
 mod deployment;
 mod faults;
 mod floors;

@@ -7,6 +7,7 @@ use quorate_protocol::ids::PartySet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::committees::measure_committees;
 use crate::faults::{Faults, Outage, draw_fault_targets, draw_outages, start_outages};
 use crate::jobs::BenchJob;
 use crate::measurement::{Measurement, Summary};
@@ -115,6 +116,9 @@ pub async fn run_round(
         Scenario::LateBank if has_faults => round.run_late_bank().await,
         Scenario::Resume => {
             resume::run_round(&testbed, round.prepare_jobs().await?, &mut round.random).await
+        }
+        Scenario::HandoffStorm => {
+            measure_committees(&testbed, round.run_due_at_once(has_faults)).await
         }
         _ => round.run_due_at_once(has_faults).await,
     };

@@ -22,7 +22,7 @@ pub enum ClusterError {
     Links(#[from] LinksError),
     /// The cluster was created without link options.
     #[error(
-        "the cluster has no link emulation; create it with --latency-ms (0 is allowed) or --bandwidth-mbit"
+        "the cluster has no link emulation; run `cluster up` on a new directory with --latency-ms (0 adds no delay) or --bandwidth-mbit"
     )]
     NoEmulation,
     /// The operating system reported an error.

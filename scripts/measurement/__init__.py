@@ -1,0 +1,1 @@
+"""The groups of `scripts/measure.py`. Each returns its Markdown tables."""
