@@ -24,7 +24,7 @@ pub struct NodeConfig {
     pub pid_file: Option<PathBuf>,
     /// Threads for arithmetic. The default is the number of cores.
     pub compute_thread_count: Option<NonZeroUsize>,
-    /// Threads for sockets and TLS. The default is a quarter of the cores, from 1 to 4.
+    /// Threads for sockets and TLS. With the default of 1, they share the thread of the event loop.
     pub io_thread_count: Option<NonZeroUsize>,
     /// The identity key and the roster.
     pub membership: MembershipConfig,

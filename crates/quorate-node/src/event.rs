@@ -5,7 +5,7 @@ use quorate_protocol::directory::Request;
 use quorate_protocol::ids::{ClientId, PartyId};
 use quorate_protocol::message::Message;
 use quorate_transport::{InboundFrame, PartyEvent};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::Snapshot;
 use crate::storage::StorageEvent;
@@ -32,7 +32,7 @@ pub(crate) enum Event {
 /// The channel itself has no bound, because a blocked producer could deadlock the event loop. Each
 /// producer has one: the transport's receive budget, or the operations that the party has started.
 #[derive(Clone)]
-pub(crate) struct EventSender(pub(crate) flume::Sender<Event>);
+pub(crate) struct EventSender(pub(crate) mpsc::UnboundedSender<Event>);
 
 impl EventSender {
     /// Queues `event`, or drops it if the event loop has ended.

@@ -1,16 +1,16 @@
-//! The thread that owns the [`Party`]: it feeds events in and performs the actions that come out.
+//! The task that owns the [`Party`]: it feeds events in and performs the actions that come out.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use flume::Receiver;
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::ids::encode_value;
 use quorate_protocol::party::Party;
 use quorate_protocol::time::TICK_INTERVAL;
-use quorate_transport::PartyEndpoint;
+use quorate_transport::{PartyEndpoint, create_ticker};
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::clock::Clock;
 use crate::event::{Event, EventSender};
@@ -19,11 +19,8 @@ use crate::metrics::Snapshot;
 use crate::pool::PriorityPool;
 use crate::storage::{Storage, StorageEvent};
 
-/// A tick that is this late means that the process was frozen.
-const FREEZE_THRESHOLD: Duration = Duration::from_millis(250);
-/// After a freeze, the I/O threads get this long to deliver what waits in the sockets, so that the
-/// next tick does not count the peers as unresponsive.
-const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);
+/// The event loop yields to the connections on its thread after running for this long.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
 const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The party and everything that performs its actions.
@@ -35,54 +32,66 @@ pub(crate) struct EventLoop {
     pub compute_pool: PriorityPool,
     pub memory_reserve: MemoryReserve,
     pub sender: EventSender,
-    pub receiver: Receiver<Event>,
+    pub receiver: UnboundedReceiver<Event>,
     pub busy_time: Duration,
+    pub busy_time_at_yield: Duration,
     pub compute_time_us: Arc<AtomicU64>,
 }
 
 impl EventLoop {
     /// Runs until [`Event::Shutdown`].
-    pub(crate) fn run_until_shutdown(&mut self) -> ControlFlow<()> {
+    pub(crate) async fn run_until_shutdown(&mut self) -> ControlFlow<()> {
         self.perform_actions();
+        let mut ticker = create_ticker(TICK_INTERVAL);
         let mut next_measurement_at = Instant::now();
         loop {
-            let tick_at = Instant::now() + TICK_INTERVAL;
-            if tick_at >= next_measurement_at {
-                next_measurement_at = tick_at + LINK_MEASUREMENT_INTERVAL;
-                self.party
-                    .set_round_trip_times(self.endpoint.get_round_trip_times());
+            tokio::select! {
+                biased;
+                _ = ticker.tick() => {
+                    // The timers must not count a peer as silent whose message is in the queue.
+                    self.handle_queued_events().await?;
+                    if Instant::now() >= next_measurement_at {
+                        next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
+                        self.party
+                            .set_round_trip_times(self.endpoint.get_round_trip_times());
+                    }
+                    self.handle_tick();
+                }
+                Some(event) = self.receiver.recv() => {
+                    self.handle_event(event)?;
+                    self.handle_queued_events().await?;
+                }
             }
-            self.handle_events_until(tick_at)?;
-            if tick_at.elapsed() > FREEZE_THRESHOLD {
-                tracing::info!(
-                    delay_ms = tick_at.elapsed().as_millis() as u64,
-                    "the event loop was stalled"
-                );
-                self.handle_events_until(Instant::now() + THAW_GRACE_PERIOD)?;
-            }
-            let started_at = Instant::now();
-            self.party.handle_tick(self.clock.read_time());
-            // A job needs about as much memory to run as its inputs have on disk.
-            self.memory_reserve
-                .set_size(self.party.get_collected_bytes());
-            self.perform_actions();
-            self.busy_time += started_at.elapsed();
         }
     }
 
-    /// Handles events until `deadline`, and then those that are already queued.
-    fn handle_events_until(&mut self, deadline: Instant) -> ControlFlow<()> {
-        while Instant::now() < deadline {
-            if let Ok(event) = self.receiver.recv_deadline(deadline) {
-                self.handle_event(event)?;
-            }
-        }
+    /// Handles the events that are queued at the time of the call.
+    async fn handle_queued_events(&mut self) -> ControlFlow<()> {
         for _ in 0..self.receiver.len() {
             if let Ok(event) = self.receiver.try_recv() {
                 self.handle_event(event)?;
             }
+            self.yield_if_due().await;
         }
+        self.yield_if_due().await;
         ControlFlow::Continue(())
+    }
+
+    async fn yield_if_due(&mut self) {
+        if self.busy_time - self.busy_time_at_yield >= MAX_BATCH_DURATION {
+            self.busy_time_at_yield = self.busy_time;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let started_at = Instant::now();
+        self.party.handle_tick(self.clock.read_time());
+        // A job needs about as much memory to run as its inputs have on disk.
+        self.memory_reserve
+            .set_size(self.party.get_collected_bytes());
+        self.perform_actions();
+        self.busy_time += started_at.elapsed();
     }
 
     fn handle_event(&mut self, event: Event) -> ControlFlow<()> {

@@ -11,7 +11,9 @@ use quorate_protocol::ids::Digest;
 use quorate_protocol::party::{Party, PartyConfig};
 use quorate_transport::PartyEndpoint;
 use quorate_transport::membership::ConfigError;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
 
 use crate::clock::Clock;
 use crate::event::{Event, EventSender};
@@ -24,6 +26,8 @@ use crate::{NodeConfig, NodeError, monitoring, process};
 /// A killed process may release its locks before its sockets.
 const BIND_TIMEOUT: Duration = Duration::from_secs(2);
 const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds the time for which busy connections delay the event loop on their thread.
+const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
 
 /// Runs the party that the file at `config_path` configures, until SIGTERM or SIGINT.
 ///
@@ -45,17 +49,9 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         .transpose()?;
 
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(
-            config
-                .io_thread_count
-                .map_or((core_count / 4).clamp(1, 4), NonZeroUsize::get),
-        )
-        .thread_name("io")
-        .enable_all()
-        .build()?;
+    let runtime = build_runtime(config.io_thread_count.map_or(1, NonZeroUsize::get))?;
     let _runtime_context = runtime.enter();
-    let (sender, receiver) = flume::unbounded();
+    let (sender, receiver) = mpsc::unbounded_channel();
     let sender = EventSender(sender);
     forward_shutdown_signals(&sender)?;
 
@@ -117,12 +113,30 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         sender,
         receiver,
         busy_time: Duration::ZERO,
+        busy_time_at_yield: Duration::ZERO,
         compute_time_us: Arc::default(),
     };
-    let _ = event_loop.run_until_shutdown();
+    let _ = runtime.block_on(event_loop.run_until_shutdown());
     drop(event_loop);
     tracing::info!("stopped");
     Ok(())
+}
+
+/// With an `io_thread_count` of 1, the connections run on the thread of the event loop, so a message
+/// wakes no second thread (`journal/wake-ups.md`).
+fn build_runtime(io_thread_count: usize) -> io::Result<Runtime> {
+    if io_thread_count == 1 {
+        Builder::new_current_thread()
+            .event_interval(TASK_POLLS_PER_EVENT_LOOP_POLL)
+            .enable_all()
+            .build()
+    } else {
+        Builder::new_multi_thread()
+            .worker_threads(io_thread_count)
+            .thread_name("io")
+            .enable_all()
+            .build()
+    }
 }
 
 fn forward_shutdown_signals(sender: &EventSender) -> io::Result<()> {

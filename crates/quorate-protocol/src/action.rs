@@ -149,6 +149,13 @@ impl Outbox {
         self.send_message(PartySet::from_iter([receiver]), message, Delivery::Control);
     }
 
+    /// Returns whether a control message for exactly `parties` is queued.
+    pub fn has_control_message_for(&self, parties: PartySet) -> bool {
+        self.actions.iter().any(|action| {
+            matches!(action, Action::Send { receivers, delivery: Delivery::Control, .. } if *receivers == parties)
+        })
+    }
+
     /// Queues a record write and returns its ID.
     pub fn write_records(&mut self, records: Vec<(RecordKey, Option<Bytes>)>) -> WriteId {
         let id = self.allocate_write_id();

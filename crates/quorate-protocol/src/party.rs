@@ -19,6 +19,9 @@ use crate::routing::Router;
 use crate::storage::{BlobName, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
 
+/// After a freeze, the timers wait this long for the messages in the socket buffers.
+const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);
+
 /// Who a party is and how it is tuned.
 #[derive(Clone)]
 pub struct PartyConfig {
@@ -60,6 +63,8 @@ pub struct Party {
     /// The copies of a message for receivers that need a relay.
     forwarded_actions: VecDeque<Action>,
     forwarded_bytes: u64,
+    /// The end of the grace period after a freeze, until the timers have run.
+    timers_resume_at: Option<Timestamp>,
 }
 
 impl Party {
@@ -90,6 +95,7 @@ impl Party {
             outbox,
             forwarded_actions: VecDeque::new(),
             forwarded_bytes: 0,
+            timers_resume_at: None,
         }
     }
 
@@ -137,11 +143,17 @@ impl Party {
     /// Runs the timers. Call it every [`crate::time::TICK_INTERVAL`].
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.advance_time(now);
-        let changes = self.router.update_routes(now);
-        self.directory.links.direct_peers = self.router.get_heard_parties(now);
-        for peer in self.router.poll_heartbeat_receivers(now).iter() {
+        self.timers_resume_at.take_if(|time| now >= *time);
+        let is_sending = self.timers_resume_at.is_none() && self.run_timers(now);
+        for peer in self.router.poll_heartbeat_receivers(now, is_sending).iter() {
             self.send_heartbeat(now, peer);
         }
+    }
+
+    /// Returns whether a control message for all peers is queued.
+    fn run_timers(&mut self, now: Timestamp) -> bool {
+        let changes = self.router.update_routes(now);
+        self.directory.links.direct_peers = self.router.get_heard_parties(now);
         self.engine
             .set_relayed_peers(self.router.get_relayed_peers());
         for peer in changes.rerouted_peers.iter() {
@@ -154,6 +166,7 @@ impl Party {
             directory.handle_tick(context, engine);
             engine.handle_tick(context);
         });
+        self.outbox.has_control_message_for(self.peers)
     }
 
     /// Sets the round-trip time to each party, which the party reports to clients.
@@ -224,7 +237,9 @@ impl Party {
     }
 
     fn advance_time(&mut self, now: Timestamp) {
-        if self.router.advance_time(now) {
+        if let Some(gap) = self.router.advance_time(now) {
+            tracing::info!(delay_ms = gap.as_millis() as u64, "the event loop was stalled");
+            self.timers_resume_at.get_or_insert(now + THAW_GRACE_PERIOD);
             self.engine.handle_thaw(now);
         }
     }

@@ -93,8 +93,8 @@ impl Router {
     }
 
     /// Records the time of an event. A freeze of this process does not count as silence of a peer.
-    /// Returns whether the process was frozen.
-    pub fn advance_time(&mut self, now: Timestamp) -> bool {
+    /// Returns the duration of the freeze, if there was one.
+    pub fn advance_time(&mut self, now: Timestamp) -> Option<Duration> {
         let gap = now - std::mem::replace(&mut self.last_event_at, now);
         if gap > FREEZE_THRESHOLD {
             for peer in &mut self.peers {
@@ -102,7 +102,7 @@ impl Router {
                 peer.report = peer.report.map(|(report, time)| (report, time + gap));
             }
         }
-        gap > FREEZE_THRESHOLD
+        (gap > FREEZE_THRESHOLD).then_some(gap)
     }
 
     /// Records that the link from `sender` works. Returns whether it was silent before.
@@ -136,9 +136,11 @@ impl Router {
         }
     }
 
-    /// Returns all peers once per heartbeat interval.
-    pub fn poll_heartbeat_receivers(&mut self, now: Timestamp) -> PartySet {
-        if now < self.next_heartbeat_at {
+    /// Returns all peers at least once per heartbeat interval. While `is_sending` another message to
+    /// all peers, heartbeats go up to half an interval early, to share its packets.
+    pub fn poll_heartbeat_receivers(&mut self, now: Timestamp, is_sending: bool) -> PartySet {
+        let max_advance = self.heartbeat_interval / 2 * u32::from(is_sending);
+        if now + max_advance < self.next_heartbeat_at {
             return PartySet::default();
         }
         self.next_heartbeat_at = now + self.heartbeat_interval;
@@ -251,7 +253,7 @@ mod tests {
                 routers[sender.to_index()].advance_time(now);
                 routers[sender.to_index()].update_routes(now);
                 for receiver in routers[sender.to_index()]
-                    .poll_heartbeat_receivers(now)
+                    .poll_heartbeat_receivers(now, false)
                     .iter()
                 {
                     let reports = routers[sender.to_index()].build_heartbeat(now, receiver);

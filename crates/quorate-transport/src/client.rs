@@ -151,7 +151,6 @@ impl ClientState {
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,
-            epoch: self.connector.epoch,
         };
         self.emit_event(ClientEvent::Connected(party));
         let handle_frame = |frame| self.emit_event(ClientEvent::Response { party, frame });

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::Instant;
 
 use crate::channel::{Channel, TrafficCounters, WriterHandle};
 use crate::connector::Stream;
@@ -16,6 +16,7 @@ use crate::frame::{Header, Keepalive};
 use crate::inbound::{InboundBudget, InboundFrame};
 use crate::lock_mutex;
 use crate::reassembly::{Reassembler, Received};
+use crate::ticker::{EPOCH, create_ticker};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(800);
 
@@ -49,8 +50,6 @@ pub(crate) struct Connection<'a> {
     pub(crate) writer: &'a WriterHandle,
     pub(crate) counters: &'a TrafficCounters,
     pub(crate) budget: &'a InboundBudget,
-    /// The origin of timestamps and ticks. It is common to an endpoint, which thus wakes once per tick.
-    pub(crate) epoch: Instant,
 }
 
 impl Connection<'_> {
@@ -106,7 +105,7 @@ impl Connection<'_> {
     }
 
     fn handle_keepalive(&self, keepalive: Keepalive, liveness: &Mutex<Liveness>) {
-        let now_us = self.get_clock_us();
+        let now_us = get_clock_us();
         if let Some(echo_us) = keepalive.echo_us {
             // Rounding can put the echo slightly ahead of the clock.
             let sample_us = now_us.wrapping_sub(echo_us).cast_signed().max(0);
@@ -152,7 +151,7 @@ impl Connection<'_> {
     fn take_keepalive(&self, liveness: &Mutex<Liveness>) -> Option<Keepalive> {
         let mut liveness = lock_mutex(liveness);
         std::mem::take(&mut liveness.is_keepalive_due).then(|| {
-            let sent_at_us = self.get_clock_us();
+            let sent_at_us = get_clock_us();
             let echo_us = liveness
                 .clock_offset_us
                 .map(|offset| sent_at_us.wrapping_add(offset));
@@ -164,8 +163,7 @@ impl Connection<'_> {
     }
 
     async fn detect_silence(&self, liveness: &Mutex<Liveness>) -> ConnectionError {
-        let mut ticks = tokio::time::interval_at(self.epoch, KEEPALIVE_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut ticks = create_ticker(KEEPALIVE_INTERVAL);
         ticks.tick().await;
         loop {
             ticks.tick().await;
@@ -178,10 +176,10 @@ impl Connection<'_> {
             self.writer.0.notify_one();
         }
     }
+}
 
-    fn get_clock_us(&self) -> u32 {
-        self.epoch.elapsed().as_micros() as u32
-    }
+fn get_clock_us() -> u32 {
+    EPOCH.elapsed().as_micros() as u32
 }
 
 /// Halves the limit after a slow write, and doubles it after a fast write of a full batch.

@@ -42,7 +42,6 @@ pub(crate) type Stream = TlsStream<Box<dyn Socket>>;
 /// What both kinds of endpoint need to make connections and to run tasks.
 pub(crate) struct Connector {
     pub(crate) member: MemberId,
-    pub(crate) epoch: Instant,
     party_addresses: Vec<String>,
     identity: TlsIdentity,
     server_config: Arc<ServerConfig>,
@@ -71,7 +70,6 @@ impl Connector {
             .transpose()?;
         let connector = Self {
             member,
-            epoch: Instant::now(),
             party_addresses: config.party_addresses,
             server_config: Arc::new(identity.build_server_config()?),
             identity,
@@ -79,7 +77,7 @@ impl Connector {
             shutdown: CancellationToken::new(),
         };
         if let Some(network) = &connector.network {
-            connector.spawn_task(network.clone().watch_file());
+            connector.spawn_task(network.clone().run_polling());
         }
         let guard = connector.shutdown.clone().drop_guard();
         Ok((connector, guard))

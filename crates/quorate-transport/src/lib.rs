@@ -18,8 +18,10 @@ pub mod membership;
 mod party;
 mod queue;
 mod reassembly;
+mod ticker;
 mod tls;
 
+pub use ticker::create_ticker;
 pub use channel::Traffic;
 pub use client::{ClientEndpoint, ClientEvent};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};

@@ -7,6 +7,7 @@
 mod limiter;
 mod links;
 mod network;
+mod socket;
 mod stream;
 
 pub use links::{LinkChange, LinkSelection, Links, LinksError};

@@ -12,8 +12,10 @@ use tokio::net::TcpStream;
 
 use super::limiter::Limiter;
 use super::links::{Links, LinksError, PathConditions, attach_path};
+use super::socket::{LoopbackSocket, SocketPoller};
 use super::stream::EmulatedStream;
 use crate::lock_mutex;
+use crate::ticker::create_ticker;
 
 /// How often the links file, and a cut link, are checked for a change.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(40);
@@ -30,6 +32,7 @@ pub(crate) struct EmulatedNetwork {
     path: PathBuf,
     pub(super) member: usize,
     pub(super) limiter: Limiter,
+    poller: Arc<SocketPoller>,
     /// Indexed by remote member.
     conditions: Vec<Mutex<LinkConditions>>,
 }
@@ -46,17 +49,24 @@ impl EmulatedNetwork {
         Ok(Self {
             limiter: Limiter::open_file(&clocks_path, member_count)
                 .map_err(attach_path(&clocks_path))?,
+            poller: Arc::new(SocketPoller::new().map_err(attach_path(&path))?),
             path,
             member,
             conditions: conditions.into_iter().map(Mutex::new).collect(),
         })
     }
 
+    /// Polls the links file and the sockets, and never returns.
+    pub(crate) async fn run_polling(self: Arc<Self>) {
+        tokio::join!(self.watch_file(), self.poller.poll_sockets());
+    }
+
     /// Applies every change of the links file.
-    pub(crate) async fn watch_file(self: Arc<Self>) {
+    async fn watch_file(&self) {
+        let mut ticker = create_ticker(POLL_INTERVAL);
         let mut applied_version = None;
         loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
+            ticker.tick().await;
             let version = (std::fs::metadata(&self.path).ok()).map(|metadata| {
                 (
                     metadata.ino(),
@@ -97,7 +107,7 @@ impl EmulatedNetwork {
         remote: MemberId,
     ) -> io::Result<EmulatedStream> {
         socket.write_u16_le(self.member as u16).await?;
-        Ok(EmulatedStream::new(socket, self.clone(), remote.0.into()))
+        self.wrap_socket(socket, remote.0.into())
     }
 
     /// Reads the index that the dialer sent. It selects the link and authenticates nothing.
@@ -111,6 +121,11 @@ impl EmulatedNetwork {
                 "the dialer does not use the same links file",
             ));
         }
+        self.wrap_socket(socket, remote)
+    }
+
+    fn wrap_socket(self: &Arc<Self>, socket: TcpStream, remote: usize) -> io::Result<EmulatedStream> {
+        let socket = LoopbackSocket::new(socket, self.poller.clone())?;
         Ok(EmulatedStream::new(socket, self.clone(), remote))
     }
 

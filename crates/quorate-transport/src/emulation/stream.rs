@@ -4,18 +4,19 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use bytes::{Buf, BufMut};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
 use super::limiter::{compute_transmission_ns, get_clock_ns};
+use super::links::PathConditions;
 use super::network::{EmulatedNetwork, POLL_INTERVAL};
+use super::socket::{LoopbackSocket, SOCKET_POLL_INTERVAL};
 
 const SEGMENT_HEADER_BYTES: usize = 12;
 
@@ -36,24 +37,42 @@ const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
+/// A connection with little traffic keeps a buffer of this size.
+const SMALL_READ_BUFFER_BYTES: usize = 4 * PACKET_BYTES;
+
+/// The data that the buffers of a loopback connection hold under Linux's default settings.
+const SOCKET_CAPACITY_BYTES: usize = 2_500_000;
+
 /// Waits for times of [`get_clock_ns`].
-struct Timer(Pin<Box<Sleep>>);
+struct Timer {
+    sleep: Pin<Box<Sleep>>,
+    /// The time that `sleep` is set to.
+    deadline_ns: u64,
+}
 
 impl Timer {
     fn new() -> Self {
-        Self(Box::pin(tokio::time::sleep(Duration::ZERO)))
-    }
-
-    fn poll_deadline(&mut self, context: &mut Context<'_>, deadline_ns: u64) -> Poll<()> {
-        match deadline_ns.saturating_sub(get_clock_ns()) {
-            0 => Poll::Ready(()),
-            remaining_ns => self.schedule_wake(context, Duration::from_nanos(remaining_ns)),
+        Self {
+            sleep: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            deadline_ns: 0,
         }
     }
 
+    fn poll_deadline(&mut self, context: &mut Context<'_>, deadline_ns: u64) -> Poll<()> {
+        let remaining_ns = deadline_ns.saturating_sub(get_clock_ns());
+        if remaining_ns == 0 {
+            return Poll::Ready(());
+        }
+        if std::mem::replace(&mut self.deadline_ns, deadline_ns) != deadline_ns {
+            let deadline = Instant::now() + Duration::from_nanos(remaining_ns);
+            self.sleep.as_mut().reset(deadline);
+        }
+        self.sleep.as_mut().poll(context)
+    }
+
     fn schedule_wake<T>(&mut self, context: &mut Context<'_>, delay: Duration) -> Poll<T> {
-        self.0.as_mut().reset(Instant::now() + delay);
-        if self.0.as_mut().poll(context).is_ready() {
+        let deadline_ns = get_clock_ns() + delay.as_nanos() as u64;
+        if self.poll_deadline(context, deadline_ns).is_ready() {
             context.waker().wake_by_ref();
         }
         Poll::Pending
@@ -63,8 +82,26 @@ impl Timer {
 /// The bytes that were read from the socket and have not been delivered.
 #[derive(Default)]
 struct InFlightData {
-    buffers: VecDeque<Bytes>,
+    buffers: VecDeque<Vec<u8>>,
+    /// The delivered size of the first buffer.
+    offset_bytes: usize,
     size_bytes: usize,
+}
+
+impl InFlightData {
+    /// Returns the last buffer, with spare capacity.
+    fn get_spare_buffer(&mut self) -> &mut Vec<u8> {
+        let is_full = |buffer: &Vec<u8>| buffer.len() == buffer.capacity();
+        if self.buffers.back().is_none_or(is_full) {
+            let capacity_bytes = if self.size_bytes >= PACKET_BYTES {
+                READ_BUFFER_BYTES
+            } else {
+                SMALL_READ_BUFFER_BYTES
+            };
+            self.buffers.push_back(Vec::with_capacity(capacity_bytes));
+        }
+        self.buffers.back_mut().expect("buffers is not empty")
+    }
 }
 
 impl Buf for InFlightData {
@@ -73,22 +110,19 @@ impl Buf for InFlightData {
     }
 
     fn chunk(&self) -> &[u8] {
-        self.buffers.front().map_or(&[], |buffer| buffer)
+        (self.buffers.front()).map_or(&[], |buffer| &buffer[self.offset_bytes..])
     }
 
-    fn advance(&mut self, mut count: usize) {
+    fn advance(&mut self, count: usize) {
         self.size_bytes -= count;
-        while let Some(buffer) = self.buffers.pop_front_if(|buffer| buffer.len() <= count) {
-            count -= buffer.len();
-        }
-        if let Some(buffer) = self.buffers.front_mut() {
-            buffer.advance(count);
+        self.offset_bytes += count;
+        while let Some(buffer) = (self.buffers).pop_front_if(|buffer| buffer.len() <= self.offset_bytes) {
+            self.offset_bytes -= buffer.len();
         }
     }
 }
 
 struct Receiver {
-    read_buffer: BytesMut,
     in_flight: InFlightData,
     /// The undelivered size of the current segment.
     segment_bytes: usize,
@@ -111,7 +145,7 @@ struct Sender {
 
 /// A socket with the latency, the caps and the cuts of one link.
 pub(crate) struct EmulatedStream {
-    socket: TcpStream,
+    socket: LoopbackSocket,
     network: Arc<EmulatedNetwork>,
     remote: usize,
     receiver: Receiver,
@@ -119,9 +153,8 @@ pub(crate) struct EmulatedStream {
 }
 
 impl EmulatedStream {
-    pub(super) fn new(socket: TcpStream, network: Arc<EmulatedNetwork>, remote: usize) -> Self {
+    pub(super) fn new(socket: LoopbackSocket, network: Arc<EmulatedNetwork>, remote: usize) -> Self {
         let receiver = Receiver {
-            read_buffer: BytesMut::new(),
             in_flight: InFlightData::default(),
             segment_bytes: 0,
             arrival_ns: 0,
@@ -145,28 +178,15 @@ impl EmulatedStream {
 
     /// Empties the socket, whose buffers are too small for the data in flight.
     fn drain_socket(&mut self, context: &mut Context<'_>) {
+        let may_poll = can_poll_socket(&self.network.get_conditions(self.remote).inbound);
         let receiver = &mut self.receiver;
         while receiver.closed_at_ns.is_none() && receiver.in_flight.size_bytes < MAX_IN_FLIGHT_BYTES
         {
-            if receiver.read_buffer.capacity() < PACKET_BYTES {
-                // A connection with little traffic keeps a small buffer.
-                let is_busy = receiver.in_flight.size_bytes >= PACKET_BYTES;
-                receiver.read_buffer.reserve(if is_busy {
-                    READ_BUFFER_BYTES
-                } else {
-                    4 * PACKET_BYTES
-                });
-            }
-            match pin!(self.socket.read_buf(&mut receiver.read_buffer)).poll(context) {
+            let buffer = receiver.in_flight.get_spare_buffer();
+            match self.socket.poll_read(context, buffer, may_poll) {
                 Poll::Pending => return,
                 Poll::Ready(Ok(0) | Err(_)) => receiver.closed_at_ns = Some(get_clock_ns()),
-                Poll::Ready(Ok(read_bytes)) => {
-                    receiver.in_flight.size_bytes += read_bytes;
-                    receiver
-                        .in_flight
-                        .buffers
-                        .push_back(receiver.read_buffer.split().freeze());
-                }
+                Poll::Ready(Ok(read_bytes)) => receiver.in_flight.size_bytes += read_bytes,
             }
         }
     }
@@ -198,11 +218,7 @@ impl EmulatedStream {
 
     fn start_segment(&mut self, available_bytes: usize) {
         let path = self.network.get_conditions(self.remote).outbound;
-        let lowest_mbit = path
-            .bandwidths_mbit
-            .into_iter()
-            .flatten()
-            .fold(f64::INFINITY, f64::min);
+        let lowest_mbit = get_lowest_mbit(&path);
         let limit_bytes = ((lowest_mbit * SEGMENT_BYTES_PER_MBIT) as usize)
             .clamp(PACKET_BYTES, MAX_SEGMENT_BYTES);
         let segment_bytes = available_bytes.min(limit_bytes);
@@ -226,6 +242,20 @@ impl EmulatedStream {
             .put_u64_le(sent_ns + path.latency.as_nanos() as u64);
         sender.header.put_u32_le(segment_bytes as u32);
     }
+}
+
+fn get_lowest_mbit(path: &PathConditions) -> f64 {
+    let bandwidths_mbit = path.bandwidths_mbit.into_iter().flatten();
+    bandwidths_mbit.fold(f64::INFINITY, f64::min)
+}
+
+/// Returns whether reading once per [`SOCKET_POLL_INTERVAL`] neither delays a segment on `path` nor
+/// blocks its sender.
+fn can_poll_socket(path: &PathConditions) -> bool {
+    let interval_ns = SOCKET_POLL_INTERVAL.as_nanos() as u64;
+    cfg!(target_os = "linux")
+        && path.latency.as_nanos() as u64 >= interval_ns + 2 * TIMER_LATENESS_NS
+        && compute_transmission_ns(SOCKET_CAPACITY_BYTES, get_lowest_mbit(path)) >= interval_ns
 }
 
 impl AsyncRead for EmulatedStream {
@@ -297,7 +327,7 @@ impl AsyncWrite for EmulatedStream {
                 parts.push(IoSlice::new(part));
             }
             let written_bytes =
-                ready!(Pin::new(&mut this.socket).poll_write_vectored(context, &parts))?;
+                ready!(this.socket.poll_write(context, &parts))?;
             let header_bytes = written_bytes.min(sender.header.len());
             sender.header.drain(..header_bytes);
             let data_bytes = written_bytes - header_bytes;
@@ -317,7 +347,7 @@ impl AsyncWrite for EmulatedStream {
         self.get_mut().poll_send_window(context).map(Ok)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.socket.shut_down_writes())
     }
 }

@@ -68,7 +68,6 @@ impl Clients {
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,
-            epoch: state.connector.epoch,
         };
         let handle_frame = |frame| (state.handle_event)(PartyEvent::Request { client, frame });
         let error = connection.exchange_messages(stream, handle_frame).await;

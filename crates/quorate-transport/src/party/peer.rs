@@ -111,7 +111,6 @@ impl Peer {
             writer: &self.activate_connection(state, lane, dialer),
             counters: &self.counters,
             budget: &state.peer_budgets[lane as usize],
-            epoch: state.connector.epoch,
         };
         let from = self.party;
         let handle_frame = |frame| (state.handle_event)(PartyEvent::Message { from, frame });

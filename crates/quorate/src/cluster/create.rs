@@ -91,7 +91,7 @@ impl LocalCluster {
                     compute_thread_count: NonZeroUsize::new(
                         (2 * core_count / party_count).clamp(2, core_count.max(2)),
                     ),
-                    io_thread_count: NonZeroUsize::new((core_count / party_count).clamp(1, 4)),
+                    io_thread_count: None,
                     membership: membership.clone(),
                     storage: StorageConfig::default(),
                     engine: EngineConfig {
