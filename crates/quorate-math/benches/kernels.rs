@@ -108,6 +108,22 @@ fn measure_arithmetic(criterion: &mut Criterion, parameters: SharingParameters, 
     );
 }
 
+/// The matrix of a zero dealing at 100 parties. Throughput counts multiplications.
+fn measure_dealing_matrix(criterion: &mut Criterion) {
+    let field = Field::Prime;
+    let shape = MatrixShape {
+        batch_count: 1,
+        row_count: 34,
+        inner_count: 67,
+        column_count: 512,
+    };
+    let [left, right, mut output] =
+        [34 * 67, 67 * 512, 34 * 512].map(|length| sample_vector(field, 8 * length));
+    measure(criterion, "matrix/34x67x512", 34 * 67 * 512, || {
+        field.add_matrix_products(&mut output, &left, &right, shape)
+    });
+}
+
 fn measure_shuffle(criterion: &mut Criterion) {
     let field = Field::Binary;
     let shape = MatrixShape {
@@ -197,6 +213,7 @@ fn main() {
     for field in [Field::Binary, Field::Prime] {
         measure_arithmetic(&mut criterion, parameters, field);
     }
+    measure_dealing_matrix(&mut criterion);
     measure_shuffle(&mut criterion);
     measure_bit_planes(&mut criterion);
     criterion.final_summary();

@@ -42,6 +42,13 @@ impl<'a> Combination<'a> {
         }
     }
 
+    /// Returns the canonical coefficient of `input` in `output`, in the prime field.
+    #[cfg(target_arch = "x86_64")]
+    fn get_prime_coefficient(&self, output: usize, input: usize) -> u64 {
+        let index = output * self.output_stride + input * self.input_stride;
+        Field::Prime.read_element(self.coefficients, index)
+    }
+
     /// Returns whether the coefficients of the first output, as binary elements, are all one.
     #[cfg(target_arch = "x86_64")]
     fn is_binary_sum(&self) -> bool {

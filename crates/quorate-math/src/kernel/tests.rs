@@ -92,17 +92,26 @@ fn combinations_match() {
 
 #[test]
 fn large_prime_matrices_match_up_to_the_greatest_limbs() {
-    compare_levels(60, |kernels, rng| {
+    // The extremes of unsigned limbs, then those of the signed limbs `v0 + 2^31 v1`.
+    let mut extremes = vec![u64::MAX, crate::PRIME_MODULUS - 1];
+    for low in [-(1i64 << 30), (1 << 30) - 2, (1 << 30) - 1] {
+        for high in [-(1i64 << 29), (1 << 29) - 1] {
+            extremes.push((low + (high << 31)).rem_euclid(crate::PRIME_MODULUS as i64) as u64);
+        }
+    }
+    compare_levels(400, |kernels, rng| {
         let size_bytes = 8 * rng.random_range(60..100);
         let (output_count, input_count) = (rng.random_range(3..10), rng.random_range(120..132));
-        let is_extreme = rng.random_ratio(1, 4);
-        let mut sample_operand = |size_bytes: usize, extreme: u64| match is_extreme {
-            true => extreme.to_le_bytes().repeat(size_bytes / 8),
+        let is_extreme = rng.random_ratio(7, 8);
+        let mut sample_operand = |size_bytes: usize| match is_extreme {
+            true => {
+                (extremes[rng.random_range(0..extremes.len())].to_le_bytes()).repeat(size_bytes / 8)
+            }
             false => sample_bytes(rng, size_bytes),
         };
-        let inputs = sample_operand(input_count * size_bytes, u64::MAX);
-        let coefficients = sample_operand(8 * output_count * input_count, crate::PRIME_MODULUS - 1);
-        let mut outputs = sample_operand(output_count * size_bytes, u64::MAX);
+        let inputs = sample_operand(input_count * size_bytes);
+        let coefficients = sample_operand(8 * output_count * input_count);
+        let mut outputs = sample_operand(output_count * size_bytes);
         let inputs: Vec<_> = inputs.chunks(size_bytes).collect();
         let mut slices: Vec<_> = outputs.chunks_mut(size_bytes).collect();
         kernels.combine(

@@ -14,7 +14,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use super::PairwiseKeys;
-use crate::bundle::BundleError;
+use crate::bundle::{BundleError, check_part_sizes};
 use crate::content::ContentId;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet, encode_value};
@@ -67,10 +67,7 @@ impl DealtBundle {
         values: &[impl AsRef<[u8]>],
         random: &mut impl CryptoRng,
     ) -> Result<Self, BundleError> {
-        let sizes = values.iter().map(|part| part.as_ref().len());
-        if !sizes.eq(layout.iter().map(InputPart::get_size_bytes)) {
-            return Err(BundleError::WrongLayout);
-        }
+        check_part_sizes(layout, values)?;
         let (parameters, ephemeral) = (roster.get_parameters(), Identity::generate(random));
         let keystreams = PairwiseKeys::new(roster, &ephemeral, bank)
             .derive_keystreams(compute_label(bank, binding));

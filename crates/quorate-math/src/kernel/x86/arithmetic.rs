@@ -76,7 +76,7 @@ pub(super) struct PrimeArithmetic<S>(pub(super) S);
 
 impl<S: Simd> PrimeArithmetic<S> {
     #[inline(always)]
-    fn keep_low_bits(self, value: S::Vector, bit_count: u64) -> S::Vector {
+    pub(super) fn keep_low_bits(self, value: S::Vector, bit_count: u64) -> S::Vector {
         self.0
             .and(value, self.0.broadcast_word((1 << bit_count) - 1))
     }
@@ -104,9 +104,9 @@ impl<S: Simd> PrimeArithmetic<S> {
         self.fold(simd.add_words(outer, self.rotate_middle(middle)))
     }
 
-    /// Returns a value below 2^61 + 2^33 that is congruent to `middle * 2^31`.
+    /// Returns a value below 2^61 + 2^34 that is congruent to `middle * 2^31`.
     #[inline(always)]
-    fn rotate_middle(self, middle: S::Vector) -> S::Vector {
+    pub(super) fn rotate_middle(self, middle: S::Vector) -> S::Vector {
         self.0.add_words(
             self.0.shift_words_left(self.keep_low_bits(middle, 30), 31),
             self.0.shift_words_right(middle, 30),

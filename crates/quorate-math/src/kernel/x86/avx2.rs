@@ -80,6 +80,9 @@ impl<const HAS_VAES: bool> Simd for Avx2<HAS_VAES> {
             _mm256_storeu_si256(destination[..32].as_mut_ptr().cast(), value)
         }
         fn broadcast_word(self, word: u64) -> __m256i { _mm256_set1_epi64x(word as i64) }
+        fn broadcast_half(self, half: i32) -> __m256i {
+            _mm256_set1_epi32(half)
+        }
         fn broadcast_block(self, block: &[u8; 16]) -> __m256i {
             _mm256_broadcastsi128_si256(_mm_loadu_si128(block.as_ptr().cast()))
         }

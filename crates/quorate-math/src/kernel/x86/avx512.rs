@@ -40,6 +40,9 @@ impl Simd for Avx512 {
             _mm512_mask_storeu_epi8(destination.as_mut_ptr().cast(), mask, value)
         }
         fn broadcast_word(self, word: u64) -> __m512i { _mm512_set1_epi64(word as i64) }
+        fn broadcast_half(self, half: i32) -> __m512i {
+            _mm512_set1_epi32(half)
+        }
         fn broadcast_block(self, block: &[u8; 16]) -> __m512i {
             _mm512_broadcast_i32x4(_mm_loadu_si128(block.as_ptr().cast()))
         }

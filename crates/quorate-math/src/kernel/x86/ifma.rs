@@ -6,8 +6,8 @@
 
 use std::arch::x86_64::*;
 
+use crate::PRIME_MODULUS;
 use crate::kernel::Combination;
-use crate::{PRIME_MODULUS, prime};
 
 const ROW_COUNT: usize = 4;
 const WIDTH: usize = 2;
@@ -68,10 +68,7 @@ pub(crate) fn combine(outputs: &mut [&mut [u8]], combination: Combination) {
 
 /// Returns the factors of each block of rows, input by input. Missing rows are zero.
 fn prepare_factors(row_count: usize, combination: &Combination) -> Vec<[Factor; ROW_COUNT]> {
-    let (elements, input_count) = (
-        combination.coefficients.as_chunks().0,
-        combination.inputs.len(),
-    );
+    let input_count = combination.inputs.len();
     let mut factors =
         vec![[Factor::default(); ROW_COUNT]; row_count.div_ceil(ROW_COUNT) * input_count];
     for row in 0..row_count {
@@ -79,8 +76,7 @@ fn prepare_factors(row_count: usize, combination: &Combination) -> Vec<[Factor; 
             .iter_mut()
             .enumerate()
         {
-            let index = row * combination.output_stride + input * combination.input_stride;
-            let coefficient = prime::reduce(u64::from_le_bytes(elements[index]));
+            let coefficient = combination.get_prime_coefficient(row, input);
             let shifted = (coefficient << 43 & PRIME_MODULUS) | coefficient >> 18;
             block[row % ROW_COUNT] = [
                 coefficient & ((1 << 52) - 1),

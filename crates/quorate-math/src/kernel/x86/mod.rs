@@ -10,6 +10,7 @@ mod arithmetic;
 mod avx2;
 mod avx512;
 pub(super) mod ifma;
+mod karatsuba;
 mod keystream;
 mod layout;
 mod linear;
@@ -52,6 +53,9 @@ macro_rules! define_kernels {
                         }
                         Field::Binary => {
                             linear::combine(simd, BinaryArithmetic(simd), outputs, combination)
+                        }
+                        Field::Prime if karatsuba::is_suitable(outputs, &combination) => {
+                            karatsuba::combine(simd, outputs, combination)
                         }
                         Field::Prime => {
                             linear::combine(simd, PrimeArithmetic(simd), outputs, combination)

@@ -20,6 +20,8 @@ pub(super) trait Simd: Copy {
     fn store_partial(self, destination: &mut [u8], value: Self::Vector);
 
     fn broadcast_word(self, word: u64) -> Self::Vector;
+    /// Fills both halves of each word.
+    fn broadcast_half(self, half: i32) -> Self::Vector;
     fn broadcast_block(self, block: &[u8; 16]) -> Self::Vector;
     fn xor(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
     fn and(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
