@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use quorate_circuit::{CostEstimate, ProgramContext};
 use quorate_client::{Job, JobResult, StoredInput};
 use quorate_protocol::directory::{JobId, find_suppliers};
 use quorate_protocol::ids::PartyId;
@@ -17,7 +16,6 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(900);
 /// A job that exists on the cluster.
 pub struct BenchJob {
     pub id: JobId,
-    pub cost: CostEstimate,
     job: Job,
     workload: Box<dyn Workload>,
     /// The banks that submit.
@@ -56,14 +54,9 @@ impl BenchJob {
             .create_job(&parameters, clients.desk.compute_deadline(CALL_TIMEOUT))
             .await?;
         let digest = job.instance.get_specification().program.digest;
-        let cost = job.program.estimate_cost(&ProgramContext {
-            threshold: clients.desk.get_roster().get_parameters().threshold,
-            included_banks: bank_indices.clone(),
-            fresh_banks: bank_indices.clone(),
-        })?;
+
         Ok(Self {
             id,
-            cost,
             job: job.with_approval(digest),
             workload,
             bank_indices,

@@ -253,8 +253,11 @@ async fn measure_floors(
     );
     measurement.add_to_mean("layer_count", layer_counts);
 
-    let opened_bytes: f64 = jobs.iter().map(|job| job.cost.opened_bytes as f64).sum();
-    measurement.add_to_mean("opened_mb", [opened_bytes / MEGA / jobs.len() as f64]);
+    let opened_bytes: f64 = find_maximum(&after.get_increases(before, "quorate_opened_bytes"));
+    measurement.add_to_mean(
+        "opened_after_due_mb",
+        [opened_bytes / MEGA / jobs.len() as f64],
+    );
     if let Some(bandwidth_mbit) = cluster.get_options().bandwidth_mbit {
         let bytes_per_second = bandwidth_mbit * MEGA / 8.0;
         measurement.add_to_mean(

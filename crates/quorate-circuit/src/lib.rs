@@ -16,4 +16,6 @@ mod testing;
 
 pub use cleartext::evaluate_cleartext;
 pub use compiler::Builder;
-pub use program::{CostEstimate, InputKind, InputPart, Program, ProgramContext, ProgramError};
+pub use program::{
+    CostEstimate, InputKind, InputPart, Phase, Program, ProgramContext, ProgramError,
+};

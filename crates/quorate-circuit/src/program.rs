@@ -5,7 +5,7 @@ use quorate_math::MAX_PARTY_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::custom::CustomProgram;
-use crate::report::{self, ReportParameters};
+use crate::report::{self, ReportParameters, TopKAlgorithm};
 use crate::stage::{Stage, Step};
 
 /// What a job computes.
@@ -30,6 +30,22 @@ pub struct ProgramContext {
     /// The included banks whose inputs no other plan uses, in ascending order. Only these banks
     /// supply permutations.
     pub fresh_banks: Vec<usize>,
+    /// Which part of the program runs.
+    pub phase: Phase,
+}
+
+/// A part of a program. Only a program with a [`Program::get_preparation_size_bytes`] has parts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// The whole program.
+    Whole,
+    /// The work that the included banks' inputs allow before the other inputs arrive. Its result
+    /// is one variable of bits, and has no view.
+    Preparation,
+    /// The rest, after the preparation with these included banks. The first stage reads the result
+    /// of the preparation as [`InputId::PREPARED`](crate::stage::InputId::PREPARED), and the later
+    /// stages are those of the whole program.
+    Remainder(Vec<usize>),
 }
 
 impl ProgramContext {
@@ -40,6 +56,7 @@ impl ProgramContext {
             threshold,
             included_banks: banks.clone(),
             fresh_banks: banks,
+            phase: Phase::Whole,
         }
     }
 
@@ -164,6 +181,16 @@ impl Program {
         match self {
             Self::Report(parameters) => parameters.get_input_layout(),
             Self::Custom(program) => program.get_input_layout(bank),
+        }
+    }
+
+    /// Returns the most bytes in the result of the program's preparation, if it has one.
+    pub fn get_preparation_size_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Report(parameters) if parameters.algorithm == TopKAlgorithm::Shuffle => {
+                Some(size_of::<u64>() * parameters.counterparty_count)
+            }
+            Self::Report(_) | Self::Custom(_) => None,
         }
     }
 

@@ -138,6 +138,14 @@ pub struct InputId {
     pub part: usize,
 }
 
+impl InputId {
+    /// The result of the job's preparation, which no bank supplies.
+    pub const PREPARED: Self = Self {
+        bank: usize::MAX,
+        part: 0,
+    };
+}
+
 /// The source indices of a [`Operation::Gather`].
 #[derive(Clone, Debug, Hash)]
 pub enum Indices {

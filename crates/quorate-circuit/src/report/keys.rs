@@ -11,36 +11,77 @@ use crate::Builder;
 use crate::gadgets::{compare_greater, count_bits, pack_planes, sum_columns};
 use crate::stage::{InputId, NodeId};
 
-/// Returns the number of bits of a key. No combination of input bits overflows it.
+/// An input that holds the sum of the amounts of `bank_count` banks, as bit planes.
+#[derive(Clone, Copy)]
+pub(super) struct Addend {
+    source: InputId,
+    bank_count: usize,
+}
+
+impl Addend {
+    /// Returns the addends of `banks`, of which a preparation has summed `prepared_banks`.
+    pub fn list_addends(banks: &[usize], prepared_banks: &[usize]) -> Vec<Self> {
+        let prepared = (!prepared_banks.is_empty()).then_some(Self {
+            source: InputId::PREPARED,
+            bank_count: prepared_banks.len(),
+        });
+        let other_banks = banks.iter().filter(|bank| !prepared_banks.contains(bank));
+        let others = other_banks.map(|&bank| Self {
+            source: InputId {
+                bank,
+                part: AMOUNT_PART,
+            },
+            bank_count: 1,
+        });
+        prepared.into_iter().chain(others).collect()
+    }
+}
+
+/// Returns the number of bits of a total. No combination of input bits overflows it.
+fn count_total_bits(layout: &Layout, bank_count: usize) -> usize {
+    count_bits(bank_count as u128 * ((1 << layout.amount_bit_count) - 1))
+}
+
+/// Returns the number of bits of a key.
 pub(super) fn count_key_bits(layout: &Layout, bank_count: usize) -> usize {
-    layout.index_bit_count + count_bits(bank_count as u128 * ((1 << layout.amount_bit_count) - 1))
+    layout.index_bit_count + count_total_bits(layout, bank_count)
+}
+
+/// Returns the bit planes of the sum of `addends`.
+pub(super) fn add_amounts(
+    builder: &mut Builder,
+    layout: &Layout,
+    addends: &[Addend],
+    counterparty_count: usize,
+) -> Vec<NodeId> {
+    let bank_count = addends.iter().map(|addend| addend.bank_count).sum();
+    let read_column = |bit| {
+        let has_bit = |addend: &&Addend| bit < count_total_bits(layout, addend.bank_count);
+        let offset = bit * layout.plane_stride_bits;
+        (addends.iter().filter(has_bit))
+            .map(|addend| builder.read_input(addend.source, offset, counterparty_count))
+            .collect()
+    };
+    let columns: Vec<Vec<NodeId>> = (0..count_total_bits(layout, bank_count))
+        .map(read_column)
+        .collect();
+    match addends {
+        [_] => columns.concat(),
+        _ => sum_columns(builder, columns, counterparty_count),
+    }
 }
 
 /// Returns the keys of `row_count` rows, padding included, as bytes `[byte][row]`.
 pub(super) fn compute_keys(
     builder: &mut Builder,
     layout: &Layout,
-    banks: &[usize],
+    addends: &[Addend],
     counterparty_count: usize,
     row_count: usize,
 ) -> NodeId {
-    let mut columns =
-        vec![Vec::new(); count_key_bits(layout, banks.len()) - layout.index_bit_count];
-    for (bit, column) in columns.iter_mut().enumerate().take(layout.amount_bit_count) {
-        for &bank in banks {
-            let source = InputId {
-                bank,
-                part: AMOUNT_PART,
-            };
-            column.push(builder.read_input(
-                source,
-                bit * layout.plane_stride_bits,
-                counterparty_count,
-            ));
-        }
-    }
+    let totals = add_amounts(builder, layout, addends, counterparty_count);
     let mut planes = vec![builder.create_constant(0, counterparty_count); layout.index_bit_count];
-    planes.extend(sum_columns(builder, columns, counterparty_count));
+    planes.extend(totals);
     let padding = builder.create_constant(0, row_count - counterparty_count);
     let mut byte_planes = pack_planes(builder, &planes);
     for (byte, plane) in byte_planes.iter_mut().enumerate() {

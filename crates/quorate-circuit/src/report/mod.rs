@@ -12,6 +12,7 @@ mod keys;
 mod layout;
 mod output;
 mod parameters;
+mod preparation;
 mod query;
 mod radix;
 mod sample;
@@ -26,7 +27,7 @@ pub use parameters::{
 };
 
 use crate::stage::Step;
-use crate::{CostEstimate, ProgramContext, ProgramError};
+use crate::{CostEstimate, Phase, ProgramContext, ProgramError};
 
 /// Builds the step after the stages whose outputs are `revealed`.
 pub(crate) fn build_step(
@@ -35,6 +36,9 @@ pub(crate) fn build_step(
     revealed: &[bytes::Bytes],
 ) -> Result<Step, ProgramError> {
     match parameters.algorithm {
+        TopKAlgorithm::Shuffle if context.phase == Phase::Preparation => {
+            preparation::build_step(parameters, context, revealed.len())
+        }
         TopKAlgorithm::Shuffle => stages::build_step(parameters, context, revealed),
         TopKAlgorithm::RadixSelect => {
             Ok(radix::plan_stages(parameters, context)?.build_step(context, revealed.len()))

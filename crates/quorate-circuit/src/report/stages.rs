@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use quorate_math::Field;
 
-use super::keys::{KeyTable, compare_rows, compute_keys, count_key_bits};
+use super::keys::{Addend, KeyTable, compare_rows, compute_keys, count_key_bits};
 use super::layout::Layout;
 use super::parameters::ReportParameters;
 use super::query::Partitions;
 use super::shuffle::Shuffle;
 use crate::stage::{NodeId, Step, VariableId};
-use crate::{Builder, ProgramContext, ProgramError};
+use crate::{Builder, Phase, ProgramContext, ProgramError};
 
 /// Key bytes, before and during the shuffle.
 const KEY_BYTES: VariableId = VariableId(0);
@@ -43,6 +43,7 @@ pub(super) struct Report<'a> {
     pub layout: &'a Layout,
     pub banks: &'a [usize],
     permuting_banks: &'a [usize],
+    prepared_banks: &'a [usize],
     pub key_bit_count: usize,
 }
 
@@ -56,6 +57,7 @@ impl<'a> Report<'a> {
             threshold,
             included_banks,
             fresh_banks,
+            phase,
         } = context;
         context.validate()?;
         let permuting_banks = fresh_banks.get(..=*threshold).ok_or_else(|| {
@@ -70,6 +72,10 @@ impl<'a> Report<'a> {
             layout,
             banks: included_banks,
             permuting_banks,
+            prepared_banks: match phase {
+                Phase::Remainder(banks) => banks,
+                Phase::Whole | Phase::Preparation => &[],
+            },
             key_bit_count,
         })
     }
@@ -91,7 +97,7 @@ impl<'a> Report<'a> {
         compute_keys(
             builder,
             self.layout,
-            self.banks,
+            &Addend::list_addends(self.banks, self.prepared_banks),
             self.parameters.counterparty_count,
             row_count,
         )

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::stage::InputId;
-use quorate_circuit::{Program, ProgramContext};
+use quorate_circuit::{Phase, Program, ProgramContext};
 
 use super::Directory;
 use super::dealt_inputs::{PartId, Reader};
@@ -66,6 +66,11 @@ impl Directory {
                 .find_keys(&self.registers, epoch)?
                 .map(RandomnessSource::Prss)),
         });
+        let is_preparable = matches!(source, Ok(Some(RandomnessSource::Prss(_))))
+            && (program.as_ref())
+                .is_some_and(|program| program.get_preparation_size_bytes().is_some());
+        let preparation = plan.value.find_preparation().filter(|_| is_preparable);
+        let preparation = self.set_preparation(context, engine, id, preparation);
         let Some(job) = self.jobs.get_mut(id) else {
             return;
         };
@@ -76,21 +81,27 @@ impl Directory {
                 job.ended_at = Some(context.now);
             }
             (Ok(Some(randomness)), Some(program)) => {
+                job.started_plan = Some(plan.clone());
+                job.is_started_final = is_final;
+                let due_at = plan.value.get_due_time();
+                let preparation = preparation.map(|plan| {
+                    self.assign_preparation(&plan, program.clone(), randomness.clone(), due_at)
+                });
                 let assignment = Assignment {
                     plan: plan.digest,
-                    due_at: plan.value.get_due_time(),
+                    due_at,
                     program,
                     program_context: ProgramContext {
                         threshold,
                         included_banks: plan.value.get_included_banks(),
                         fresh_banks: plan.value.find_banks(&[Participation::Fresh]),
+                        phase: Phase::Whole,
                     },
                     randomness,
+                    preparation: preparation.map(Arc::new),
                     is_final,
                 };
                 self.started_plans.insert(plan.digest, id.clone());
-                job.started_plan = Some(plan);
-                job.is_started_final = is_final;
                 let digest = assignment.plan;
                 engine.start_job(context, assignment);
                 for (key, value) in self.registers.iter_group(&id.to_group()) {
@@ -243,8 +254,10 @@ impl Directory {
     }
 
     fn find_record(&self, plan: Digest, input: InputId) -> Option<(&Job, &InputRecord)> {
-        let job = self.jobs.get(self.started_plans.get(&plan)?)?;
-        let inputs = &job.started_plan.as_ref()?.value.inputs;
+        let id = (self.started_plans.get(&plan)).or(self.preparations.get(&plan))?;
+        let job = self.jobs.get(id)?;
+        let mut plans = job.started_plan.iter().chain(&job.preparation);
+        let inputs = &plans.find(|known| known.digest == plan)?.value.inputs;
         Some((job, inputs.get(input.bank)?.as_ref()?))
     }
 

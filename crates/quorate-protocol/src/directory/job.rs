@@ -32,6 +32,8 @@ pub(super) struct Job {
     /// The plan that the engine has, which is tentative until it equals `plan`.
     pub(super) started_plan: Option<HashedPlan>,
     pub(super) is_started_final: bool,
+    /// The preparation that `started_plan` reads, or that the job is expected to read.
+    pub(super) preparation: Option<HashedPlan>,
     pub(super) program: Option<Arc<Program>>,
     pub(super) failure: Option<JobFailure>,
     pub(super) ended_at: Option<Timestamp>,
@@ -76,6 +78,7 @@ impl Job {
             plan: None,
             started_plan: None,
             is_started_final: false,
+            preparation: None,
             program: None,
             failure: None,
             ended_at: None,

@@ -14,6 +14,7 @@ pub mod limits;
 mod opener;
 mod pending;
 mod plan;
+mod preparation;
 mod proposals;
 mod refusal;
 mod relay;
@@ -130,6 +131,8 @@ pub struct Directory {
     changed_jobs: BTreeSet<JobId>,
     /// The job of each plan that the engine has.
     started_plans: BTreeMap<Digest, JobId>,
+    /// The job of each preparation that the engine has or may start.
+    preparations: BTreeMap<Digest, JobId>,
     /// The jobs that wait for each program blob.
     program_loads: BTreeMap<Digest, Vec<JobId>>,
     input_loads: InputLoads,
@@ -168,6 +171,7 @@ impl Directory {
             open_jobs: BTreeSet::new(),
             changed_jobs: BTreeSet::new(),
             started_plans: BTreeMap::new(),
+            preparations: BTreeMap::new(),
             program_loads: BTreeMap::new(),
             input_loads: InputLoads::new(),
             dealt_inputs: (roster.get_parameters().is_dealt)

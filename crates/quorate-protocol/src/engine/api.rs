@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::stage::InputId;
-use quorate_circuit::{Program, ProgramContext};
+use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::Field;
 use quorate_math::PrssKeys;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::dealing::PairwiseKeys;
 use crate::ids::{Digest, PartySet};
 use crate::time::Timestamp;
 
-/// A job that is due.
+/// A job that is due, or the preparation of a job.
 #[derive(Clone)]
 pub struct Assignment {
     /// The digest of the plan, which determines all other fields except `is_final`.
@@ -26,9 +26,31 @@ pub struct Assignment {
     pub program_context: ProgramContext,
     /// Where its masks come from.
     pub randomness: RandomnessSource,
+    /// The preparation whose result the first attempt reads.
+    pub preparation: Option<Arc<Assignment>>,
     /// Whether the plan is decided. Until it is, only masked values are opened, and nothing is
     /// certified or stored.
     pub is_final: bool,
+}
+
+impl Assignment {
+    pub(super) fn is_preparation(&self) -> bool {
+        self.program_context.phase == Phase::Preparation
+    }
+
+    /// Returns the preparation that `attempt` reads. A retry starts from the banks' inputs.
+    pub(super) fn get_preparation(&self, attempt: u32) -> Option<&Self> {
+        self.preparation.as_deref().filter(|_| attempt == 0)
+    }
+
+    /// Returns the context that the stages of `attempt` are built with.
+    pub(super) fn get_program_context(&self, attempt: u32) -> ProgramContext {
+        let mut context = self.program_context.clone();
+        if let Some(preparation) = self.get_preparation(attempt) {
+            context.phase = Phase::Remainder(preparation.program_context.included_banks.clone());
+        }
+        context
+    }
 }
 
 /// The keys from which a job's randomness is derived.
@@ -122,6 +144,10 @@ pub struct EngineStatistics {
     pub buffered_bytes: usize,
     /// Results that became durable at this party since it started.
     pub finished_job_count: u64,
+    /// Preparations whose result this party has held since it started.
+    pub prepared_job_count: u64,
+    /// The size of the values that this party has learned since it started.
+    pub opened_bytes: u64,
     /// Times that this party took over a job's state from a checkpoint since it started.
     pub handoff_count: u64,
     /// Attempts that were stopped because of corrupted data since the party started.

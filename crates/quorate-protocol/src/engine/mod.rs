@@ -12,6 +12,7 @@ mod health;
 mod job;
 mod message;
 mod opening;
+mod preparation;
 mod progress;
 mod round;
 mod scheduling;
@@ -141,10 +142,7 @@ impl Engine {
 
     /// Stops a job and deletes what is stored of it, also if it was never started.
     pub fn remove_job(&mut self, context: &mut Context, plan: Digest) {
-        if let Some(mut job) = self.jobs.remove(&plan) {
-            job.stop_run(context, &mut self.shared);
-            self.active_jobs.remove(&plan);
-        }
+        self.stop_job(context, plan);
         self.shared
             .mask_recovery
             .cancel_requests(|(other, _)| *other == plan);
@@ -212,7 +210,8 @@ impl Engine {
         let running_jobs = self
             .active_jobs
             .iter()
-            .filter(|plan| self.jobs[plan].is_running());
+            .map(|plan| &self.jobs[plan])
+            .filter(|job| job.is_running() && !job.assignment.is_preparation());
         EngineStatistics {
             running_job_count: running_jobs.count(),
             randomness_stock_bytes: (self.active_jobs.iter())
@@ -375,6 +374,14 @@ impl Engine {
         }
         if job.get_memory_demand_bytes(context) != memory_demand_bytes {
             self.update_admission(context);
+        }
+        self.advance_preparation(context, plan);
+    }
+
+    fn stop_job(&mut self, context: &mut Context, plan: Digest) {
+        if let Some(mut job) = self.jobs.remove(&plan) {
+            job.stop_run(context, &mut self.shared);
+            self.active_jobs.remove(&plan);
         }
     }
 

@@ -91,7 +91,7 @@ impl RoundTask {
         layer: u32,
     ) -> Result<Evaluated, AttemptError> {
         let checkpoint = evaluator.get_checkpoint();
-        let next_stage = build_stage(&self.assignment, &checkpoint)?;
+        let next_stage = build_stage(&self.assignment, self.base.mark.attempt, &checkpoint)?;
         let mark = Mark {
             attempt: self.base.mark.attempt,
             layer,
@@ -118,9 +118,10 @@ impl RoundTask {
 /// Returns the stage after `checkpoint`, or `None` if the checkpoint is the result.
 pub fn build_stage(
     assignment: &Assignment,
+    attempt: u32,
     checkpoint: &Checkpoint,
 ) -> Result<Option<Arc<Stage>>, AttemptError> {
-    Ok(match build_step(assignment, checkpoint)? {
+    Ok(match build_step(assignment, attempt, checkpoint)? {
         Step::Stage(stage) => Some(Arc::new(stage)),
         Step::Release(_) => None,
     })
@@ -165,12 +166,12 @@ pub fn compute_result_shares(
     result: &Snapshot,
     view: usize,
 ) -> Result<(Field, Vec<u8>), AttemptError> {
-    let Step::Release(release) = build_step(assignment, &result.checkpoint)? else {
+    let (plan, attempt) = (assignment.plan, result.mark.attempt);
+    let Step::Release(release) = build_step(assignment, attempt, &result.checkpoint)? else {
         return Err(AttemptError::from_evaluation(
             "the checkpoint is not a result",
         ));
     };
-    let (plan, attempt) = (assignment.plan, result.mark.attempt);
     let randomness = match &assignment.randomness {
         RandomnessSource::Prss(keys) => JobRandomness::new(keys, plan, attempt),
         RandomnessSource::Dealt(_) => {
@@ -184,9 +185,14 @@ pub fn compute_result_shares(
     ))
 }
 
-fn build_step(assignment: &Assignment, checkpoint: &Checkpoint) -> Result<Step, AttemptError> {
-    let step = assignment
-        .program
-        .build_step(&assignment.program_context, &checkpoint.revealed);
+fn build_step(
+    assignment: &Assignment,
+    attempt: u32,
+    checkpoint: &Checkpoint,
+) -> Result<Step, AttemptError> {
+    let step = assignment.program.build_step(
+        &assignment.get_program_context(attempt),
+        &checkpoint.revealed,
+    );
     step.map_err(AttemptError::from_evaluation)
 }

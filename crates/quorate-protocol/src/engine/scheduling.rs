@@ -36,6 +36,7 @@ impl Engine {
             job.handle_tick(context, &mut self.shared, healthy_parties, is_first);
             is_first &= !job.is_running();
             self.shared.statistics.buffered_bytes += job.get_buffered_bytes();
+            self.advance_preparation(context, *plan);
         }
         self.update_admission(context);
         self.announce_progress(context);
@@ -84,7 +85,7 @@ impl Engine {
         for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
             let jobs = plans
                 .iter()
-                .map(|plan| (*plan, self.jobs[plan].get_progress()))
+                .filter_map(|plan| Some((*plan, self.jobs.get(plan)?.get_progress())))
                 .collect();
             let message = crate::message::Message::Engine(Message::Progress { suspects, jobs });
             context

@@ -3,10 +3,12 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use quorate_circuit::InputKind;
 use quorate_math::{Field, PrssKeys};
 
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Checkpoint, MaskedVariable};
 use super::dealt::{DealtShares, MaskShares, SegmentLayout};
+use super::input::InputShares;
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
 use super::mask_cache::MaskCache;
 use crate::dealing::Segment;
@@ -55,6 +57,22 @@ impl JobRandomness {
         segment: Option<(SegmentLayout, Arc<Segment>)>,
     ) -> Self {
         Self::with_source(plan, attempt, Source::Dealt(DealtShares { masks, segment }))
+    }
+
+    /// Returns a `variable` of bits from this attempt as an input of another job. Returns `None`
+    /// with dealt randomness.
+    pub fn convert_to_input(self, variable: &MaskedVariable) -> Option<InputShares> {
+        let Source::Prss { attempt_keys, .. } = self.source else {
+            return None;
+        };
+        let stream = variable.label.to_stream(Purpose::OpeningMask);
+        let masked = variable.masked.data.clone();
+        Some(InputShares::new(
+            InputKind::Bits,
+            masked,
+            Arc::new(attempt_keys),
+            stream,
+        ))
     }
 
     /// Returns whether masks are held, so that caching them gains nothing.

@@ -28,6 +28,8 @@ pub struct Execution {
     round: usize,
     /// With dealt randomness, that of the stage once it has arrived.
     pub randomness: Option<Arc<JobRandomness>>,
+    /// The result of the preparation, if the stage reads one.
+    pub prepared_input: Option<Arc<InputShares>>,
     phase: Phase,
 }
 
@@ -57,6 +59,7 @@ impl Execution {
             costs: StageCosts::default(),
             round: 0,
             randomness: None,
+            prepared_input: None,
             phase: Phase::Idle,
         }
     }
@@ -106,7 +109,8 @@ impl Job {
     /// Returns the memory that the job needs to compute, or `None` if it has nothing to compute.
     pub fn get_memory_demand_bytes(&self, context: &Context) -> Option<usize> {
         let execution = &self.run.as_ref()?.execution;
-        let is_ready = self.committee.is_member() && !self.commit.is_reading();
+        let is_ready =
+            self.committee.is_member() && !self.commit.is_reading() && !self.lacks_preparation();
         let is_superseded = !execution.is_evaluating() && self.is_acquiring_snapshot(context);
         let memory_bytes = execution.costs.memory_bytes.get(execution.round)?;
         (is_ready && !is_superseded).then(|| memory_bytes + self.get_reserved_bytes())
@@ -165,7 +169,7 @@ impl Job {
                 let (assignment, base) = (self.assignment.clone(), execution.base.clone());
                 let parameters = shared.parameters;
                 self.spawn_evaluation(context, move || {
-                    let stage = build_stage(&assignment, &base.checkpoint)?;
+                    let stage = build_stage(&assignment, base.mark.attempt, &base.checkpoint)?;
                     stage
                         .map(|stage| {
                             Evaluated::Stage(
@@ -179,7 +183,9 @@ impl Job {
             return Ok(());
         };
         if self.is_admitted && matches!(execution.phase, Phase::Idle) {
-            let (plan, inputs) = (self.assignment.plan, stage.get_inputs());
+            let (plan, mut inputs) = (self.assignment.plan, stage.get_inputs());
+            let prepared_input = (inputs.take(&InputId::PREPARED))
+                .map(|input| (input, execution.prepared_input.clone()));
             shared
                 .events
                 .extend(inputs.iter().map(|&input| EngineEvent::InputNeeded {
@@ -187,8 +193,8 @@ impl Job {
                     input,
                     priority,
                 }));
-            execution.phase =
-                Phase::Loading(inputs.into_iter().map(|input| (input, None)).collect());
+            let requested_inputs = inputs.into_iter().map(|input| (input, None));
+            execution.phase = Phase::Loading(requested_inputs.chain(prepared_input).collect());
         }
         match std::mem::replace(&mut execution.phase, Phase::Computing) {
             Phase::Loading(inputs)

@@ -118,6 +118,9 @@ impl Job {
             .openings
             .entry(header.layer)
             .or_insert_with(|| Opening::new(header, shared.parameters));
+        if kind == PieceKind::Value && opening.get_value().is_none() {
+            shared.statistics.opened_bytes += payload.len() as u64;
+        }
         opening.add_piece(context.now, sender, &header, kind, payload)?;
         let majority_time = opening.get_first_majority_time();
         let works: Vec<_> = std::iter::from_fn(|| opening.poll_work(context.party)).collect();

@@ -6,6 +6,7 @@ mod committee;
 mod dealt;
 mod execution;
 mod layers;
+mod preparation;
 mod recovery;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use self::dealt::{Dealt, EPOCHS_PER_RETRY};
 pub use self::dealt::{DealtBody, DealtOutput, MaskChunk, list_snapshot_names};
 use self::execution::Execution;
 use self::layers::Layers;
+pub use self::preparation::PreparationNeed;
 use self::recovery::Recovery;
 use super::error::AttemptError;
 use super::message::{Body, Message};
@@ -31,7 +33,7 @@ use super::{Assignment, EngineEvent, RandomnessSource, RunState, RunStatus};
 use crate::action::{self, Delivery};
 use crate::context::Context;
 use crate::evaluation::JobRandomness;
-use crate::ids::{PartyId, PartySet};
+use crate::ids::{Digest, PartyId, PartySet};
 
 /// A job fails after this many attempts have found corrupted data.
 pub const MAX_ATTEMPT_COUNT: u32 = 8;
@@ -48,6 +50,8 @@ pub struct Job {
     pub announced: Option<Progress>,
     /// The peers that messages reach through a relay.
     pub relayed_peers: PartySet,
+    /// For a preparation, the due job that waits for it.
+    pub dependent: Option<Digest>,
     layer_rank_us: u64,
     attempt: u32,
     /// The volatile state of `attempt`, until the job has a result or has failed.
@@ -86,6 +90,7 @@ impl Job {
             is_admitted: false,
             announced: None,
             relayed_peers: PartySet::default(),
+            dependent: None,
             layer_rank_us: u64::from(layer_rank_ms) * 1000,
             attempt: 0,
             run: None,
@@ -169,7 +174,9 @@ impl Job {
     /// Returns whether the job needs neither ticks nor periodic announcements.
     pub fn is_idle(&self, context: &Context) -> bool {
         let has_failed = self.failure.is_some() && !self.commit.has_pending_write();
-        (has_failed || self.commit.is_settled()) && !self.is_acquiring_snapshot(context)
+        let is_prepared = self.assignment.is_preparation() && !self.is_running();
+        (has_failed || is_prepared || self.commit.is_settled())
+            && !self.is_acquiring_snapshot(context)
     }
 
     /// Applies the progress of `sender`. Returns whether the sender needs this party's progress,
@@ -191,7 +198,8 @@ impl Job {
             self.update_committed_layer(context, shared);
         }
         let is_unsettled = !progress.is_result_committed
-            && self.count_retries(progress.attempt) < MAX_ATTEMPT_COUNT;
+            && self.count_retries(progress.attempt) < self.get_max_attempt_count()
+            && !(self.assignment.is_preparation() && progress.get_result().is_some());
         self.is_idle(context) && (is_unsettled || progress.certified < self.commit.get_certified())
     }
 
@@ -369,6 +377,14 @@ impl Job {
         }
     }
 
+    fn get_max_attempt_count(&self) -> u32 {
+        if self.assignment.is_preparation() {
+            1
+        } else {
+            MAX_ATTEMPT_COUNT
+        }
+    }
+
     fn get_attempts_per_retry(&self) -> u32 {
         if self.dealt.is_some() {
             EPOCHS_PER_RETRY
@@ -402,10 +418,10 @@ impl Job {
             self.commit.discard_checkpoint();
         }
         self.stop_run(context, shared);
-        if self.count_retries(attempt) < MAX_ATTEMPT_COUNT {
+        if self.count_retries(attempt) < self.get_max_attempt_count() {
             self.start_run(shared, Arc::new(Snapshot::with_no_layers(attempt)));
         } else {
-            self.attempt = MAX_ATTEMPT_COUNT * self.get_attempts_per_retry();
+            self.attempt = self.get_max_attempt_count() * self.get_attempts_per_retry();
             self.failure = Some(cause);
             shared.events.push_back(EngineEvent::Ended { plan });
         }

@@ -125,6 +125,7 @@ impl Job {
         // Only the parties of a decided plan vote.
         self.assignment.is_final = true;
         if mark.is_result {
+            shared.statistics.prepared_job_count += u64::from(self.assignment.is_preparation());
             self.stop_run(context, shared);
             (self.attempt, self.failure) = (mark.attempt, None);
             self.committee

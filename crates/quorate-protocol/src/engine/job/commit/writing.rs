@@ -104,6 +104,7 @@ impl Job {
         let (plan, is_stored) = (self.assignment.plan, commit.is_on_disk(mark));
         let is_disk_free = commit.write.is_none() && !(commit.is_reading && commit.slots.is_some());
         if !is_stored
+            && !self.assignment.is_preparation()
             && is_disk_free
             && context.now >= commit.next_write_at
             && let Some(data) = certified.disk_form.clone()

@@ -1,0 +1,76 @@
+//! The two sides of a preparation: the job that computes it, and the due job that reads it.
+
+use std::sync::Arc;
+
+use super::Job;
+use crate::context::Context;
+use crate::engine::RandomnessSource;
+use crate::engine::error::AttemptError;
+use crate::engine::shared::Shared;
+use crate::evaluation::{InputShares, JobRandomness};
+
+/// What a due job requires of its preparation.
+pub enum PreparationNeed {
+    /// The job cannot start without it.
+    Missing,
+    /// The job has it or does not compute yet, but this party or a peer may still need it.
+    Undecided,
+    /// The job is past its first stage, or in an attempt that does not read it.
+    Obsolete,
+}
+
+impl Job {
+    /// Returns what this job, which has a preparation in its assignment, requires of it.
+    pub fn get_preparation_need(&self, context: &Context) -> PreparationNeed {
+        let is_superseded = self.commit.get_certified().is_some()
+            || (!self.is_evaluating() && self.is_acquiring_snapshot(context));
+        if !self.is_running() || self.attempt > 0 || is_superseded {
+            PreparationNeed::Obsolete
+        } else if self.lacks_preparation()
+            && self.committee.is_member()
+            && !self.commit.is_reading()
+        {
+            PreparationNeed::Missing
+        } else {
+            PreparationNeed::Undecided
+        }
+    }
+
+    /// Returns this party's shares of the result of this preparation, or why it has none. Returns
+    /// `None` while it runs.
+    pub fn get_preparation_outcome(&self) -> Option<Result<InputShares, AttemptError>> {
+        if let Some(cause) = &self.failure {
+            return Some(Err(cause.clone()));
+        }
+        let RandomnessSource::Prss(keys) = &self.assignment.randomness else {
+            return None;
+        };
+        let result = &self.commit.get_cache()?.snapshot;
+        let variable = result.checkpoint.variables.values().next()?;
+        let randomness = JobRandomness::new(keys, self.assignment.plan, result.mark.attempt);
+        randomness.convert_to_input(variable).map(Ok)
+    }
+
+    /// Lets the first stage start, or continues in the next attempt, which reads no preparation.
+    pub fn accept_preparation(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        outcome: Result<InputShares, AttemptError>,
+    ) {
+        let outcome = outcome.map(|shares| {
+            if let Some(run) = &mut self.run {
+                run.execution.prepared_input = Some(Arc::new(shares));
+            }
+        });
+        self.handle_outcome(context, shared, outcome);
+    }
+
+    /// Returns whether the current stage reads a preparation that has not been accepted yet.
+    pub(super) fn lacks_preparation(&self) -> bool {
+        self.assignment.get_preparation(self.attempt).is_some()
+            && self.run.as_ref().is_some_and(|run| {
+                run.execution.get_base_layer() == 0 && run.execution.prepared_input.is_none()
+            })
+    }
+}
