@@ -286,8 +286,7 @@ impl Client {
         let id = parse_job_id(id)?;
         let (decoded, result) =
             self.run_operation(python, timeout, async move |client, deadline| {
-                let job = client.get_job(&id, deadline).await?;
-                let result = client.get_result(&job, should_wait, deadline).await?;
+                let result = client.get_result_by_id(&id, should_wait, deadline).await?;
                 run_blocking(move || Ok((decode_result(&result)?, result))).await
             })?;
         let certificate =

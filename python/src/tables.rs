@@ -67,7 +67,7 @@ impl ExposureTable {
             Self::Columns(None, amounts) => {
                 let list = job.counterparties.as_ref();
                 let list = list.ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))?;
-                parse_columns(list.get_counterparties().iter().map(|row| &row.id), amounts)?
+                parse_columns(list.iter_counterparties().map(|row| row.id), amounts)?
             }
         };
         job.compute_values(&exposures)
@@ -95,8 +95,8 @@ impl ArrayTable {
     }
 }
 
-fn parse_columns<'a>(
-    ids: impl ExactSizeIterator<Item = &'a String>,
+fn parse_columns(
+    ids: impl ExactSizeIterator<Item = impl AsRef<str>>,
     amounts: Amounts,
 ) -> Result<Exposures, ClientError> {
     if ids.len() != amounts.len() {

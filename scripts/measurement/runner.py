@@ -33,7 +33,7 @@ def run_process(*command: object, **keywords: Any) -> str:
     arguments = [str(argument) for argument in command]
     process = subprocess.run(arguments, capture_output=True, text=True, **keywords)
     if process.returncode != 0:
-        output = process.stdout[:600] + process.stderr[-600:]
+        output = process.stdout[:600] + process.stderr.partition("Stack backtrace:")[0][-600:]
         sys.exit(f"{' '.join(arguments)} exited with status {process.returncode}:\n{output}")
     return str(process.stdout)
 

@@ -1,5 +1,7 @@
 """The scenarios of `quorate-bench` at other cluster sizes."""
 
+from dataclasses import replace
+
 from .figures import CPU_FLOOR, JOB_TIME, PEAK_MEMORY, SIZE_FIGURES, SLOWEST_JOB
 from .runner import Options, run_rounds
 from .tables import (
@@ -42,5 +44,8 @@ def measure_rolling_restart(options: Options) -> list[str]:
         Figure("epoch changes", "epoch_change_count"),
         PEAK_MEMORY,
     ]
-    runs = {"`rolling-restart`": run_rounds(options, "rolling-restart", 1)}
+    # The jobs have to outlast the restarts, so a reduced run has only fewer parties.
+    flags = {"parties": 7, "dealt": True} if options.is_reduced else {}
+    options = replace(options, is_reduced=False)
+    runs = {"`rolling-restart`": run_rounds(options, "rolling-restart", 1, **flags)}
     return [format_figure_rows(figures, runs)]

@@ -11,6 +11,7 @@ use quorate_protocol::time::Timestamp;
 use crate::environment::{Channel, Environment};
 use crate::error::ClientError;
 use crate::job::Job;
+use crate::list_cache::ListCache;
 use crate::policy::Policy;
 
 /// Acts for one organization. It serves any number of concurrent operations.
@@ -21,6 +22,7 @@ pub struct Client<E> {
     pub(crate) identity: Arc<Identity>,
     pub(crate) member: MemberId,
     pub(crate) policy: Arc<Policy>,
+    pub(crate) list_cache: ListCache,
 }
 
 impl<E: Environment> Client<E> {
@@ -38,6 +40,7 @@ impl<E: Environment> Client<E> {
             roster,
             identity,
             policy: Arc::new(policy),
+            list_cache: ListCache::default(),
         })
     }
 

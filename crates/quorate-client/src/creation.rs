@@ -199,6 +199,11 @@ impl<E: Environment> Client<E> {
             .and_then(|decided| {
                 JobInstance::resolve(decided, &parameters.id, self.environment.get_time())
             });
+        if let Some((content, list)) =
+            (specification.counterparties).zip(parameters.counterparties.as_ref())
+        {
+            self.list_cache.replace_list(content, list);
+        }
         Ok(Job {
             instance: Arc::new(instance.ok_or(Refusal::ConflictingJob(specification.id))?),
             program: Arc::new(program),

@@ -60,35 +60,66 @@ impl<E: Environment> Client<E> {
     /// Reads the job `id`. The ID of a series names its occurrence that opened last.
     pub async fn get_job(&self, id: &JobId, deadline: Timestamp) -> Result<Job, ClientError> {
         let (party, instance) = self.read_instance(id, deadline).await?;
-        let specification = instance.get_specification().clone();
+        self.download_job(party, instance, deadline).await
+    }
+
+    /// Downloads the program and the counterparty list of `instance`, from `first_party` if it responds.
+    pub(crate) async fn download_job(
+        &self,
+        first_party: PartyId,
+        instance: JobInstance,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        let (id, specification) = (instance.get_id(), instance.get_specification());
+        let download_program = async {
+            let data = self
+                .download_content(&id, specification.program, first_party, deadline)
+                .await?;
+            let (roster, specification) = (self.roster.clone(), specification.clone());
+            let decode_program = move || specification.decode_program(&roster, &data);
+            let program = self.environment.run_blocking(decode_program).await;
+            Ok(program.map_err(Refusal::Specification)?)
+        };
         let download_list = async {
             match specification.counterparties {
-                Some(list) => self
-                    .download_content(id, list, party, deadline)
-                    .await
+                Some(content) => (self
+                    .download_list(&id, content, first_party, deadline)
+                    .await)
                     .map(Some),
                 None => Ok(None),
             }
         };
-        let download_program = self.download_content(id, specification.program, party, deadline);
-        let (program, list) = tokio::try_join!(download_program, download_list)?;
-        let roster = self.roster.clone();
-        let decode_job = move || {
-            let program = specification.decode_program(&roster, &program);
-            let list = list.map(|list| postcard::from_bytes(&list)).transpose();
-            Ok(Job {
-                program: Arc::new(program.map_err(Refusal::Specification)?),
-                counterparties: list
-                    .map_err(|_| ClientError::InvalidCounterparties(instance.get_id()))?,
-                instance: Arc::new(instance),
-                approved_program: None,
-            })
-        };
-        self.environment.run_blocking(decode_job).await
+        let (program, counterparties) = tokio::try_join!(download_program, download_list)?;
+        Ok(Job {
+            instance: Arc::new(instance),
+            program: Arc::new(program),
+            counterparties,
+            approved_program: None,
+        })
+    }
+
+    async fn download_list(
+        &self,
+        job: &JobId,
+        content: ContentId,
+        first_party: PartyId,
+        deadline: Timestamp,
+    ) -> Result<Arc<CounterpartyList>, ClientError> {
+        if let Some(list) = self.list_cache.get_list(content) {
+            return Ok(list);
+        }
+        let data = self
+            .download_content(job, content, first_party, deadline)
+            .await?;
+        let decode_list = move || postcard::from_bytes(&data).map(Arc::new);
+        let list = (self.environment.run_blocking(decode_list).await)
+            .map_err(|_| ClientError::InvalidCounterparties(job.clone()))?;
+        self.list_cache.replace_list(content, &list);
+        Ok(list)
     }
 
     /// A decided definition is final and signed, so the first answer suffices.
-    async fn read_instance(
+    pub(crate) async fn read_instance(
         &self,
         id: &JobId,
         deadline: Timestamp,

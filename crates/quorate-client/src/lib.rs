@@ -13,6 +13,7 @@ mod environment;
 mod error;
 mod exchange;
 mod job;
+mod list_cache;
 mod network;
 mod options;
 mod policy;

@@ -130,8 +130,8 @@ impl JobResult {
                 let (counterparty_id, name) = match &labels {
                     Some(labels) => labels[row.counterparty_index].clone(),
                     None => {
-                        let counterparty = &list.get_counterparties()[row.counterparty_index];
-                        (counterparty.id.clone(), counterparty.name.clone())
+                        let counterparty = list.get_counterparty(row.counterparty_index);
+                        (counterparty.id.to_owned(), counterparty.name.to_owned())
                     }
                 };
                 ReportRow {
@@ -171,8 +171,8 @@ fn find_groups(list: &CounterpartyList) -> Option<Groups> {
 /// Returns the ID of each group, with the name of its first counterparty.
 fn build_group_labels(list: &CounterpartyList, groups: Groups) -> Vec<(String, String)> {
     let mut names = vec![""; groups.ids.len()];
-    for (&index, counterparty) in groups.indices.iter().zip(list.get_counterparties()).rev() {
-        names[index] = &counterparty.name;
+    for (&index, counterparty) in groups.indices.iter().zip(list.iter_counterparties()).rev() {
+        names[index] = counterparty.name;
     }
     groups
         .ids

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use quorate_math::Field;
 use quorate_protocol::directory::{
-    Participation, Plan, PlanFinished, Refusal, RequestBody, ResponseBody, ResultCertificate,
-    ResultShare, Signatures, verify_statement,
+    JobId, JobInstance, Participation, Plan, PlanFinished, Refusal, RequestBody, ResponseBody,
+    ResultCertificate, ResultShare, Signatures, verify_statement,
 };
 use quorate_protocol::identity::Signature;
 use quorate_protocol::ids::{Digest, PartyId, PartySet};
@@ -69,7 +69,30 @@ struct OpenedShare {
     elements: Zeroizing<Vec<u8>>,
 }
 
+/// The part of a [`JobResult`] that comes from the parties' shares.
+struct ReconstructedView {
+    view: usize,
+    output: Zeroizing<Vec<u8>>,
+    certificate: ResultCertificate,
+}
+
 impl<E: Environment> Client<E> {
+    /// Combines [`Self::get_job`] and [`Self::get_result`], and collects the shares during the
+    /// download of the job's content.
+    pub async fn get_result_by_id(
+        &self,
+        id: &JobId,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<JobResult, ClientError> {
+        let (party, instance) = self.read_instance(id, deadline).await?;
+        let (view, job) = tokio::try_join!(
+            self.reconstruct_view(&instance, should_wait, deadline),
+            self.download_job(party, instance.clone(), deadline)
+        )?;
+        Ok(self.build_result(job, view))
+    }
+
     /// Returns this member's view of the result. With `should_wait`, the parties send their shares
     /// as soon as the job finishes; without, an unfinished job is an error.
     pub async fn get_result(
@@ -78,8 +101,33 @@ impl<E: Environment> Client<E> {
         should_wait: bool,
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
+        let view = self
+            .reconstruct_view(&job.instance, should_wait, deadline)
+            .await?;
+        Ok(self.build_result(job.clone(), view))
+    }
+
+    fn build_result(&self, job: Job, reconstructed: ReconstructedView) -> JobResult {
+        let plan = &reconstructed.certificate.plan;
+        JobResult {
+            job,
+            view: reconstructed.view,
+            output: reconstructed.output,
+            included_banks: get_bank_names(&self.roster, plan.get_included_banks()),
+            stale_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Stale])),
+            absent_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Absent])),
+            certificate: reconstructed.certificate,
+        }
+    }
+
+    async fn reconstruct_view(
+        &self,
+        job: &JobInstance,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<ReconstructedView, ClientError> {
         let id = job.get_id();
-        let view = job.instance.get_specification().find_view(self.member);
+        let view = job.get_specification().find_view(self.member);
         let view = view.ok_or_else(|| Refusal::NotRecipient(id.clone()))?;
         let mut exchange = Exchange::start(
             self,
@@ -107,7 +155,7 @@ impl<E: Environment> Client<E> {
                     let key = opened.key;
                     shares.retain(|other| (other.party, other.key.attempt) != (party, key.attempt));
                     shares.push(opened);
-                    if let Some(result) = self.combine_shares(job, view, share.plan, key, &shares) {
+                    if let Some(result) = self.combine_shares(view, share.plan, key, &shares) {
                         return Ok(result);
                     }
                 }
@@ -139,12 +187,12 @@ impl<E: Environment> Client<E> {
 
     fn open_share(
         &self,
-        job: &Job,
+        job: &JobInstance,
         view: usize,
         party: PartyId,
         share: &ResultShare,
     ) -> Option<OpenedShare> {
-        let plan = (share.plan.job == *job.instance).then(|| share.plan.compute_digest())?;
+        let plan = (share.plan.job == *job).then(|| share.plan.compute_digest())?;
         verify_statement(
             &self.roster,
             party,
@@ -170,12 +218,11 @@ impl<E: Environment> Client<E> {
 
     fn combine_shares(
         &self,
-        job: &Job,
         view: usize,
         plan: Plan,
         key: ShareKey,
         shares: &[OpenedShare],
-    ) -> Option<JobResult> {
+    ) -> Option<ReconstructedView> {
         let matching = shares.iter().filter(|share| share.key == key);
         let vectors = matching
             .clone()
@@ -185,13 +232,9 @@ impl<E: Environment> Client<E> {
             self.roster.get_parameters().threshold,
             vectors.collect(),
         )?;
-        Some(JobResult {
-            job: job.clone(),
+        Some(ReconstructedView {
             view,
             output: Zeroizing::new(output),
-            included_banks: get_bank_names(&self.roster, plan.get_included_banks()),
-            stale_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Stale])),
-            absent_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Absent])),
             certificate: ResultCertificate {
                 plan,
                 signatures: Signatures(

@@ -1,10 +1,13 @@
 //! The counterparty list of a job.
 
 use std::borrow::Cow;
+use std::fmt;
+use std::hash::BuildHasher;
 use std::path::Path;
 
 use foldhash::{HashMap, HashMapExt};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::{FileError, FileErrorKind, LineError, check_limit};
 use crate::output::{escape_formula, write_csv};
@@ -13,6 +16,8 @@ use crate::table::{Column, parse_file, read_table};
 /// The longest counterparty list.
 pub const MAX_COUNTERPARTY_COUNT: usize = 1_000_000;
 
+/// Errors name a list that is not from a file by this.
+const LIST_NAME: &str = "counterparties";
 const MAX_ID_BYTES: usize = 256;
 const MAX_NAME_BYTES: usize = 2048;
 
@@ -33,15 +38,15 @@ const COLUMNS: [Column; 3] = [
     },
 ];
 
-/// One row of a counterparty list.
+/// One row of a counterparty list, with owned or borrowed text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counterparty {
+pub struct Counterparty<Text = String> {
     /// Unique in its list, ignoring letter case.
-    pub id: String,
+    pub id: Text,
     /// Any text, possibly empty.
-    pub name: String,
+    pub name: Text,
     /// The group of connected counterparties that this one belongs to.
-    pub group_id: Option<String>,
+    pub group_id: Option<Text>,
 }
 
 /// The rows of a report by group.
@@ -54,15 +59,36 @@ pub struct Groups {
 }
 
 /// Between one and [`MAX_COUNTERPARTY_COUNT`] counterparties with distinct IDs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(transparent)]
-pub struct CounterpartyList(Vec<Counterparty>);
+///
+/// It is serialized as a sequence of [`Counterparty`], and deserialized from borrowed text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CounterpartyList {
+    /// The ID, name and group ID of every row, concatenated.
+    text: String,
+    /// For each row, the end offsets of its three cells in `text`.
+    cell_ends: Vec<[u32; 3]>,
+}
 
 impl CounterpartyList {
+    const EMPTY: Self = Self {
+        text: String::new(),
+        cell_ends: Vec::new(),
+    };
+
     /// Validates `counterparties`. The line of an error is the index plus one.
     pub fn new(counterparties: Vec<Counterparty>) -> Result<Self, FileError> {
-        Self::validate_rows(counterparties, |index| index + 1)
-            .map_err(|error| error.attach_file("counterparties"))
+        let mut list = Self::EMPTY;
+        (counterparties.iter().zip(1..))
+            .try_for_each(|(Counterparty { id, name, group_id }, line)| {
+                let row = Counterparty {
+                    id: id.as_str(),
+                    name,
+                    group_id: group_id.as_deref(),
+                };
+                list.push_row(&row).map_err(|kind| kind.attach_line(line))
+            })
+            .and_then(|()| list.finish_rows(|index| index + 1))
+            .map_err(|error| error.attach_file(LIST_NAME))
     }
 
     /// Reads a CSV file or a workbook.
@@ -72,44 +98,56 @@ impl CounterpartyList {
 
     /// Parses the content of a CSV file or a workbook. Errors name it `file_name`.
     pub fn parse_bytes(file_name: &str, bytes: &[u8]) -> Result<Self, FileError> {
-        let (mut counterparties, mut lines) = (Vec::new(), Vec::new());
+        let (mut list, mut lines) = (Self::EMPTY, Vec::new());
         read_table(bytes, &COLUMNS, |line, [id, name, group_id]| {
             lines.push(line);
-            counterparties.push(Counterparty {
-                id: id.text.to_owned(),
-                name: name.text.to_owned(),
-                group_id: (!group_id.text.is_empty()).then(|| group_id.text.to_owned()),
-            });
-            check_counterparty_count(counterparties.len())
+            list.push_row(&Counterparty {
+                id: id.text,
+                name: name.text,
+                group_id: Some(group_id.text).filter(|text| !text.is_empty()),
+            })
         })
-        .and_then(|()| Self::validate_rows(counterparties, |index| lines[index]))
+        .and_then(|()| list.finish_rows(|index| lines[index]))
         .map_err(|error| error.attach_file(file_name))
     }
 
     /// Returns the number of counterparties.
     #[expect(clippy::len_without_is_empty, reason = "a list is never empty")]
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.cell_ends.len()
+    }
+
+    /// Returns the counterparty at `index`, which must be below [`Self::len`].
+    pub fn get_counterparty(&self, index: usize) -> Counterparty<&str> {
+        let start = (index.checked_sub(1)).map_or(0, |previous| self.cell_ends[previous][2]);
+        let [id_end, name_end, end] = self.cell_ends[index].map(|offset| offset as usize);
+        Counterparty {
+            id: &self.text[start as usize..id_end],
+            name: &self.text[id_end..name_end],
+            group_id: (name_end < end).then(|| &self.text[name_end..end]),
+        }
     }
 
     /// Returns the counterparties in list order.
-    pub fn get_counterparties(&self) -> &[Counterparty] {
-        &self.0
+    pub fn iter_counterparties(
+        &self,
+    ) -> impl ExactSizeIterator<Item = Counterparty<&str>> + DoubleEndedIterator + Clone {
+        (0..self.len()).map(|index| self.get_counterparty(index))
     }
 
     /// Returns whether any counterparty has a `group_id`.
     pub fn has_groups(&self) -> bool {
-        (self.0.iter()).any(|counterparty| counterparty.group_id.is_some())
+        (self.cell_ends.iter()).any(|[_, name_end, end]| name_end < end)
     }
 
     /// Assigns each counterparty to the group of its `group_id`, or of its own ID if it has none.
     pub fn get_groups(&self) -> Groups {
         let mut ids = Vec::new();
         let mut group_indices = HashMap::new();
-        let assign_group = self.0.iter().map(|counterparty| {
-            let id = counterparty.group_id.as_ref().unwrap_or(&counterparty.id);
+        let assign_group = self.iter_counterparties().map(|counterparty| {
+            let id = counterparty.group_id.unwrap_or(counterparty.id);
             *group_indices.entry(normalize_id(id)).or_insert_with(|| {
-                ids.push(id.clone());
+                ids.push(id.to_owned());
                 ids.len() - 1
             })
         });
@@ -122,60 +160,97 @@ impl CounterpartyList {
     /// Writes the list as CSV, with text that a spreadsheet would evaluate escaped.
     pub fn to_csv(&self) -> String {
         let column_count = if self.has_groups() { 3 } else { 2 };
-        let rows = self.0.iter().map(|Counterparty { id, name, group_id }| {
-            let cells = [id, name, group_id.as_deref().unwrap_or_default()];
-            cells.into_iter().take(column_count).map(escape_formula)
-        });
+        let rows = self
+            .iter_counterparties()
+            .map(|Counterparty { id, name, group_id }| {
+                let cells = [id, name, group_id.unwrap_or_default()];
+                cells.into_iter().take(column_count).map(escape_formula)
+            });
         write_csv(&COLUMNS.map(|column| column.name)[..column_count], rows)
     }
 
-    fn validate_rows(
-        counterparties: Vec<Counterparty>,
-        get_line: impl Fn(usize) -> usize,
-    ) -> Result<Self, LineError> {
-        check_counterparty_count(counterparties.len())?;
-        if counterparties.is_empty() {
+    fn push_row(&mut self, row: &Counterparty<&str>) -> Result<(), FileErrorKind> {
+        check_limit(
+            "the number of counterparties",
+            self.len() + 1,
+            MAX_COUNTERPARTY_COUNT,
+        )?;
+        check_id(ID_COLUMN.name, row.id)?;
+        if let Some(group_id) = row.group_id {
+            check_id("group_id", group_id)?;
+        }
+        check_limit(
+            "the length of a name in bytes",
+            row.name.len(),
+            MAX_NAME_BYTES,
+        )?;
+        // The limits above keep `text` below 2^32 bytes.
+        let cell_ends = [row.id, row.name, row.group_id.unwrap_or_default()].map(|cell| {
+            self.text.push_str(cell);
+            self.text.len() as u32
+        });
+        self.cell_ends.push(cell_ends);
+        Ok(())
+    }
+
+    fn finish_rows(self, get_line: impl Fn(usize) -> usize) -> Result<Self, LineError> {
+        if self.cell_ends.is_empty() {
             return Err(FileErrorKind::EmptyList.into());
         }
-        let mut indices = HashMap::with_capacity(counterparties.len());
-        for (index, counterparty) in counterparties.iter().enumerate() {
-            check_counterparty(counterparty).map_err(|kind| kind.attach_line(get_line(index)))?;
-            if let Some(first_index) = indices.insert(normalize_id(&counterparty.id), index) {
-                let kind = FileErrorKind::DuplicateId {
-                    id: counterparty.id.clone(),
-                    first_line: get_line(first_index),
-                };
-                return Err(kind.attach_line(get_line(index)));
+        match self.find_duplicate_id() {
+            Some((first_index, index)) => Err(FileErrorKind::DuplicateId {
+                id: self.get_counterparty(index).id.to_owned(),
+                first_line: get_line(first_index),
             }
+            .attach_line(get_line(index))),
+            None => Ok(self),
         }
-        Ok(Self(counterparties))
+    }
+
+    /// Returns the indices of the first and the second occurrence of the first repeated ID.
+    fn find_duplicate_id(&self) -> Option<(usize, usize)> {
+        let ids = self.iter_counterparties().map(|row| normalize_id(row.id));
+        // Sorted hashes rule out duplicates without the cache miss per row that a table costs.
+        let hasher = foldhash::quality::RandomState::default();
+        let mut hashes: Vec<u64> = ids.clone().map(|id| hasher.hash_one(id)).collect();
+        hashes.sort_unstable();
+        if hashes.is_sorted_by(|left, right| left < right) {
+            return None;
+        }
+        let mut indices = HashMap::new();
+        (ids.enumerate()).find_map(|(index, id)| Some((indices.insert(id, index)?, index)))
+    }
+}
+
+impl Serialize for CounterpartyList {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter_counterparties())
     }
 }
 
 impl<'de> Deserialize<'de> for CounterpartyList {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::new(Vec::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        deserializer.deserialize_seq(ListVisitor)
     }
 }
 
-fn check_counterparty_count(count: usize) -> Result<(), FileErrorKind> {
-    check_limit(
-        "the number of counterparties",
-        count,
-        MAX_COUNTERPARTY_COUNT,
-    )
-}
+struct ListVisitor;
 
-fn check_counterparty(counterparty: &Counterparty) -> Result<(), FileErrorKind> {
-    check_id(ID_COLUMN.name, &counterparty.id)?;
-    if let Some(group_id) = &counterparty.group_id {
-        check_id("group_id", group_id)?;
+impl<'de> Visitor<'de> for ListVisitor {
+    type Value = CounterpartyList;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence of counterparties")
     }
-    check_limit(
-        "the length of a name in bytes",
-        counterparty.name.len(),
-        MAX_NAME_BYTES,
-    )
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<Self::Value, A::Error> {
+        let mut list = CounterpartyList::EMPTY;
+        while let Some(row) = rows.next_element()? {
+            list.push_row(&row).map_err(A::Error::custom)?;
+        }
+        (list.finish_rows(|index| index + 1))
+            .map_err(|error| A::Error::custom(error.attach_file(LIST_NAME)))
+    }
 }
 
 pub(crate) fn check_id(column: &'static str, id: &str) -> Result<(), FileErrorKind> {

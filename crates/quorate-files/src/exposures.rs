@@ -109,9 +109,8 @@ impl Exposures {
     /// Returns the net amount in hundredths of each counterparty of `list`, or the first unknown ID.
     pub fn compute_net_amounts(&self, list: &CounterpartyList) -> Result<Vec<i64>, FileError> {
         let ids = list
-            .get_counterparties()
-            .iter()
-            .map(|counterparty| normalize_id(&counterparty.id));
+            .iter_counterparties()
+            .map(|counterparty| normalize_id(counterparty.id));
         let mut known_count = 0;
         let amounts = ids.clone().map(|id| {
             let net = self.net_exposures.get(&*id);

@@ -24,4 +24,4 @@ pub use input_file::InputFile;
 pub use program_input::parse_program_input;
 pub use program_result::ProgramResult;
 pub use report::{OutputFormat, Report, ReportRow, UnknownFormatError};
-pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT, matches_column, parse_file};
+pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT, matches_column, parse_file, read_file_bytes};

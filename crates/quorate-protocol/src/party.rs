@@ -238,7 +238,10 @@ impl Party {
 
     fn advance_time(&mut self, now: Timestamp) {
         if let Some(gap) = self.router.advance_time(now) {
-            tracing::info!(delay_ms = gap.as_millis() as u64, "the event loop was stalled");
+            tracing::info!(
+                delay_ms = gap.as_millis() as u64,
+                "the event loop was stalled"
+            );
             self.timers_resume_at.get_or_insert(now + THAW_GRACE_PERIOD);
             self.engine.handle_thaw(now);
         }

@@ -21,7 +21,6 @@ mod reassembly;
 mod ticker;
 mod tls;
 
-pub use ticker::create_ticker;
 pub use channel::Traffic;
 pub use client::{ClientEndpoint, ClientEvent};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};
@@ -30,6 +29,7 @@ pub use error::TransportError;
 pub use inbound::InboundFrame;
 pub use party::{PartyEndpoint, PartyEvent, PeerStatus};
 pub use reassembly::decode_stream;
+pub use ticker::create_ticker;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

@@ -1,6 +1,8 @@
 //! Deadlines, status, recipients and certificates.
 
-use quorate_client::{ClientError, JobState};
+use std::sync::Arc;
+
+use quorate_client::{ClientError, JobOptions, JobState};
 use quorate_files::{CounterpartyList, Exposures};
 use quorate_protocol::directory::{JobFailure, Refusal, RequestBody, ResponseBody};
 
@@ -204,4 +206,32 @@ async fn cluster_status_reports_the_slack() {
         assert_eq!(status.parties[0].is_responsive, stopped_count == 0);
         assert_eq!(status.parties[3].is_safe_to_stop, expected_slack > 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_result_has_the_names_of_its_own_list() {
+    let cluster = Cluster::start().await;
+    let names = [("first", "Alpha"), ("second", "Beta"), ("third", "Beta")];
+    for (id, name) in names {
+        let text = format!("counterparty_id,name\nC1,{name}\n");
+        let list = CounterpartyList::parse_bytes("list.csv", text.as_bytes()).unwrap();
+        let parameters = JobOptions::default().build_report(id.parse().unwrap(), list);
+        let job = cluster.create_job(&parameters.unwrap()).await.unwrap();
+        for bank in &cluster.banks {
+            let submission = bank.submit_input(&job, vec![1], false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+    }
+    let mut lists = Vec::new();
+    for (id, name) in names {
+        let id = id.parse().unwrap();
+        let result = (cluster.desk).get_result_by_id(&id, true, cluster.get_deadline());
+        let result = result.await.unwrap();
+        assert_eq!(result.to_report().unwrap().rows[0].name, name);
+        lists.extend(result.job.counterparties);
+    }
+    assert!(
+        Arc::ptr_eq(&lists[1], &lists[2]),
+        "the list was downloaded twice"
+    );
 }

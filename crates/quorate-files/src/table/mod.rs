@@ -52,7 +52,11 @@ pub fn parse_file<T>(
     path: &Path,
     parse: impl FnOnce(&str, &[u8]) -> Result<T, FileError>,
 ) -> Result<T, FileError> {
-    let file_name = path.display().to_string();
+    parse(&path.display().to_string(), &read_file_bytes(path)?)
+}
+
+/// Reads `path`, up to [`MAX_FILE_BYTES`].
+pub fn read_file_bytes(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
     let read_bytes = || -> Result<_, FileErrorKind> {
         let file = File::open(path)?;
         let size_bytes = file.metadata()?.len() as usize;
@@ -63,8 +67,7 @@ pub fn parse_file<T>(
             .read_to_end(&mut bytes)?;
         Ok(bytes)
     };
-    let bytes = read_bytes().map_err(|kind| LineError::from(kind).attach_file(&file_name))?;
-    parse(&file_name, &bytes)
+    read_bytes().map_err(|kind| LineError::from(kind).attach_file(&path.display().to_string()))
 }
 
 fn check_file_size(size_bytes: usize) -> Result<(), FileErrorKind> {

@@ -133,8 +133,7 @@ pub(super) async fn fetch_result(
     if query.last_finished {
         id = client.find_last_finished(&id, deadline).await?;
     }
-    let job = client.get_job(&id, deadline).await?;
-    let result = client.get_result(&job, query.wait, deadline).await?;
+    let result = client.get_result_by_id(&id, query.wait, deadline).await?;
     let certificate = AuditDocument::from_certificate(client.get_roster(), &result.certificate);
     Ok((result, certificate))
 }

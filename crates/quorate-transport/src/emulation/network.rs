@@ -124,7 +124,11 @@ impl EmulatedNetwork {
         self.wrap_socket(socket, remote)
     }
 
-    fn wrap_socket(self: &Arc<Self>, socket: TcpStream, remote: usize) -> io::Result<EmulatedStream> {
+    fn wrap_socket(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        remote: usize,
+    ) -> io::Result<EmulatedStream> {
         let socket = LoopbackSocket::new(socket, self.poller.clone())?;
         Ok(EmulatedStream::new(socket, self.clone(), remote))
     }

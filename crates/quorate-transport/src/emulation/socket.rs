@@ -161,7 +161,9 @@ impl LoopbackSocket {
 
     pub(super) fn shut_down_writes(&self) -> io::Result<()> {
         match &self.registration {
-            Registration::Runtime(socket) => socket2::SockRef::from(socket).shutdown(Shutdown::Write),
+            Registration::Runtime(socket) => {
+                socket2::SockRef::from(socket).shutdown(Shutdown::Write)
+            }
             Registration::Poller { socket, .. } => socket.shutdown(Shutdown::Write),
             Registration::Closed => Ok(()),
         }

@@ -116,7 +116,9 @@ impl Buf for InFlightData {
     fn advance(&mut self, count: usize) {
         self.size_bytes -= count;
         self.offset_bytes += count;
-        while let Some(buffer) = (self.buffers).pop_front_if(|buffer| buffer.len() <= self.offset_bytes) {
+        while let Some(buffer) =
+            (self.buffers).pop_front_if(|buffer| buffer.len() <= self.offset_bytes)
+        {
             self.offset_bytes -= buffer.len();
         }
     }
@@ -153,7 +155,11 @@ pub(crate) struct EmulatedStream {
 }
 
 impl EmulatedStream {
-    pub(super) fn new(socket: LoopbackSocket, network: Arc<EmulatedNetwork>, remote: usize) -> Self {
+    pub(super) fn new(
+        socket: LoopbackSocket,
+        network: Arc<EmulatedNetwork>,
+        remote: usize,
+    ) -> Self {
         let receiver = Receiver {
             in_flight: InFlightData::default(),
             segment_bytes: 0,
@@ -326,8 +332,7 @@ impl AsyncWrite for EmulatedStream {
                 remaining_bytes -= part.len();
                 parts.push(IoSlice::new(part));
             }
-            let written_bytes =
-                ready!(this.socket.poll_write(context, &parts))?;
+            let written_bytes = ready!(this.socket.poll_write(context, &parts))?;
             let header_bytes = written_bytes.min(sender.header.len());
             sender.header.drain(..header_bytes);
             let data_bytes = written_bytes - header_bytes;

@@ -1,13 +1,15 @@
 //! `quorate input`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_client::{AuditDocument, Job, NetworkClient, format_time};
-use quorate_files::{CounterpartyList, Exposures, InputFile, format_amount};
+use quorate_files::{CounterpartyList, Exposures, InputFile, format_amount, read_file_bytes};
 use quorate_protocol::directory::JobId;
 use quorate_protocol::ids::Digest;
+use quorate_protocol::time::Timestamp;
 use serde::Serialize;
+use tokio::task::spawn_blocking;
 
 use super::audit::AuditFile;
 use super::connection::ConnectionOptions;
@@ -93,45 +95,52 @@ impl InputCommand {
 
 impl SubmitCommand {
     fn run(self) -> anyhow::Result<()> {
-        let file = InputFile::read_file(&self.file)?;
         let receipt_file = self.receipt.as_deref().map(AuditFile::create).transpose()?;
-        self.connection.run_with_client(async |client, deadline| {
-            let job = self
-                .approval
-                .apply_to(client.get_job(&self.id, deadline).await?);
-            let (values, summary) = read_values(client, &job, file)?;
-            let receipt = client
-                .submit_input(&job, values, self.replace, deadline)
-                .await?;
-            let content = match summary {
-                FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
-                FileSummary::Arrays { element_count } => format!("{element_count} elements"),
-            };
-            print_progress(format_args!("Saved {content} for {}", describe_job(&job)));
-            receipt_file.map_or(Ok(()), |file| {
-                file.save_document(&AuditDocument::from_receipt(client.get_roster(), &receipt))
-            })
-        })
+        run_with_input(
+            &self.connection,
+            &self.id,
+            &self.file,
+            async |client, job, file, deadline| {
+                let job = self.approval.apply_to(job);
+                let (values, summary) = read_values(client, &job, file)?;
+                let receipt = client
+                    .submit_input(&job, values, self.replace, deadline)
+                    .await?;
+                let content = match summary {
+                    FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
+                    FileSummary::Arrays { element_count } => format!("{element_count} elements"),
+                };
+                print_progress(format_args!("Saved {content} for {}", describe_job(&job)));
+                receipt_file.map_or(Ok(()), |file| {
+                    file.save_document(&AuditDocument::from_receipt(client.get_roster(), &receipt))
+                })
+            },
+        )
     }
 }
 
 impl CheckCommand {
     fn run(self) -> anyhow::Result<()> {
-        let file = InputFile::read_file(&self.file)?;
         let summary = if let Some((id, config)) = self.id.zip(self.config) {
             let timeout = self.timeout;
-            ConnectionOptions { config, timeout }.run_with_client(async |client, deadline| {
-                let job = self.approval.apply_to(client.get_job(&id, deadline).await?);
-                let (_, summary) = read_values(client, &job, file)?;
-                client.check_policy(&job)?;
-                print_progress(format_args!(
-                    "The file and the policy fit {}",
-                    describe_job(&job)
-                ));
-                Ok(summary)
-            })?
+            let connection = ConnectionOptions { config, timeout };
+            run_with_input(
+                &connection,
+                &id,
+                &self.file,
+                async |client, job, file, _| {
+                    let job = self.approval.apply_to(job);
+                    let (_, summary) = read_values(client, &job, file)?;
+                    client.check_policy(&job)?;
+                    print_progress(format_args!(
+                        "The file and the policy fit {}",
+                        describe_job(&job)
+                    ));
+                    Ok(summary)
+                },
+            )?
         } else {
-            let exposures = file.into_exposures()?;
+            let exposures = InputFile::read_file(&self.file)?.into_exposures()?;
             match &self.counterparties {
                 Some(path) => {
                     drop(exposures.compute_net_amounts(&CounterpartyList::read_file(path)?)?)
@@ -153,6 +162,24 @@ impl ApprovalOption {
             None => job,
         }
     }
+}
+
+/// Runs `operation` with the job `id` and the file at `path`, which is parsed while the job is
+/// downloaded. An invalid file is reported at once, and takes precedence over the job's errors.
+fn run_with_input<T>(
+    connection: &ConnectionOptions,
+    id: &JobId,
+    path: &Path,
+    operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let (file_name, bytes) = (path.display().to_string(), read_file_bytes(path)?);
+    connection.run_with_client(async |client, deadline| {
+        let parsing = spawn_blocking(move || InputFile::parse_bytes(&file_name, &bytes));
+        let (file, job) = tokio::try_join!(async { anyhow::Ok(parsing.await??) }, async {
+            Ok(client.get_job(id, deadline).await)
+        })?;
+        operation(client, job?, file, deadline).await
+    })
 }
 
 /// Returns the values that `file` contributes to `job`.

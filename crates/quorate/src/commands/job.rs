@@ -144,9 +144,8 @@ impl ResultCommand {
             if self.last_finished {
                 id = client.find_last_finished(&id, deadline).await?;
             }
-            let job = client.get_job(&id, deadline).await?;
-            let result = client.get_result(&job, self.wait, deadline).await?;
-            let (text, notes) = if job.get_custom_program().is_some() {
+            let result = client.get_result_by_id(&id, self.wait, deadline).await?;
+            let (text, notes) = if result.job.get_custom_program().is_some() {
                 let outputs = result.to_program_result()?;
                 (outputs.render(self.format), outputs.list_notes())
             } else {
