@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_math::LinearHash;
+use quorate_math::{LinearHash, PrssSeed, write_permutation_share};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -142,6 +142,7 @@ impl SecretSource for &CleartextEvaluator {
         match secret {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
             Secret::Variable(id) => self.variables[&id].write_elements(0, output),
+            Secret::Permutation(_) => write_permutation_share(&PrssSeed::default(), 1, output),
             Secret::Mask { .. } => unreachable!("a release has no openings"),
         }
     }

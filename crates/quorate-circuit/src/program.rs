@@ -1,7 +1,7 @@
 //! Programs: what a job computes, as a deterministic sequence of stages.
 
 use bytes::Bytes;
-use quorate_math::MAX_PARTY_COUNT;
+use quorate_math::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::custom::CustomProgram;
@@ -25,6 +25,8 @@ pub enum Program {
 pub struct ProgramContext {
     /// The largest number of colluding parties.
     pub threshold: usize,
+    /// Whether the randomness is dealt, so that the parties have no PRSS keys.
+    pub is_dealt: bool,
     /// The banks whose inputs are in the plan, in ascending order.
     pub included_banks: Vec<usize>,
     /// The included banks whose inputs no other plan uses, in ascending order. Only these banks
@@ -49,11 +51,13 @@ pub enum Phase {
 }
 
 impl ProgramContext {
-    /// Returns the context of a plan that includes `banks`, none of them with a carried input.
+    /// Returns the context of a plan that includes `banks`, none of them with a carried input. The
+    /// randomness is dealt only if PRSS does not support that many parties.
     pub fn with_fresh_banks(threshold: usize, banks: impl IntoIterator<Item = usize>) -> Self {
         let banks = Vec::from_iter(banks);
         Self {
             threshold,
+            is_dealt: banks.iter().any(|&bank| bank >= MAX_PRSS_PARTY_COUNT),
             included_banks: banks.clone(),
             fresh_banks: banks,
             phase: Phase::Whole,
@@ -99,8 +103,9 @@ pub struct InputPart {
     pub kind: InputKind,
     /// Number of bits or integers.
     pub length: usize,
-    /// Whether the part holds only randomness that the bank drew. Such a part is hidden from every
-    /// coalition that excludes the bank's own party, which takes fewer PRSS keys.
+    /// Whether the part holds only randomness that the bank drew. Such a part is hidden only from
+    /// the coalitions that rely on it, which takes fewer PRSS keys: see
+    /// [`quorate_math::PrssKeys::select_bank_keys`].
     pub is_bank_randomness: bool,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_math::{Field, MatrixShape};
+use quorate_math::{Field, MatrixShape, PermutationShape, Subset};
 use serde::{Deserialize, Serialize};
 
 /// Index into [`Stage::nodes`] or [`Release::nodes`].
@@ -80,6 +80,9 @@ pub enum Operation {
     },
     /// A whole secret variable of the previous checkpoint.
     Variable(VariableId),
+    /// A uniform permutation that is hidden from this t-subset only, as the second operand of
+    /// [`Term::Permuted`]. It depends on nothing but the plan and the subset, and needs PRSS.
+    Permutation(Subset),
     /// The secret random mask of an opening, available in every round.
     Mask(OpeningId),
     /// The public result of an opening, available after its round.
@@ -169,6 +172,8 @@ pub enum Term {
     Product(NodeId, NodeId),
     /// A batch of matrix products.
     MatrixProduct(NodeId, NodeId, MatrixShape),
+    /// The rows of a node in the order of an [`Operation::Permutation`], which is a product.
+    Permuted(NodeId, NodeId, PermutationShape),
 }
 
 /// Opens `sum(terms) + mask + Z`, where `Z` is a degree-2t sharing of zero.

@@ -15,6 +15,7 @@ mod keystream;
 mod layout;
 mod linear_hash;
 mod parameters;
+mod permutation;
 mod prime;
 mod prss;
 mod reed_solomon;
@@ -32,6 +33,7 @@ pub use layout::{
 };
 pub use linear_hash::LinearHash;
 pub use parameters::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError, SharingParameters};
+pub use permutation::{PermutationShape, add_permuted_rows, write_permutation_share};
 pub use prime::PRIME_MODULUS;
 pub use prss::{
     PrssDealer, PrssError, PrssKeys, PrssSeed, Subset, list_held_subsets, list_subsets,

@@ -273,19 +273,19 @@ fn shares_match_the_snapshot() {
 }
 
 #[test]
-fn keys_known_to_one_party_hide_their_secrets_from_any_other_coalition() {
+fn bank_keys_hide_their_secrets_from_the_coalitions_that_rely_on_them() {
     for parameters in list_parameters().filter(|parameters| parameters.party_count <= 11) {
         let (dealer, keys) = build_cluster(parameters);
-        let bank = 1;
+        let bank = parameters.threshold;
         let compute_secrets = |dealer: &PrssDealer| {
-            let dealer = dealer.select_keys_known_to(bank);
+            let dealer = dealer.select_bank_keys(bank);
             generate(64, |output| {
                 dealer.add_secret_elements(Field::Binary, 7, 0, output)
             })
         };
         let keys: Vec<_> = keys
             .iter()
-            .map(|keys| keys.select_keys_known_to(bank))
+            .map(|keys| keys.select_bank_keys(bank))
             .collect();
         let opened = open(
             Field::Binary,
@@ -303,7 +303,9 @@ fn keys_known_to_one_party_hide_their_secrets_from_any_other_coalition() {
             let mut seeds = seeds.clone();
             seeds[index][0] ^= 1;
             let changed = compute_secrets(&PrssDealer::new(parameters, &seeds).unwrap());
-            assert_eq!(changed == secrets, coalition.contains(bank));
+            let is_relying = !coalition.contains(bank)
+                && (bank > 2 || (0..bank).all(|party| coalition.contains(party)));
+            assert_eq!(changed != secrets, is_relying);
         }
     }
 }

@@ -124,7 +124,7 @@ impl Bundle {
         let parts: Vec<Bytes> = (layout.iter().zip(values).zip(0..))
             .map(|((part, values), stream)| {
                 let dealer = match part.is_bank_randomness {
-                    true => &dealer.select_keys_known_to(bank.to_index()),
+                    true => &dealer.select_bank_keys(bank.to_index()),
                     false => &dealer,
                 };
                 mask_input(part.kind, values.as_ref(), dealer, stream).into()
@@ -249,7 +249,7 @@ impl OpenedBundle {
             return Err(BundleError::WrongLayout);
         }
         let keys = match layout.is_bank_randomness {
-            true => Arc::new(self.keys.select_keys_known_to(self.bank.to_index())),
+            true => Arc::new(self.keys.select_bank_keys(self.bank.to_index())),
             false => Arc::clone(&self.keys),
         };
         Ok(InputShares::new(layout.kind, masked, keys, index as u64))

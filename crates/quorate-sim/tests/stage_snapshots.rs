@@ -59,7 +59,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "7fe10aa8a218fa3338e848103b0de4289115f5d2121b865ebaccf1cefc7570fb"
+        "74694f965aa036090803e99119dfca9d877d493cfe3376a280bafad43d33057a"
     );
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_math::{Field, MatrixShape};
+use quorate_math::{Field, MatrixShape, PermutationShape, Subset};
 
 use super::graph::{Expression, Graph, Vertex, get_expansion};
 use super::{fusion, lowering::Lowering, pruning};
@@ -125,6 +125,22 @@ impl Builder {
     pub fn multiply_matrices(&mut self, left: NodeId, right: NodeId, shape: MatrixShape) -> NodeId {
         let length = shape.batch_count * shape.row_count * shape.column_count;
         self.sum_terms(length, [Term::MatrixProduct(left, right, shape)])
+    }
+
+    /// Returns the rows of `values` in a uniform order that only `subset` does not know, at the cost
+    /// of opening the result. All calls with one subset and row count use the same order.
+    pub fn permute_rows(
+        &mut self,
+        values: NodeId,
+        subset: Subset,
+        shape: PermutationShape,
+    ) -> NodeId {
+        let operation = Operation::Permutation(subset);
+        let permutation = self.push_leaf(operation, shape.get_share_length(), false, false);
+        self.sum_terms(
+            shape.get_length(),
+            [Term::Permuted(values, permutation, shape)],
+        )
     }
 
     /// Returns a strided view of `source`; `axes` has `(count, stride)`, the outermost axis first.

@@ -98,6 +98,7 @@ pub(super) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         | Operation::Literal(_)
         | Operation::Input { .. }
         | Operation::Variable(_)
+        | Operation::Permutation(_)
         | Operation::Mask(_)
         | Operation::Opened(_) => {}
     }
@@ -108,7 +109,9 @@ pub(super) fn visit_terms(terms: &mut [Term], visit: &mut impl FnMut(&mut NodeId
     for term in terms {
         match term {
             Term::Scaled(_, node) => visit(node),
-            Term::Product(left, right) | Term::MatrixProduct(left, right, _) => {
+            Term::Product(left, right)
+            | Term::MatrixProduct(left, right, _)
+            | Term::Permuted(left, right, _) => {
                 visit(left);
                 visit(right);
             }
@@ -135,7 +138,10 @@ impl Graph {
 
     /// Returns the operands of `term` if it is a product of two secrets.
     pub fn get_secret_factors(&self, term: Term) -> Option<[NodeId; 2]> {
-        let (Term::Product(left, right) | Term::MatrixProduct(left, right, _)) = term else {
+        let (Term::Product(left, right)
+        | Term::MatrixProduct(left, right, _)
+        | Term::Permuted(left, right, _)) = term
+        else {
             return None;
         };
         let is_local = self.get_vertex(left).is_public || self.get_vertex(right).is_public;
@@ -206,7 +212,7 @@ impl Graph {
                         _ => products.push(term),
                     }
                 }
-                Term::MatrixProduct(..) => products.push(term),
+                Term::MatrixProduct(..) | Term::Permuted(..) => products.push(term),
             }
         }
         multiples.sort_unstable();

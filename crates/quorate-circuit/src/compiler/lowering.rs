@@ -339,6 +339,7 @@ fn map_term(term: Term, map: impl Fn(NodeId) -> NodeId) -> Term {
 fn replace_factors(product: Term, [left, right]: [NodeId; 2]) -> Term {
     match product {
         Term::MatrixProduct(_, _, shape) => Term::MatrixProduct(left, right, shape),
+        Term::Permuted(_, _, shape) => Term::Permuted(left, right, shape),
         _ => Term::Product(left, right),
     }
 }

@@ -6,7 +6,7 @@ use quorate_math::Field;
 
 use super::BitShares;
 use super::schedule::Schedule;
-use crate::stage::{Encoding, InputId, Opening, OpeningId, Operation, Stage};
+use crate::stage::{Encoding, InputId, Opening, OpeningId, Operation, Stage, Term};
 
 /// Allowance for the tiles of fused values.
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -113,6 +113,7 @@ impl Stage {
         let peaks = schedule.compute_remaining_peaks_bytes();
         let fixed_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len())
             + self.count_kept_elements() * self.field.get_element_size_bytes()
+            + self.get_permutation_scratch_bytes()
             + SCRATCH_BYTES;
         let (mut opened_bytes, mut start, mut estimates) = (0, 0, Vec::new());
         for (round, ends) in schedule.rounds.iter().enumerate() {
@@ -125,6 +126,16 @@ impl Stage {
             estimates[round - 1] = estimates[round - 1].max(estimates[round]);
         }
         estimates
+    }
+
+    /// A permutation is one tile, so its operand, its sum and its recomputation are whole vectors.
+    fn get_permutation_scratch_bytes(&self) -> usize {
+        let terms = self.openings.iter().flat_map(|opening| &opening.terms);
+        let lengths = terms.filter_map(|term| match term {
+            Term::Permuted(_, _, shape) => Some(shape.get_length()),
+            _ => None,
+        });
+        3 * lengths.max().unwrap_or(0)
     }
 
     /// Counts the elements of the output variables and of the retained variables that are read.

@@ -89,7 +89,9 @@ pub(super) fn get_term_operands(terms: &[Term]) -> Vec<NodeId> {
     for term in terms {
         match *term {
             Term::Scaled(_, source) => operands.push(source),
-            Term::Product(left, right) | Term::MatrixProduct(left, right, _) => {
+            Term::Product(left, right)
+            | Term::MatrixProduct(left, right, _)
+            | Term::Permuted(left, right, _) => {
                 operands.extend([left, right]);
             }
         }
@@ -172,6 +174,9 @@ impl Graph {
                 let is_empty = self.get_size_bytes(left) == 0 || self.get_size_bytes(right) == 0;
                 (!is_empty).then_some(Term::MatrixProduct(left, right, shape))
             }
+            Term::Permuted(left, right, shape) => {
+                Some(Term::Permuted(resolve(left), resolve(right), shape))
+            }
         });
         terms.collect()
     }
@@ -244,6 +249,7 @@ impl Graph {
             Operation::Literal(ref bytes) => Kind::Literal(bytes.clone()),
             Operation::Input { source, offset } => Kind::Secret(Secret::Input { source, offset }),
             Operation::Variable(id) => Kind::Secret(Secret::Variable(id)),
+            Operation::Permutation(subset) => Kind::Secret(Secret::Permutation(subset)),
             Operation::Sum(ref terms) => Kind::Sum(self.resolve_terms(terms)),
             Operation::Gather {
                 source,

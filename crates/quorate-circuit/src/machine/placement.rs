@@ -86,7 +86,7 @@ fn place_value(graph: &Graph, index: usize, usages: &mut [Usage]) {
                 || value.ready_round < usage.critical_round
                 || terms
                     .iter()
-                    .any(|term| matches!(term, Term::MatrixProduct(..)))
+                    .any(|term| matches!(term, Term::MatrixProduct(..) | Term::Permuted(..)))
         }
         _ => usage.is_indexed,
     };

@@ -3,7 +3,10 @@
 use std::ops::{Deref, Range};
 
 use bytes::Bytes;
-use quorate_math::{Field, MatrixShape, pack_bits, pack_nibbles, unpack_nibbles};
+use quorate_math::{
+    Field, MatrixShape, PermutationShape, add_permuted_rows, pack_bits, pack_nibbles,
+    unpack_nibbles,
+};
 
 use super::buffer::{Buffer, Scratch, ScratchTile};
 use super::gather::copy_listed;
@@ -21,6 +24,7 @@ const MATRIX_TILE_BYTES: usize = 128 << 10;
 const COMBINATION_WIDTH: usize = 8;
 
 /// Splits `0..length` into tiles that hold whole bytes of bits and whole matrices of `terms`.
+/// A permutation has one tile.
 pub(super) fn split_tiles<'a>(
     field: Field,
     length: usize,
@@ -28,10 +32,15 @@ pub(super) fn split_tiles<'a>(
 ) -> impl Iterator<Item = Range<usize>> {
     let (mut granularity, mut tile_bytes) = (8, TILE_BYTES);
     for term in terms {
-        if let Term::MatrixProduct(_, _, shape) = term {
-            let matrix_length = shape.row_count * shape.column_count;
-            granularity = compute_common_multiple(granularity, matrix_length);
-            tile_bytes = tile_bytes.min(MATRIX_TILE_BYTES * shape.row_count / shape.inner_count);
+        match term {
+            Term::MatrixProduct(_, _, shape) => {
+                let matrix_length = shape.row_count * shape.column_count;
+                granularity = compute_common_multiple(granularity, matrix_length);
+                tile_bytes =
+                    tile_bytes.min(MATRIX_TILE_BYTES * shape.row_count / shape.inner_count);
+            }
+            Term::Permuted(..) => granularity = compute_common_multiple(granularity, length.max(1)),
+            Term::Scaled(..) | Term::Product(..) => {}
         }
     }
     split_range(field, length, granularity, tile_bytes)
@@ -81,15 +90,23 @@ impl Deref for Tile<'_> {
 pub(super) struct Factors<'a> {
     /// Each operand with the index of its first element.
     pub operands: [(usize, Tile<'a>); 2],
-    shape: Option<MatrixShape>,
+    shape: ProductShape,
+}
+
+#[derive(Clone, Copy)]
+enum ProductShape {
+    Elements,
+    Matrices(MatrixShape),
+    Permutation(PermutationShape),
 }
 
 impl Factors<'_> {
     pub fn add_product(&self, field: Field, output: &mut [u8]) {
         let [(_, left), (_, right)] = &self.operands;
         match self.shape {
-            Some(shape) => field.add_matrix_products(output, left, right, shape),
-            None => field.add_products(output, left, right),
+            ProductShape::Elements => field.add_products(output, left, right),
+            ProductShape::Matrices(shape) => field.add_matrix_products(output, left, right, shape),
+            ProductShape::Permutation(shape) => add_permuted_rows(output, left, right, shape),
         }
     }
 }
@@ -169,7 +186,11 @@ impl<'a> Reader<'a> {
             Term::Scaled(..) => None,
             Term::Product(left, right) => Some(Factors {
                 operands: [read(left, range.clone()), read(right, range)],
-                shape: None,
+                shape: ProductShape::Elements,
+            }),
+            Term::Permuted(left, right, shape) => Some(Factors {
+                operands: [read(left, range), read(right, 0..shape.get_share_length())],
+                shape: ProductShape::Permutation(shape),
             }),
             Term::MatrixProduct(left, right, shape) => {
                 let matrix_length = shape.row_count * shape.column_count;
@@ -177,7 +198,7 @@ impl<'a> Reader<'a> {
                 let operands = [(left, shape.row_count), (right, shape.column_count)]
                     .map(|(id, count)| read(id, scale_range(&batch, count * shape.inner_count)));
                 let batch_count = batch.len();
-                let shape = Some(MatrixShape {
+                let shape = ProductShape::Matrices(MatrixShape {
                     batch_count,
                     ..shape
                 });

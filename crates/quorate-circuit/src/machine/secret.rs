@@ -1,7 +1,7 @@
 //! The secret vectors that enter a stage from outside.
 
 use bytes::Bytes;
-use quorate_math::{Field, unpack_bits};
+use quorate_math::{Field, Subset, unpack_bits};
 use serde::{Deserialize, Serialize};
 
 use super::{Defect, StageError};
@@ -20,6 +20,8 @@ pub enum Secret {
     },
     /// A variable of the previous checkpoint.
     Variable(VariableId),
+    /// The permutation that is hidden from this subset.
+    Permutation(Subset),
     /// The mask of an opening, one element per bit unless its encoding is `Elements`.
     Mask {
         /// The opening that the mask belongs to.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_math::{Field, MatrixShape};
+use quorate_math::Field;
 
 use crate::stage::{
     Encoding, Indices, InputId, Node, NodeId, Opening, OpeningId, Operation, Release, Stage, Term,
@@ -69,6 +69,9 @@ pub enum Defect {
     /// A bit encoding is used in the prime field.
     #[error("encoding {0:?} requires the binary field")]
     Encoding(Encoding),
+    /// A permutation is applied in the prime field.
+    #[error("a permutation requires the binary field")]
+    PermutationField,
     /// A checkpoint would have two variables with this ID.
     #[error("variable {0} is kept twice")]
     DuplicateVariable(u32),
@@ -106,7 +109,12 @@ impl Stage {
 impl Release {
     /// Checks shapes and the degree of every product.
     pub fn validate(&self) -> Result<(), StageError> {
-        let is_input = |node: &Node| matches!(node.operation, Operation::Input { .. });
+        let is_input = |node: &Node| {
+            matches!(
+                node.operation,
+                Operation::Input { .. } | Operation::Permutation(_)
+            )
+        };
         if let Some(index) = self.nodes.iter().position(is_input) {
             return Err(StageError::Node(index, Defect::InputInRelease));
         }
@@ -176,7 +184,9 @@ impl<'a> Validator<'a> {
                     .saturating_mul(self.field.get_element_size_bytes());
                 require_length(bytes.len(), size_bytes)?;
             }
-            Operation::Input { .. } | Operation::Variable(_) => facts.degree = 1,
+            Operation::Input { .. } | Operation::Variable(_) | Operation::Permutation(_) => {
+                facts.degree = 1
+            }
             Operation::Mask(id) => {
                 require_length(node.length, self.get_masked_opening(*id)?.get_mask_length())?;
                 facts.degree = 1;
@@ -268,29 +278,33 @@ impl<'a> Validator<'a> {
     }
 
     fn validate_term(&self, term: Term) -> Result<Facts, Defect> {
-        let (left, right, shape) = match term {
+        let (left, right, [left_length, right_length, length]) = match term {
             Term::Scaled(scalar, node) => {
                 self.validate_scalar(scalar)?;
                 return self.get_facts(node);
             }
-            Term::Product(left, right) => (left, right, None),
-            Term::MatrixProduct(left, right, shape) => (left, right, Some(shape)),
+            Term::Product(left, right) => (left, right, [self.get_facts(left)?.length; 3]),
+            Term::MatrixProduct(left, right, shape) => {
+                let lengths = [
+                    [shape.batch_count, shape.row_count, shape.inner_count],
+                    [shape.batch_count, shape.inner_count, shape.column_count],
+                    [shape.batch_count, shape.row_count, shape.column_count],
+                ];
+                (left, right, lengths.map(multiply_counts))
+            }
+            Term::Permuted(..) if self.field != Field::Binary => {
+                return Err(Defect::PermutationField);
+            }
+            Term::Permuted(left, right, shape) => {
+                let length = shape.get_length();
+                (left, right, [length, shape.get_share_length(), length])
+            }
         };
         let (left, right) = (self.get_facts(left)?, self.get_facts(right)?);
-        let shape = shape.unwrap_or(MatrixShape {
-            batch_count: left.length,
-            row_count: 1,
-            inner_count: 1,
-            column_count: 1,
-        });
-        let get_length = |rows, columns| multiply_counts([shape.batch_count, rows, columns]);
-        require_length(left.length, get_length(shape.row_count, shape.inner_count))?;
-        require_length(
-            right.length,
-            get_length(shape.inner_count, shape.column_count),
-        )?;
+        require_length(left.length, left_length)?;
+        require_length(right.length, right_length)?;
         Ok(Facts {
-            length: get_length(shape.row_count, shape.column_count),
+            length,
             degree: left.degree + right.degree,
             ready_round: left.ready_round.max(right.ready_round),
         })

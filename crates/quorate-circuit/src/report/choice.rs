@@ -44,7 +44,10 @@ impl ReportParameters {
 
     /// Returns a party's traffic, inputs included, or `None` if the parameters are invalid.
     fn estimate_dealt_cost_bytes(&self, cluster: SharingParameters) -> Option<u64> {
-        let context = ProgramContext::with_fresh_banks(cluster.threshold, 0..cluster.party_count);
+        let context = ProgramContext {
+            is_dealt: true,
+            ..ProgramContext::with_fresh_banks(cluster.threshold, 0..cluster.party_count)
+        };
         let program = Program::Report(self.clone());
         let cost = program.estimate_cost(&context).ok()?;
         let share_sizes = program

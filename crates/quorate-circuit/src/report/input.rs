@@ -4,7 +4,7 @@ use rand::seq::SliceRandom;
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
-use super::layout::{Layout, ShuffleLayout};
+use super::layout::{Layout, SampleLayout, ShuffleLayout};
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, TopKAlgorithm};
 use super::radix;
 use crate::{InputPart, ProgramError};
@@ -20,8 +20,8 @@ impl ReportParameters {
 
     /// Returns the packed cleartext parts for one net amount per counterparty.
     ///
-    /// Part 0 depends only on the amounts. Part 1, if the layout has it, holds a uniform permutation
-    /// from `rng`, which only one plan may use.
+    /// Part 0 depends only on the amounts. The others, if the layout has them, hold a uniform
+    /// permutation and sample from `rng`, which only one plan may use.
     pub fn encode_input(
         &self,
         amounts_hundredths: &[i64],
@@ -48,7 +48,10 @@ impl ReportParameters {
         }
         let layout = Layout::new(self);
         let mut parts = vec![encode_amounts(&layout, amounts_hundredths)];
-        parts.extend(layout.shuffle.map(|shuffle| encode_shuffle(&shuffle, rng)));
+        if let Some(shuffle) = &layout.shuffle {
+            parts.push(encode_shuffle(shuffle, rng));
+            parts.extend((shuffle.sample.as_ref()).map(|sample| encode_sample(sample, rng)));
+        }
         Ok(parts)
     }
 }
@@ -72,22 +75,34 @@ fn encode_amounts(layout: &Layout, amounts: &[i64]) -> Zeroizing<Vec<u8>> {
 
 fn encode_shuffle(layout: &ShuffleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
     let mut part = Zeroizing::new(vec![0; layout.bit_count / 8]);
-    let mut set_bit = |index: usize| part[index / 8] |= 1 << (index % 8);
     let network = &layout.network;
     let mut destinations = Zeroizing::new(Vec::from_iter(0..network.get_row_count() as u32));
     destinations.shuffle(rng);
     network.route_permutation(&destinations, &mut |stage, block, from, to| {
         let size = network.get_block_size(stage);
-        set_bit(layout.matrix_offsets[stage] + (block * size + from) * size + to);
+        set_bit(
+            &mut part,
+            layout.matrix_offsets[stage] + (block * size + from) * size + to,
+        );
     });
-    if let Some(sample) = &layout.sample {
-        for (radix, offset) in sample.radices.into_iter().zip(sample.offsets) {
-            for draw in 0..sample.plan.sample_size {
-                set_bit(offset + draw * radix + rng.random_range(0..radix));
-            }
+    part
+}
+
+fn encode_sample(layout: &SampleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
+    let mut part = Zeroizing::new(vec![0; layout.bit_count / 8]);
+    for (radix, offset) in layout.radices.into_iter().zip(layout.offsets) {
+        for draw in 0..layout.plan.sample_size {
+            set_bit(
+                &mut part,
+                offset + draw * radix + rng.random_range(0..radix),
+            );
         }
     }
     part
+}
+
+fn set_bit(part: &mut [u8], index: usize) {
+    part[index / 8] |= 1 << (index % 8);
 }
 
 #[cfg(test)]
@@ -100,8 +115,8 @@ mod tests {
 
     use super::*;
     use crate::report::keys::KeyTable;
-    use crate::report::layout::SHUFFLE_PART;
-    use crate::report::layout::SampleLayout;
+    use crate::report::layout::{SAMPLE_PART, SHUFFLE_PART};
+    use crate::report::permuters::Permuters;
     use crate::report::shuffle::Shuffle;
     use crate::report::tuning::FilterPlan;
     use crate::stage::{InputId, NodeId};
@@ -111,26 +126,19 @@ mod tests {
     /// Evaluates `build` on fresh parts of banks 0 and 1, of which only `honest_bank` changes, and
     /// asserts that the outcomes are `outcome_count` different ones with equal frequencies.
     fn assert_uniform(
-        layout: &ShuffleLayout,
+        part: usize,
+        encode_part: impl Fn(&mut ChaCha8Rng) -> Zeroizing<Vec<u8>>,
         outcome_count: usize,
         build: impl Fn(&mut Builder) -> NodeId,
     ) {
         for honest_bank in 0..2 {
             let mut rng = ChaCha8Rng::seed_from_u64(1);
-            let mut parts = [(); 2].map(|()| encode_shuffle(layout, &mut rng));
+            let mut parts = [(); 2].map(|()| encode_part(&mut rng));
             let mut counts = BTreeMap::new();
             for _ in 0..100 * outcome_count {
-                parts[honest_bank] = encode_shuffle(layout, &mut rng);
-                let inputs = [0, 1].map(|bank| {
-                    (
-                        InputId {
-                            bank,
-                            part: SHUFFLE_PART,
-                        },
-                        InputKind::Bits,
-                        &parts[bank][..],
-                    )
-                });
+                parts[honest_bank] = encode_part(&mut rng);
+                let inputs =
+                    [0, 1].map(|bank| (InputId { bank, part }, InputKind::Bits, &parts[bank][..]));
                 let mut builder = Builder::new(Field::Binary);
                 let value = build(&mut builder);
                 *counts
@@ -155,18 +163,25 @@ mod tests {
         let layout = Layout::new(&parameters).shuffle.unwrap();
         let shuffle = Shuffle {
             layout: &layout,
-            banks: &[0, 1],
+            permuters: &Permuters {
+                subset: None,
+                banks: vec![0, 1],
+            },
             key_size_bytes: 1,
         };
-        assert_uniform(&layout, 24, |builder| {
-            let keys = builder.create_literal(vec![2, 3, 4, 5].into());
-            shuffle.apply_layers(builder, keys, 0..shuffle.get_layer_count())
-        });
+        assert_uniform(
+            SHUFFLE_PART,
+            |rng| encode_shuffle(&layout, rng),
+            24,
+            |builder| {
+                let keys = builder.create_literal(vec![2, 3, 4, 5].into());
+                shuffle.apply_layers(builder, keys, 0..shuffle.get_layer_count())
+            },
+        );
     }
 
     #[test]
     fn one_honest_bank_makes_each_draw_uniform() {
-        let mut layout = Layout::new(&ReportParameters::new(2, 1)).shuffle.unwrap();
         let plan = FilterPlan {
             sample_size: 1,
             pivot_rank: 1,
@@ -175,19 +190,24 @@ mod tests {
             plan,
             radices: [3, 3, 2],
             offsets: [128, 256, 384],
+            bit_count: 512,
         };
-        (layout.sample, layout.bit_count) = (Some(sample.clone()), 512);
         // One of the 18 indices is past the last row.
         let table = KeyTable {
             row_count: 17,
             block_size: 1,
             key_bit_count: 8,
         };
-        assert_uniform(&layout, 18, |builder| {
-            let keys = builder.create_literal((1..=17).collect());
-            let selectors = sample.compute_selectors(builder, &[0, 1]);
-            sample.draw_keys(builder, keys, &table, selectors)
-        });
+        assert_uniform(
+            SAMPLE_PART,
+            |rng| encode_sample(&sample, rng),
+            18,
+            |builder| {
+                let keys = builder.create_literal((1..=17).collect());
+                let selectors = sample.compute_selectors(builder, &[0, 1]);
+                sample.draw_keys(builder, keys, &table, selectors)
+            },
+        );
     }
 
     struct ScriptedWords(std::vec::IntoIter<u32>);

@@ -9,8 +9,11 @@ use crate::{InputKind, InputPart};
 /// The input part with the amounts: one plane per bit, the least significant first.
 pub(super) const AMOUNT_PART: usize = 0;
 
-/// The input part with the one-hot matrices of each stage, followed by the sample's digits.
+/// The input part with the one-hot matrices of each stage.
 pub(super) const SHUFFLE_PART: usize = 1;
+
+/// The input part with the sample's digits. An earlier stage reads them than the matrices.
+pub(super) const SAMPLE_PART: usize = 2;
 
 /// Bits of the absolute value of an amount.
 const MAGNITUDE_BIT_COUNT: usize = 50;
@@ -33,7 +36,7 @@ pub(super) struct Layout {
     pub shuffle: Option<ShuffleLayout>,
 }
 
-/// The contents of [`SHUFFLE_PART`].
+/// The contents of [`SHUFFLE_PART`] and [`SAMPLE_PART`].
 #[derive(Clone, Debug)]
 pub(super) struct ShuffleLayout {
     pub network: ClosNetwork,
@@ -41,6 +44,7 @@ pub(super) struct ShuffleLayout {
     pub matrix_offsets: Vec<usize>,
     /// `None` if the selection has no filter.
     pub sample: Option<SampleLayout>,
+    /// Length of [`SHUFFLE_PART`].
     pub bit_count: usize,
 }
 
@@ -52,6 +56,8 @@ pub(super) struct SampleLayout {
     pub radices: [usize; 3],
     /// Offset of each digit's `[draw][radix]` array.
     pub offsets: [usize; 3],
+    /// Length of [`SAMPLE_PART`].
+    pub bit_count: usize,
 }
 
 impl Layout {
@@ -86,13 +92,18 @@ impl Layout {
     }
 
     pub fn get_parts(&self) -> Vec<InputPart> {
+        let sample = self
+            .shuffle
+            .as_ref()
+            .and_then(|shuffle| shuffle.sample.as_ref());
         std::iter::once(self.amount_bit_count * self.plane_stride_bits)
             .chain(self.shuffle.as_ref().map(|shuffle| shuffle.bit_count))
+            .chain(sample.map(|sample| sample.bit_count))
             .enumerate()
             .map(|(index, length)| InputPart {
                 kind: InputKind::Bits,
                 length,
-                is_bank_randomness: index == SHUFFLE_PART,
+                is_bank_randomness: index != AMOUNT_PART,
             })
             .collect()
     }
@@ -106,13 +117,8 @@ impl ShuffleLayout {
         };
         let row_count = network.get_row_count();
         let mut bit_count = 0;
-        let mut allocate_bits = |length: usize| {
-            let offset = bit_count;
-            bit_count += length.next_multiple_of(ALIGNMENT_BITS);
-            offset
-        };
         let matrix_offsets = (0..network.get_stage_count())
-            .map(|stage| allocate_bits(row_count * network.get_block_size(stage)))
+            .map(|stage| allocate_bits(&mut bit_count, row_count * network.get_block_size(stage)))
             .collect();
         let sample =
             tuning::choose_filter(row_count, parameters.get_result_row_count()).map(|plan| {
@@ -124,11 +130,14 @@ impl ShuffleLayout {
                     low_radix,
                     row_count.div_ceil(low_radix * low_radix),
                 ];
-                let offsets = radices.map(|radix| allocate_bits(plan.sample_size * radix));
+                let mut bit_count = 0;
+                let offsets =
+                    radices.map(|radix| allocate_bits(&mut bit_count, plan.sample_size * radix));
                 SampleLayout {
                     plan,
                     radices,
                     offsets,
+                    bit_count,
                 }
             });
         Self {
@@ -138,4 +147,11 @@ impl ShuffleLayout {
             bit_count,
         }
     }
+}
+
+/// Appends an array of `length` bits to a part of `bit_count` bits, and returns its offset.
+fn allocate_bits(bit_count: &mut usize, length: usize) -> usize {
+    let offset = *bit_count;
+    *bit_count += length.next_multiple_of(ALIGNMENT_BITS);
+    offset
 }

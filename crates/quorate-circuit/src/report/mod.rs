@@ -12,6 +12,7 @@ mod keys;
 mod layout;
 mod output;
 mod parameters;
+mod permuters;
 mod preparation;
 mod query;
 mod radix;

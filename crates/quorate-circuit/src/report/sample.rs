@@ -1,14 +1,15 @@
 //! The sample: keys at secret, uniform and independent row indices.
 //!
-//! The sample does not depend on the shuffle, so its comparisons share the shuffle's rounds. Each
-//! digit of an index combines the uniform digits of t+1 banks, so t parties know nothing about it.
-//! The ranks of the drawn keys are then uniform and independent, whatever the inputs are. An index
-//! past the last row draws the key zero, which is below every row's.
+//! The sample is drawn after the first layer of the shuffle, so its comparisons share the rounds of
+//! the others. Each digit of an index combines the uniform digits of the permuting banks. A coalition
+//! lacks the digits of one of them, or else the permutation of the first layer, so the ranks of the
+//! drawn keys do not depend on the inputs. An index past the last row draws the key zero, which is
+//! below every row's.
 
 use quorate_math::MatrixShape;
 
 use super::keys::KeyTable;
-use super::layout::{SHUFFLE_PART, SampleLayout};
+use super::layout::{SAMPLE_PART, SampleLayout};
 use super::shuffle::assert_odd_weight;
 use crate::Builder;
 use crate::stage::{InputId, NodeId};
@@ -71,11 +72,12 @@ impl SampleLayout {
             batch_count: self.plan.sample_size,
             row_count: 1,
             inner_count: high_radix,
-            column_count: key_size_bytes,
+            column_count: 8 * key_size_bytes,
         };
         let candidates = builder.multiply_matrices(selectors[0], rows, low_shape);
-        let drawn = builder.multiply_matrices(selectors[1], candidates, high_shape);
-        builder.unpack_bytes(drawn)
+        // Converting in the first layer leaves the drawn bits in the second, not in the third.
+        let candidates = builder.unpack_bytes(candidates);
+        builder.multiply_matrices(selectors[1], candidates, high_shape)
     }
 
     /// Combines the one-hot digits of `banks` by a tree of subtractions modulo the radix.
@@ -84,7 +86,7 @@ impl SampleLayout {
         if let [bank] = *banks {
             let source = InputId {
                 bank,
-                part: SHUFFLE_PART,
+                part: SAMPLE_PART,
             };
             let digits = builder.read_input(source, self.offsets[digit], draw_count * radix);
             assert_odd_weight(builder, digits, radix, 1);

@@ -1,10 +1,12 @@
-//! The shuffle: one layer of matrix products per permuting bank and network stage.
+//! The shuffle: one layer for the permutation of a PRSS key, if there is one, then one layer of
+//! matrix products per permuting bank and network stage.
 
 use std::ops::Range;
 
-use quorate_math::MatrixShape;
+use quorate_math::{MatrixShape, PermutationShape};
 
 use super::layout::{SHUFFLE_PART, ShuffleLayout};
+use super::permuters::Permuters;
 use crate::Builder;
 use crate::stage::{InputId, NodeId};
 
@@ -14,13 +16,14 @@ use crate::stage::{InputId, NodeId};
 /// layer's network stage.
 pub(super) struct Shuffle<'a> {
     pub layout: &'a ShuffleLayout,
-    pub banks: &'a [usize],
+    pub permuters: &'a Permuters,
     pub key_size_bytes: usize,
 }
 
 impl Shuffle<'_> {
     pub fn get_layer_count(&self) -> usize {
-        self.banks.len() * self.layout.network.get_stage_count()
+        usize::from(self.permuters.subset.is_some())
+            + self.permuters.banks.len() * self.layout.network.get_stage_count()
     }
 
     /// Converts keys `[byte][row]` to the operand of layer 0.
@@ -51,6 +54,23 @@ impl Shuffle<'_> {
     }
 
     fn apply_layer(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
+        match (self.permuters.subset, layer) {
+            (Some(subset), 0) => {
+                let block_size = self.layout.network.get_block_size(0);
+                let shape = PermutationShape {
+                    block_count: self.layout.network.get_row_count() / block_size,
+                    row_length: self.key_size_bytes,
+                    block_size,
+                };
+                builder.permute_rows(keys, subset, shape)
+            }
+            (Some(_), _) => self.apply_matrices(builder, keys, layer - 1),
+            (None, _) => self.apply_matrices(builder, keys, layer),
+        }
+    }
+
+    /// Applies the layer with index `layer` among those of the banks.
+    fn apply_matrices(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
         let network = &self.layout.network;
         let stage = layer % network.get_stage_count();
         // A bank's first stage has the blocks of the previous bank's last stage.
@@ -58,7 +78,7 @@ impl Shuffle<'_> {
         let keys = self.transpose_blocks(builder, keys, previous_digit, network.get_digit(stage));
         let size = network.get_block_size(stage);
         let source = InputId {
-            bank: self.banks[layer / network.get_stage_count()],
+            bank: self.permuters.banks[layer / network.get_stage_count()],
             part: SHUFFLE_PART,
         };
         let matrices = builder.read_input(

@@ -6,6 +6,7 @@ use quorate_math::Field;
 use super::keys::{Addend, KeyTable, compare_rows, compute_keys, count_key_bits};
 use super::layout::Layout;
 use super::parameters::ReportParameters;
+use super::permuters::Permuters;
 use super::query::Partitions;
 use super::shuffle::Shuffle;
 use crate::stage::{NodeId, Step, VariableId};
@@ -42,7 +43,7 @@ pub(super) struct Report<'a> {
     pub parameters: &'a ReportParameters,
     pub layout: &'a Layout,
     pub banks: &'a [usize],
-    permuting_banks: &'a [usize],
+    permuters: Permuters,
     prepared_banks: &'a [usize],
     pub key_bit_count: usize,
 }
@@ -53,26 +54,15 @@ impl<'a> Report<'a> {
         layout: &'a Layout,
         context: &'a ProgramContext,
     ) -> Result<Self, ProgramError> {
-        let ProgramContext {
-            threshold,
-            included_banks,
-            fresh_banks,
-            phase,
-        } = context;
         context.validate()?;
-        let permuting_banks = fresh_banks.get(..=*threshold).ok_or_else(|| {
-            ProgramError::InvalidContext(format!(
-                "{} fresh inputs, expected more than the threshold {threshold}",
-                fresh_banks.len()
-            ))
-        })?;
+        let included_banks = &context.included_banks;
         let key_bit_count = count_key_bits(layout, included_banks.len());
         Ok(Self {
             parameters,
             layout,
             banks: included_banks,
-            permuting_banks,
-            prepared_banks: match phase {
+            permuters: Permuters::select(context)?,
+            prepared_banks: match &context.phase {
                 Phase::Remainder(banks) => banks,
                 Phase::Whole | Phase::Preparation => &[],
             },
@@ -148,7 +138,7 @@ impl<'a> OrderedReport<'a> {
             report,
             shuffle: Shuffle {
                 layout,
-                banks: report.permuting_banks,
+                permuters: &report.permuters,
                 key_size_bytes,
             },
             table,
@@ -170,7 +160,7 @@ impl<'a> OrderedReport<'a> {
         let keys = self.shuffle.apply_layers(&mut builder, keys, 0..1);
         builder.store_variable(KEY_BYTES, keys);
         if let Some(sample) = &self.shuffle.layout.sample {
-            let selectors = sample.compute_selectors(&mut builder, self.shuffle.banks);
+            let selectors = sample.compute_selectors(&mut builder, &self.report.permuters.banks);
             for (variable, selector) in SELECTORS.into_iter().zip(selectors) {
                 builder.store_variable(variable, selector);
             }

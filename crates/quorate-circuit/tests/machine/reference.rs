@@ -57,6 +57,7 @@ impl Reference {
                     )
                 }))
             }
+            Term::Permuted(..) => unreachable!("the generator creates no permutation"),
         }
     }
 

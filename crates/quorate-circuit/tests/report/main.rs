@@ -193,14 +193,14 @@ fn stale_banks_supply_no_permutation() -> TestResult {
 #[test]
 fn flipped_bit_in_a_shuffle_part_fails_the_check() -> TestResult {
     let mut job = Job::new(ReportParameters::new(20_000, 20), 3, 1, draw_heavy_tail, 1)?;
-    let size_bytes = job.inputs[&1][1].len();
-    for index in [0, size_bytes / 2, size_bytes - 20] {
-        let flip_bit = |job: &mut Job| job.inputs.entry(1).or_default()[1][index] ^= 1;
+    let size_bytes = job.inputs[&0][1].len();
+    for (part, index) in [(1, 0), (1, size_bytes / 2), (1, size_bytes - 20), (2, 0)] {
+        let flip_bit = |job: &mut Job| job.inputs.entry(0).or_default()[part][index] ^= 1;
         flip_bit(&mut job);
         let result = evaluate_cleartext(&job.get_program(), &job.context, &job.inputs);
         assert!(
             matches!(result, Err(CleartextError::Check(..))),
-            "byte {index}"
+            "byte {index} of part {part}"
         );
         flip_bit(&mut job);
     }
@@ -303,7 +303,7 @@ fn serialized_program_and_input_layout_match_their_snapshots() -> TestResult {
         .iter()
         .map(|part| part.length)
         .collect();
-    assert_eq!(lengths, [2_043_264, 22813568]);
+    assert_eq!(lengths, [2_043_264, 22_796_416, 17_152]);
     Ok(())
 }
 

@@ -76,12 +76,19 @@ impl KeySet {
 
     /// Returns the keys that `party` holds.
     pub(super) fn select_held_keys(&self, party: usize) -> Arc<Self> {
+        self.select_keys(|subset| !subset.contains(party))
+    }
+
+    /// Returns the keys that hide the randomness of `bank`.
+    pub(super) fn select_bank_keys(&self, bank: usize) -> Arc<Self> {
+        let prerequisites = Subset::get_prerequisite_banks(bank);
+        self.select_keys(|subset| !subset.contains(bank) && subset.contains_all(prerequisites))
+    }
+
+    fn select_keys(&self, is_selected: impl Fn(Subset) -> bool) -> Arc<Self> {
         let mut seeds = Vec::with_capacity(self.seeds.len());
         let mut subsets = Vec::new();
-        for (subset, seed) in self
-            .iter_seeds()
-            .filter(|(subset, _)| !subset.contains(party))
-        {
+        for (subset, seed) in self.iter_seeds().filter(|(subset, _)| is_selected(*subset)) {
             subsets.push(subset);
             seeds.push(*seed);
         }

@@ -7,8 +7,8 @@ use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::key_set::{KeySet, Polynomial, truncate_hash};
-use super::{list_held_subsets, list_subsets, list_zero_subsets};
-use crate::{Field, MAX_PRSS_PARTY_COUNT, SharingParameters};
+use super::{Subset, list_held_subsets, list_subsets, list_zero_subsets};
+use crate::{Field, MAX_PRSS_PARTY_COUNT, SharingParameters, write_permutation_share};
 
 /// The secret seed of one t-subset.
 pub type PrssSeed = [u8; 16];
@@ -108,11 +108,12 @@ impl PrssKeys {
         }
     }
 
-    /// Returns the keys of random sharings whose secrets `party` can compute, and which stay hidden
-    /// from any t other parties. They must not be used for sharings of zero.
-    pub fn select_keys_known_to(&self, party: usize) -> Self {
+    /// Returns the keys for the randomness of `bank`. Their secrets are hidden from the coalitions
+    /// of t parties that exclude `bank` and contain [`Subset::get_prerequisite_banks`]. They must
+    /// not be used for sharings of zero.
+    pub fn select_bank_keys(&self, bank: usize) -> Self {
         Self {
-            random: self.random.select_held_keys(party),
+            random: self.random.select_bank_keys(bank),
             zero: OnceLock::new(),
             ..*self
         }
@@ -163,6 +164,20 @@ impl PrssKeys {
             output,
             false,
         );
+    }
+
+    /// Overwrites `output` with the share of the permutation that the seed of `subset` determines.
+    ///
+    /// Panics unless `subset` has t members.
+    pub fn fill_permutation(&self, subset: Subset, output: &mut [u8]) {
+        let member_count = subset.iter_members().count();
+        assert_eq!(member_count, self.parameters.threshold, "subset size");
+        let point = Field::Binary.get_evaluation_point(self.party);
+        let factor = subset.compute_random_coefficient(Field::Binary, point);
+        match self.random.iter_seeds().find(|(held, _)| *held == subset) {
+            Some((_, seed)) => write_permutation_share(seed, factor, output),
+            None => output.fill(0),
+        }
     }
 
     /// Adds random degree-2t shares of zero, from index `offset` of `stream` on.
@@ -231,11 +246,11 @@ impl PrssDealer {
         }
     }
 
-    /// Returns the dealer of the keys that [`PrssKeys::select_keys_known_to`] returns for `party`.
-    pub fn select_keys_known_to(&self, party: usize) -> Self {
+    /// Returns the dealer of the keys that [`PrssKeys::select_bank_keys`] returns for `bank`.
+    pub fn select_bank_keys(&self, bank: usize) -> Self {
         Self {
             parameters: self.parameters,
-            random: self.random.select_held_keys(party),
+            random: self.random.select_bank_keys(bank),
         }
     }
 

@@ -7,6 +7,21 @@ use crate::{Field, SharingParameters};
 pub struct Subset(pub u16);
 
 impl Subset {
+    /// Returns the set of `members`, without those from index 16 on.
+    pub fn from_members(members: impl IntoIterator<Item = usize>) -> Self {
+        let members = members.into_iter().filter(|&party| party < 16);
+        Self(members.fold(0, |bits, party| bits | 1 << party))
+    }
+
+    /// Returns the parties whose banks' randomness must accompany that of `bank`, because the
+    /// latter is hidden only from the coalitions that contain them all.
+    ///
+    /// Only two banks have any, so that t of any t+2 banks are usable together. The argument is in
+    /// `journal/shuffle-privacy.md`.
+    pub fn get_prerequisite_banks(bank: usize) -> Self {
+        Self::from_members(0..if bank <= 2 { bank } else { 0 })
+    }
+
     /// Returns whether `party` is a member. The holders of a subset's key are the non-members.
     pub fn contains(self, party: usize) -> bool {
         party < 16 && self.0 >> party & 1 == 1

@@ -93,6 +93,7 @@ impl Directory {
                     program,
                     program_context: ProgramContext {
                         threshold,
+                        is_dealt: self.roster.get_parameters().is_dealt,
                         included_banks: plan.value.get_included_banks(),
                         fresh_banks: plan.value.find_banks(&[Participation::Fresh]),
                         phase: Phase::Whole,

@@ -138,6 +138,7 @@ impl SecretSource for StageBackend {
                 };
                 shares.write_secret(secret, output);
             }
+            Secret::Permutation(subset) => self.randomness.write_permutation(subset, output),
             Secret::Mask { id, offset } => {
                 self.write_mask(id, offset, output);
                 // No other identity shows that a dealer's bits of such a mask are bits.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use quorate_circuit::InputKind;
-use quorate_math::{Field, PrssKeys};
+use quorate_math::{Field, PrssKeys, Subset};
 
 use super::checkpoint::{Checkpoint, MaskedVariable};
 use super::dealt::{DealtShares, MaskShares, SegmentLayout};
@@ -130,6 +130,17 @@ impl JobRandomness {
                 output.copy_from_slice(&shares[offset * field.get_element_size_bytes()..])
             }
         }
+    }
+
+    /// Overwrites `output` with the share of the plan's permutation that is hidden from `subset`.
+    ///
+    /// It must not depend on the attempt. The banks' permutations do not, and the comparison results
+    /// of two shuffles that differ only in a known permutation would reveal the order of the inputs.
+    pub(super) fn write_permutation(&self, subset: Subset, output: &mut [u8]) {
+        let Source::Prss { plan_keys, .. } = &self.source else {
+            unreachable!("no stage for dealt randomness has a permutation");
+        };
+        (plan_keys.derive(b"permutation")).fill_permutation(subset, output);
     }
 
     /// Adds shares of uniform degree-2t sharings of zero.

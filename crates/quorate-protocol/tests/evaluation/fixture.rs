@@ -8,7 +8,7 @@ use quorate_circuit::stage::{
     Encoding, Indices, InputId, Node, NodeId, Opening, OpeningId, Operation, Release, Stage, Term,
     VariableId,
 };
-use quorate_math::{Field, MatrixShape, PrssDealer, SharingParameters};
+use quorate_math::{Field, MatrixShape, PermutationShape, PrssDealer, SharingParameters, Subset};
 use quorate_protocol::ids::Digest;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,6 +20,12 @@ pub const INPUT: InputId = InputId { bank: 0, part: 0 };
 
 /// Not a multiple of eight, so that packed openings have padding.
 pub const LENGTH: usize = 12;
+
+pub const PERMUTATION_SHAPE: PermutationShape = PermutationShape {
+    block_count: 4,
+    row_length: 3,
+    block_size: 5,
+};
 
 pub fn get_input_kind(field: Field) -> InputKind {
     match field {
@@ -213,6 +219,27 @@ fn build_first_stage(field: Field) -> Stage {
         true,
     );
     builder.0.outputs = vec![(VariableId(0), bits), (VariableId(1), elements)];
+    builder.0
+}
+
+/// Returns a stage that shares the elements `0, 1, 2, ..`, permutes them and reveals them.
+pub fn build_permutation_stage(subset: Subset) -> Stage {
+    let mut builder = StageBuilder::new(Field::Binary);
+    let (shape, length) = (PERMUTATION_SHAPE, PERMUTATION_SHAPE.get_length());
+    let permutation = builder.add_node(shape.get_share_length(), Operation::Permutation(subset));
+    let literal = builder.add_node(length, Operation::Literal((0..length as u8).collect()));
+    let id = builder.add_opening(
+        0,
+        length,
+        &[Term::Scaled(1, literal)],
+        Encoding::Elements,
+        false,
+    );
+    let parts = [Operation::Opened(id), Operation::Mask(id)];
+    let terms = parts.map(|part| Term::Scaled(1, builder.add_node(length, part)));
+    let values = builder.add_node(length, Operation::Sum(terms.to_vec()));
+    let terms = [Term::Permuted(values, permutation, shape)];
+    builder.add_opening(1, length, &terms, Encoding::Elements, true);
     builder.0
 }
 

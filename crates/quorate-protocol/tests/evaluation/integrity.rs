@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::stage::{Encoding, Node, NodeId, OpeningId, Operation, Stage, Term};
-use quorate_math::{Field, check_degree, reconstruct_vector};
+use quorate_math::{Field, Subset, check_degree, reconstruct_vector};
 use quorate_protocol::evaluation::{CheckError, CheckShare, Checkpoint, verify_check};
 use quorate_protocol::ids::{Digest, encode_value};
 use rand::seq::IndexedRandom;
@@ -12,7 +12,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::{Cluster, Hooks};
-use crate::fixture::{FIELDS, Fixture, INPUT, LENGTH, NoHooks, StageBuilder, get_input_kind};
+use crate::fixture::{
+    FIELDS, Fixture, INPUT, LENGTH, NoHooks, StageBuilder, build_permutation_stage, get_input_kind,
+};
 
 const CLUSTER_SIZES: [(usize, usize); 3] = [(3, 1), (7, 2), (11, 3)];
 
@@ -132,9 +134,9 @@ fn shift_node_ids(stage: &mut Stage, start: usize, distance: u32) {
     let shift = |id: &mut NodeId| id.0 += if id.0 as usize >= start { distance } else { 0 };
     let shift_term = |term: &mut Term| match term {
         Term::Scaled(_, id) => shift(id),
-        Term::Product(left, right) | Term::MatrixProduct(left, right, _) => {
-            [left, right].into_iter().for_each(shift)
-        }
+        Term::Product(left, right)
+        | Term::MatrixProduct(left, right, _)
+        | Term::Permuted(left, right, _) => [left, right].into_iter().for_each(shift),
     };
     for node in &mut stage.nodes {
         match &mut node.operation {
@@ -228,6 +230,27 @@ fn corrupted_input_share_or_operand_is_caught() {
             .map(|index| (Location::Node(index), LENGTH))
             .collect()
     });
+}
+
+#[test]
+fn corrupted_permutation_or_permuted_operand_is_caught() {
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    for (party_count, threshold) in CLUSTER_SIZES {
+        let mut fixture = Fixture::new(Field::Binary, party_count, threshold);
+        // Only t+1 of the 2t+1 parties know the permutation.
+        let stage =
+            build_permutation_stage(Subset::from_members(party_count - threshold..party_count));
+        fixture.stages[0] = Arc::new(stage.clone());
+        assert_eq!(run_first_stage(&fixture, &NoHooks).result, Ok(()));
+        for node in [0, stage.nodes.len() - 1] {
+            for index in 0..stage.nodes[node].length {
+                let corruption =
+                    Corruption::draw(&fixture.cluster, Location::Node(node), index, &mut rng);
+                let result = run_first_stage(&fixture, &corruption).result;
+                assert!(result.is_err(), "n={party_count}: {corruption:?}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod cluster;
 mod fixture;
 mod integrity;
 mod lifecycle;
+mod permutation;
 mod privacy;
 mod programs;
 mod report;
