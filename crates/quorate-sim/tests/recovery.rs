@@ -211,7 +211,13 @@ fn wiped_parties_do_not_lose_a_job() -> TestResult {
 fn a_different_quorum_resumes_after_a_total_power_loss() -> TestResult {
     let mut simulation = start_cluster(build_config(), 4)?;
     let outage = simulation.start_fault(FaultKind::Kill, select_parties(7..11));
-    simulation.start_job(build_job("job"));
+    // A job of `SHAPE` ends before a status poll shows its first commit.
+    let shape = ReportShape {
+        counterparty_count: 1_000,
+        ..SHAPE
+    };
+    let banks = PartySet::with_all(PARTY_COUNT);
+    simulation.start_job(JobScript::new("job", shape, banks.iter()));
     simulation.run_until_commit(TIMEOUT)?;
     simulation.start_fault(FaultKind::PowerLoss, select_parties(0..4));
     let power_loss = simulation.start_fault(FaultKind::PowerLoss, select_parties(4..7));
