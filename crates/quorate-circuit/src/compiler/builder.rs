@@ -108,6 +108,16 @@ impl Builder {
         self.sum_terms(length, values.iter().map(|&value| Term::Scaled(1, value)))
     }
 
+    /// Returns `1 - bits`, in either field.
+    pub fn complement_bits(&mut self, bits: NodeId) -> NodeId {
+        let (length, minus_one) = (self.get_length(bits), self.graph.field.negate(1));
+        let one = self.create_constant(1, length);
+        self.sum_terms(
+            length,
+            [Term::Scaled(minus_one, bits), Term::Scaled(1, one)],
+        )
+    }
+
     /// Returns the element-wise product, which is AND for bits.
     pub fn multiply_values(&mut self, left: NodeId, right: NodeId) -> NodeId {
         self.sum_terms(self.get_length(left), [Term::Product(left, right)])
@@ -219,12 +229,18 @@ impl Builder {
         self.push_operation(Operation::Map { source, function }, self.get_length(source))
     }
 
-    /// Keeps `value` in the next checkpoint.
-    pub fn store_variable(&mut self, variable: VariableId, value: NodeId) {
-        let opening = match self.graph.get_vertex(value).expression {
+    /// Returns `value` as the result of an opening of its own, which a checkpoint can keep and
+    /// later layers can read without a second opening.
+    pub fn open_sum(&mut self, value: NodeId) -> NodeId {
+        match self.graph.get_vertex(value).expression {
             Expression::Open { .. } => value,
             _ => self.push_opening(value, self.get_encoding(value), false),
-        };
+        }
+    }
+
+    /// Keeps `value` in the next checkpoint.
+    pub fn store_variable(&mut self, variable: VariableId, value: NodeId) {
+        let opening = self.open_sum(value);
         self.outputs.push((variable, opening));
     }
 

@@ -31,8 +31,7 @@ pub fn pack_planes(builder: &mut Builder, planes: &[NodeId]) -> Vec<NodeId> {
 pub fn encode_one_hot(builder: &mut Builder, planes: &[NodeId]) -> NodeId {
     let length = builder.get_length(planes[0]);
     if let [plane] = *planes {
-        let one = builder.create_constant(1, length);
-        let complement = builder.add_values(&[plane, one]);
+        let complement = builder.complement_bits(plane);
         return builder.concatenate_values(&[complement, plane]);
     }
     let (low, high) = planes.split_at(planes.len() / 2);

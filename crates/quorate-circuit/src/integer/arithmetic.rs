@@ -1,6 +1,6 @@
 //! Comparison, division and bit decomposition of vectors of any length.
 
-use super::masking::{MASK_BIT_COUNT, MaskedIntegers, NARROW_DIGIT_BIT_COUNT};
+use super::masking::{DIGIT_BIT_COUNT, MASK_BIT_COUNT, MaskedIntegers};
 use super::{combine_values, count_bits};
 use crate::Builder;
 use crate::planner::{Planner, TaskCost, Vector};
@@ -48,7 +48,10 @@ impl Planner {
     /// to `maximum`, which must not exceed [`MAX_SPAN`].
     pub fn decompose_bits(&mut self, value: Vector, offset: i64, maximum: u64) -> Vec<Vector> {
         let bit_count = count_bits(maximum);
-        let cost = TaskCost::new(4 + bit_count.div_ceil(2), MASK_BIT_COUNT + 2 * bit_count);
+        let cost = TaskCost::new(
+            MaskedIntegers::count_decomposition_layers(bit_count),
+            MASK_BIT_COUNT + 2 * bit_count,
+        );
         self.map_masked(value, offset, bit_count, cost, move |builder, masked| {
             masked.decompose_bits(builder, bit_count)
         })
@@ -109,7 +112,7 @@ impl Planner {
             offset,
             1,
             get_tree_cost(shift),
-            move |builder, masked| vec![masked.shift_right(builder, shift, NARROW_DIGIT_BIT_COUNT)],
+            move |builder, masked| vec![masked.shift_right(builder, shift)],
         )[0]
     }
 
@@ -151,7 +154,7 @@ impl Planner {
 
 /// Returns the cost of comparing `bit_count` bits of a masked integer with its mask.
 fn get_tree_cost(bit_count: usize) -> TaskCost {
-    let digit_count = bit_count.div_ceil(NARROW_DIGIT_BIT_COUNT);
+    let digit_count = bit_count.div_ceil(DIGIT_BIT_COUNT);
     TaskCost::new(
         2 + count_bits(digit_count as u64),
         MASK_BIT_COUNT + 3 * digit_count,

@@ -13,6 +13,8 @@
 
 use std::ops::Range;
 
+use quorate_math::Field;
+
 use super::{combine_values, compute_coefficients, compute_monomials, encode_integer};
 use crate::Builder;
 use crate::stage::{NodeId, PublicFunction, Term};
@@ -21,7 +23,15 @@ use crate::stage::{NodeId, PublicFunction, Term};
 pub(super) const MASK_BIT_COUNT: usize = 61;
 
 /// The digit width that opens the fewest elements.
-pub(super) const NARROW_DIGIT_BIT_COUNT: usize = 2;
+pub(super) const DIGIT_BIT_COUNT: usize = 2;
+
+/// Mask bits are sampled in vectors up to this length, whose intermediate values stay in the cache
+/// and are freed one by one.
+const MAX_SAMPLE_LENGTH: usize = 1 << 15;
+
+/// A decomposition passes the borrow through two pairs of digits in each layer.
+const PAIR_DIGIT_COUNT: usize = 2;
+const GROUP_DIGIT_COUNT: usize = 2 * PAIR_DIGIT_COUNT;
 
 /// A secret vector whose sum with a bitwise shared mask is public.
 pub(super) struct MaskedIntegers {
@@ -50,10 +60,7 @@ impl MaskedIntegers {
     /// Samples a mask and opens its sum with `value`.
     pub fn open_value(builder: &mut Builder, value: NodeId) -> Self {
         let length = builder.get_length(value);
-        let bits = builder.sample_bits(MASK_BIT_COUNT * length);
-        let mask_bits: Vec<_> = (0..MASK_BIT_COUNT)
-            .map(|index| builder.gather_strided(bits, index * length, &[(length, 1)]))
-            .collect();
+        let mask_bits = sample_mask_bits(builder, length);
         let mask = compose_bits(builder, &mask_bits);
         Self {
             length,
@@ -62,25 +69,14 @@ impl MaskedIntegers {
         }
     }
 
-    /// Returns `x` as `c - r`, which saves a second opening if `x` was a sum of products.
-    pub fn compute_value(&self, builder: &mut Builder) -> NodeId {
-        let mask = compose_bits(builder, &self.mask_bits);
-        combine_values(builder, &[(1, self.masked), (-1, mask)], 0)
-    }
-
     /// Returns `floor(x / 2^shift)`, for `0 <= x < 2^60` and `1 <= shift <= 60`.
-    pub fn shift_right(
-        &self,
-        builder: &mut Builder,
-        shift: usize,
-        digit_bit_count: usize,
-    ) -> NodeId {
+    pub fn shift_right(&self, builder: &mut Builder, shift: usize) -> NodeId {
         let wrap = self.compute_wrap(builder);
         let mut orderings = vec![Ordering {
-            is_greater: combine_values(builder, &[(-1, wrap)], 1),
+            is_greater: builder.complement_bits(wrap),
             is_equal: builder.create_constant(0, self.length),
         }];
-        for digit in self.split_digits(builder, 0..shift, digit_bit_count) {
+        for digit in self.split_digits(builder, 0..shift) {
             orderings.push(digit.compare_with_mask(builder));
         }
         let has_no_borrow = merge_orderings(builder, &orderings).is_greater;
@@ -99,34 +95,42 @@ impl MaskedIntegers {
     ///
     /// Without a wrap-around the low bits of `c` and `r` decide; with one, their top bits differ.
     pub fn test_zero(&self, builder: &mut Builder, bit_count: usize) -> NodeId {
-        let mut digits = self.split_digits(builder, 0..bit_count, NARROW_DIGIT_BIT_COUNT);
+        let mut digits = self.split_digits(builder, 0..bit_count);
         digits.push(self.get_top_digit(builder));
-        let orderings: Vec<_> = digits
-            .iter()
-            .map(|digit| digit.compare_with_mask(builder))
-            .collect();
-        merge_orderings(builder, &orderings).is_equal
+        compare_digits(builder, &digits).is_equal
     }
 
     /// Returns the bits of `x`, the least significant first, for `0 <= x < 2^bit_count <= 2^60`.
     ///
-    /// The borrow ripples through one digit per layer, which opens the fewest elements.
+    /// The borrow skips from group to group. Within a pair of digits it is linear in the bits of
+    /// the first digit, and so costs no opening.
     pub fn decompose_bits(&self, builder: &mut Builder, bit_count: usize) -> Vec<NodeId> {
-        let mut borrow = self.compute_wrap(builder);
-        let mut bits = Vec::with_capacity(bit_count + 1);
-        for digit in self.split_digits(builder, 0..bit_count, NARROW_DIGIT_BIT_COUNT) {
-            // The bit above a digit's difference is its sign, and so the next borrow.
-            for index in 0..=digit.bits.len() {
-                let get_bit = |difference: i64| difference >> index & 1;
-                let base = digit.evaluate_function(builder, get_bit);
-                let change = digit.evaluate_function(builder, |difference| {
-                    get_bit(difference - 1) - get_bit(difference)
-                });
-                bits.push(builder.multiply_and_add(borrow, change, base));
+        let digits = self.split_digits(builder, 0..bit_count);
+        // The ordering of a pair is known one layer before that of a group.
+        let (first_pair, rest) = digits.split_at(digits.len().min(PAIR_DIGIT_COUNT));
+        let wrap = self.compute_wrap(builder);
+        let mut carry = builder.complement_bits(wrap);
+        let mut bits = Vec::with_capacity(bit_count);
+        for group in std::iter::once(first_pair).chain(rest.chunks(GROUP_DIGIT_COUNT)) {
+            let mut orderings = Vec::<Ordering>::new();
+            for pair in group.chunks(PAIR_DIGIT_COUNT) {
+                let mut pair_carry = match orderings.first() {
+                    Some(ordering) => ordering.propagate_carry(builder, carry),
+                    None => carry,
+                };
+                for digit in pair {
+                    pair_carry = digit.subtract_mask(builder, pair_carry, &mut bits);
+                }
+                orderings.push(compare_digits(builder, pair));
             }
-            borrow = bits.pop().unwrap_or(borrow);
+            carry = merge_orderings(builder, &orderings).propagate_carry(builder, carry);
         }
         bits
+    }
+
+    /// Returns the multiplicative depth of [`Self::open_value`] and [`Self::decompose_bits`].
+    pub fn count_decomposition_layers(bit_count: usize) -> usize {
+        8 + bit_count.div_ceil(GROUP_DIGIT_COUNT * DIGIT_BIT_COUNT)
     }
 
     fn compute_wrap(&self, builder: &mut Builder) -> NodeId {
@@ -138,15 +142,10 @@ impl MaskedIntegers {
         self.get_digit(builder, MASK_BIT_COUNT - 1..MASK_BIT_COUNT)
     }
 
-    fn split_digits(
-        &self,
-        builder: &mut Builder,
-        bits: Range<usize>,
-        digit_bit_count: usize,
-    ) -> Vec<Digit> {
-        let starts = bits.clone().step_by(digit_bit_count);
+    fn split_digits(&self, builder: &mut Builder, bits: Range<usize>) -> Vec<Digit> {
+        let starts = bits.clone().step_by(DIGIT_BIT_COUNT);
         starts
-            .map(|start| self.get_digit(builder, start..bits.end.min(start + digit_bit_count)))
+            .map(|start| self.get_digit(builder, start..bits.end.min(start + DIGIT_BIT_COUNT)))
             .collect()
     }
 
@@ -165,6 +164,33 @@ impl Digit {
             is_greater: self.evaluate_function(builder, |difference| (difference > 0).into()),
             is_equal: self.evaluate_function(builder, |difference| (difference == 0).into()),
         }
+    }
+
+    /// Appends the bits of the digit of `c - r` to `bits`, and returns the next carry. A carry is
+    /// one minus the borrow.
+    fn subtract_mask(
+        &self,
+        builder: &mut Builder,
+        carry: NodeId,
+        bits: &mut Vec<NodeId>,
+    ) -> NodeId {
+        let radix = 1 << self.bits.len();
+        let base = self.evaluate_function(builder, |difference| difference - 1 + radix);
+        let mut summands = vec![(1, base), (1, carry)];
+        for index in 0..self.bits.len() {
+            let get_bit = |difference: i64| difference >> index & 1;
+            let base = self.evaluate_function(builder, |difference| get_bit(difference - 1));
+            let change = self.evaluate_function(builder, |difference| {
+                get_bit(difference) - get_bit(difference - 1)
+            });
+            let bit = builder.multiply_and_add(carry, change, base);
+            let bit = builder.open_sum(bit);
+            bits.push(bit);
+            summands.push((-(1 << index), bit));
+        }
+        let scaled_carry = combine_values(builder, &summands, 0);
+        let term = Term::Scaled(Field::Prime.invert(radix as u64), scaled_carry);
+        builder.sum_terms(builder.get_length(carry), [term])
     }
 
     /// Returns `function` of the digit of `c` minus the digit of `r`, without an opening.
@@ -194,6 +220,22 @@ impl Digit {
     }
 }
 
+impl Ordering {
+    /// Returns the carry out of these digits of `c - r`, given the `carry` into them.
+    fn propagate_carry(self, builder: &mut Builder, carry: NodeId) -> NodeId {
+        builder.multiply_and_add(self.is_equal, carry, self.is_greater)
+    }
+}
+
+/// Returns the ordering of consecutive `digits`, the least significant first.
+fn compare_digits(builder: &mut Builder, digits: &[Digit]) -> Ordering {
+    let orderings: Vec<_> = digits
+        .iter()
+        .map(|digit| digit.compare_with_mask(builder))
+        .collect();
+    merge_orderings(builder, &orderings)
+}
+
 /// Returns the ordering of whole numbers from those of their digits, the least significant first.
 fn merge_orderings(builder: &mut Builder, orderings: &[Ordering]) -> Ordering {
     if let [ordering] = orderings {
@@ -205,12 +247,25 @@ fn merge_orderings(builder: &mut Builder, orderings: &[Ordering]) -> Ordering {
         merge_orderings(builder, high),
     );
     Ordering {
-        is_greater: builder.multiply_and_add(high.is_equal, low.is_greater, high.is_greater),
+        is_greater: high.propagate_carry(builder, low.is_greater),
         is_equal: builder.multiply_values(high.is_equal, low.is_equal),
     }
 }
 
-fn compose_bits(builder: &mut Builder, bits: &[NodeId]) -> NodeId {
+/// Returns the bits of `length` uniform masks, the least significant first.
+pub(super) fn sample_mask_bits(builder: &mut Builder, length: usize) -> Vec<NodeId> {
+    let mut mask_bits = Vec::with_capacity(MASK_BIT_COUNT);
+    while mask_bits.len() < MASK_BIT_COUNT {
+        let count = (MAX_SAMPLE_LENGTH / length.max(1)).clamp(1, MASK_BIT_COUNT - mask_bits.len());
+        let bits = builder.sample_bits(count * length);
+        let get_bit = |index| builder.gather_strided(bits, index * length, &[(length, 1)]);
+        mask_bits.extend((0..count).map(get_bit));
+    }
+    mask_bits
+}
+
+/// Returns the integers with these `bits`, the least significant first.
+pub(super) fn compose_bits(builder: &mut Builder, bits: &[NodeId]) -> NodeId {
     let summands: Vec<_> = bits
         .iter()
         .enumerate()

@@ -2,6 +2,7 @@
 //! largest elements. They open only masked values. `docs/programs.md` describes the algorithms.
 
 mod arithmetic;
+mod counting;
 mod masking;
 mod radix_select;
 mod ranking;

@@ -5,7 +5,7 @@
 //! threshold's, and *above* once one of them is greater. The cost is linear in the length, and
 //! depends neither on the number of selected elements nor on the number of parties.
 
-use super::masking::MaskedIntegers;
+use super::counting::MaskedCounts;
 use super::{
     combine_values, compute_coefficients, compute_monomials, count_bits, create_matrix,
     multiply_matrix,
@@ -19,15 +19,18 @@ use crate::stage::NodeId;
 const HIGH_BIT_COUNT: usize = 2;
 const LOW_BIT_COUNT: usize = 3;
 
-/// With digits of this width, counts of up to 28 bits are compared in three layers.
-const COUNT_DIGIT_BIT_COUNT: usize = 4;
+const DIGIT_BIT_COUNT: usize = HIGH_BIT_COUNT + LOW_BIT_COUNT;
 
-/// Four rounds. The count of intermediate vectors includes an allowance for comparing the counts.
-const DIGIT_COST: TaskCost = TaskCost {
-    layer_count: 8,
-    intermediate_count: 48,
-    multiplication_count: 0,
-};
+/// A digit takes three rounds, and the first one of a stage waits two more for its masks.
+const DIGIT_LAYER_COUNT: usize = 6;
+const MASK_LAYER_COUNT: usize = 3;
+/// Intermediate vectors per digit, with an allowance for comparing the counts.
+const DIGIT_VECTOR_COUNT: usize = 48;
+
+/// One task processes several digits, so that fewer of them are the first of a stage. These are
+/// the limits of its digits, and of their elements together.
+const MAX_TASK_DIGIT_COUNT: usize = 6;
+const MAX_TASK_ELEMENT_COUNT: usize = 300_000;
 
 impl Planner {
     /// Returns 1 for the `count` largest elements of `value` and 0 for the others. Of equal
@@ -49,22 +52,29 @@ impl Planner {
             self.create_constant(0, length),
             self.create_constant(count as i64, 1),
         ];
-        for digit_bits in bits.rchunks(HIGH_BIT_COUNT + LOW_BIT_COUNT) {
-            let operands = [&state, digit_bits].concat();
-            state = self.add_task(
-                &operands,
-                &[length, length, 1],
-                DIGIT_COST,
-                |builder, nodes| {
-                    let selection = Selection {
-                        is_active: nodes[0],
-                        is_above: nodes[1],
-                        remaining_count: nodes[2],
-                    };
-                    let next = selection.process_digit(builder, &nodes[3..]);
-                    vec![next.is_active, next.is_above, next.remaining_count]
-                },
+        let digit_count = (MAX_TASK_ELEMENT_COUNT / length).clamp(1, MAX_TASK_DIGIT_COUNT);
+        for task_bits in bits.rchunks(digit_count * DIGIT_BIT_COUNT) {
+            let digit_count = task_bits.len().div_ceil(DIGIT_BIT_COUNT);
+            let cost = TaskCost::new(
+                MASK_LAYER_COUNT + digit_count * DIGIT_LAYER_COUNT,
+                digit_count * DIGIT_VECTOR_COUNT,
             );
+            let operands = [&state, task_bits].concat();
+            state = self.add_task(&operands, &[length, length, 1], cost, |builder, nodes| {
+                let mut selection = Selection {
+                    is_active: nodes[0],
+                    is_above: nodes[1],
+                    remaining_count: nodes[2],
+                };
+                for digit_bits in nodes[3..].rchunks(DIGIT_BIT_COUNT) {
+                    selection = selection.process_digit(builder, digit_bits);
+                }
+                vec![
+                    selection.is_active,
+                    selection.is_above,
+                    selection.remaining_count,
+                ]
+            });
         }
         let is_selected_tie = self.keep_first_flags(state[0], state[2]);
         self.combine_vectors(&[(1, state[1]), (1, is_selected_tie)], 0)
@@ -113,9 +123,8 @@ impl Selection {
             (-1, remaining_counts),
         ];
         let surpluses = combine_values(builder, &summands, bias);
-        let surpluses = MaskedIntegers::open_value(builder, surpluses);
-        let threshold_reaches =
-            surpluses.shift_right(builder, count_bit_count, COUNT_DIGIT_BIT_COUNT);
+        let surpluses = MaskedCounts::open_value(builder, surpluses);
+        let threshold_reaches = surpluses.shift_right(builder, count_bit_count);
 
         // Returns `function(row, digit)` of the threshold's digit, for each of `row_count` rows.
         let mut evaluate_at_threshold = |row_count, function: &dyn Fn(usize, usize) -> i64| {
@@ -145,8 +154,7 @@ impl Selection {
         let has_greater_low = multiply_matrix(builder, greater_low_weights, low_radix, low_reaches);
         let is_above = builder.add_values(&[self.is_above, has_greater_high]);
         // The deficit of the digit after the threshold's is what the next digits must supply.
-        let surpluses = surpluses.compute_value(builder);
-        let deficits = combine_values(builder, &[(-1, surpluses)], bias);
+        let deficits = combine_values(builder, &[(-1, surpluses.value)], bias);
         let deficits = builder.concatenate_values(&[deficits, self.remaining_count]);
         Self {
             is_active: builder.multiply_values(has_equal_high, has_equal_low),
