@@ -134,12 +134,20 @@ impl Client {
         is_replacement: bool,
         timeout: &str,
     ) -> PyResult<String> {
-        self.submit_values(python, id, is_replacement, timeout, |job| {
-            Ok((
-                table.compute_values(&job).map_err(convert_client_error)?,
-                job,
-            ))
-        })
+        let parse_table = || table.parse_exposures();
+        self.submit_values(
+            python,
+            id,
+            is_replacement,
+            timeout,
+            parse_table,
+            |exposures, job| {
+                let values = exposures
+                    .compute_values(&job)
+                    .map_err(convert_client_error)?;
+                Ok((values, job))
+            },
+        )
     }
 
     /// `program` is the one that `table` was encoded for, with whether the caller approves it.
@@ -153,27 +161,35 @@ impl Client {
         timeout: &str,
     ) -> PyResult<String> {
         let (client, is_approved, program) = (self.client.clone(), program.1, program.0.0.clone());
-        self.submit_values(python, id, is_replacement, timeout, move |job| {
-            let digest = compute_program_digest(&program);
-            let job_digest = job.instance.get_specification().program.digest;
-            if job_digest != digest {
-                let id = job.get_id();
-                let message =
-                    format!("job {id} runs the program {job_digest}, not the approved {digest}");
-                return Err(RefusedError::new_err(message));
-            }
-            let values = table
-                .compute_values(&client, &program)
-                .map_err(convert_client_error)?;
-            Ok((
-                values,
-                if is_approved {
-                    job.with_approval(digest)
-                } else {
-                    job
-                },
-            ))
-        })
+        self.submit_values(
+            python,
+            id,
+            is_replacement,
+            timeout,
+            || Ok(table),
+            move |table, job| {
+                let digest = compute_program_digest(&program);
+                let job_digest = job.instance.get_specification().program.digest;
+                if job_digest != digest {
+                    let id = job.get_id();
+                    let message = format!(
+                        "job {id} runs the program {job_digest}, not the approved {digest}"
+                    );
+                    return Err(RefusedError::new_err(message));
+                }
+                let values = table
+                    .compute_values(&client, &program)
+                    .map_err(convert_client_error)?;
+                Ok((
+                    values,
+                    if is_approved {
+                        job.with_approval(digest)
+                    } else {
+                        job
+                    },
+                ))
+            },
+        )
     }
 
     /// Returns the outputs, and the JSON of the other fields.
@@ -248,19 +264,21 @@ impl Client {
         })
     }
 
-    /// Returns the JSON of the receipt.
-    fn submit_values(
+    /// Returns the JSON of the receipt. `parse_table` runs while the job is downloaded.
+    fn submit_values<T: Send + 'static>(
         &self,
         python: Python<'_>,
         id: &str,
         is_replacement: bool,
         timeout: &str,
-        compute_values: impl FnOnce(Job) -> PyResult<(Vec<i64>, Job)> + Send + 'static,
+        parse_table: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
+        compute_values: impl FnOnce(T, Job) -> PyResult<(Vec<i64>, Job)> + Send + 'static,
     ) -> PyResult<String> {
         let id = parse_job_id(id)?;
         let receipt = self.run_operation(python, timeout, async move |client, deadline| {
-            let job = client.get_job(&id, deadline).await?;
-            match run_blocking(move || compute_values(job)).await {
+            let (table, job) =
+                tokio::try_join!(run_blocking(parse_table), client.get_job(&id, deadline))?;
+            match run_blocking(move || compute_values(table, job)).await {
                 Ok((values, job)) => client
                     .submit_input(&job, values, is_replacement, deadline)
                     .await

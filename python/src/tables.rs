@@ -32,6 +32,11 @@ pub(crate) enum ExposureTable {
     Columns(Option<Vec<String>>, Amounts),
 }
 
+pub(crate) enum ParsedExposures {
+    ById(Exposures),
+    InListOrder(Amounts),
+}
+
 #[derive(FromPyObject)]
 pub(crate) enum ArrayTable {
     Content(PyBackedBytes),
@@ -58,13 +63,23 @@ impl CounterpartyTable {
 }
 
 impl ExposureTable {
-    /// Returns the values that a bank submits to the report `job`.
-    pub(crate) fn compute_values(self, job: &Job) -> Result<Vec<i64>, ClientError> {
-        let exposures = match self {
+    /// Parses as much as is possible without the job.
+    pub(crate) fn parse_exposures(self) -> Result<ParsedExposures, ClientError> {
+        Ok(ParsedExposures::ById(match self {
             Self::Content(bytes) => Exposures::parse_bytes(TABLE_NAME, &bytes)?,
             Self::File(path) => Exposures::read_file(&path)?,
             Self::Columns(Some(ids), amounts) => parse_columns(ids.iter(), amounts)?,
-            Self::Columns(None, amounts) => {
+            Self::Columns(None, amounts) => return Ok(ParsedExposures::InListOrder(amounts)),
+        }))
+    }
+}
+
+impl ParsedExposures {
+    /// Returns the values that a bank submits to the report `job`.
+    pub(crate) fn compute_values(self, job: &Job) -> Result<Vec<i64>, ClientError> {
+        let exposures = match self {
+            Self::ById(exposures) => exposures,
+            Self::InListOrder(amounts) => {
                 let list = job.counterparties.as_ref();
                 let list = list.ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))?;
                 parse_columns(list.iter_counterparties().map(|row| row.id), amounts)?

@@ -41,7 +41,8 @@ impl Testbed {
             bandwidth_mbit,
             seed: Some(seed),
         };
-        let cluster = TemporaryCluster::create(&cluster_options, &find_party_executable()?)?;
+        let cluster =
+            TemporaryCluster::create_cluster(&cluster_options, &find_party_executable()?)?;
         for party in cluster.get_parties().iter() {
             let mut outcome = Ok(());
             cluster.change_party_config(party, |config| {

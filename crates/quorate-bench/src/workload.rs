@@ -39,7 +39,7 @@ impl ReportWorkload {
         seed: u64,
     ) -> Box<dyn Workload> {
         Box::new(Self {
-            dataset: Dataset::generate(bank_count, counterparty_count, seed),
+            dataset: Dataset::generate_exposures(bank_count, counterparty_count, seed),
             shuffle_stage_count: options.shuffle_stages,
             is_radix_select: options.radix_select,
         })

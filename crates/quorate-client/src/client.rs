@@ -76,7 +76,7 @@ impl<E: Environment> Client<E> {
     }
 
     pub(crate) fn get_quorum_size(&self) -> usize {
-        2 * self.roster.get_parameters().threshold + 1
+        self.roster.get_parameters().get_quorum_size()
     }
 
     pub(crate) async fn sleep_until(&self, time: Timestamp) {

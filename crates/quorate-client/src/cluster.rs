@@ -71,7 +71,7 @@ impl<E: Environment> Client<E> {
             _ => None,
         };
         let parties = self.roster.get_parties();
-        let mut exchange = Exchange::start(
+        let mut exchange = Exchange::start_request(
             self,
             "reading the cluster's status",
             RequestBody::GetPartyStatus,
@@ -136,7 +136,7 @@ impl<E: Environment> Client<E> {
         party_count: usize,
         deadline: Timestamp,
     ) -> Result<(), ClientError> {
-        let mut exchange = Exchange::start(
+        let mut exchange = Exchange::start_request(
             self,
             "waiting for the parties",
             RequestBody::GetPartyStatus,

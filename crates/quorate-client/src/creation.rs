@@ -184,7 +184,7 @@ impl<E: Environment> Client<E> {
         let request =
             RequestBody::CreateJob(Box::new(Signed::new(&self.identity, creator, definition)));
         // After a quorum has learned the decision, every later quorum contains a party that knows it.
-        let mut answers = Exchange::start(self, "creating the job", request, deadline)
+        let mut answers = Exchange::start_request(self, "creating the job", request, deadline)
             .collect_quorum(|_, answer| match answer {
                 ResponseBody::Definition(decided) if decided.verify(&self.roster).is_ok() => {
                     Some(*decided)
@@ -228,7 +228,7 @@ impl<E: Environment> Client<E> {
         request: RequestBody,
         deadline: Timestamp,
     ) -> Result<(), ClientError> {
-        let mut exchange = Exchange::start(self, activity, request, deadline);
+        let mut exchange = Exchange::start_request(self, activity, request, deadline);
         let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
         exchange.collect_quorum(accept).await.map(drop)
     }

@@ -56,7 +56,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
     }
 
     /// Sends the request to all parties.
-    pub(crate) fn start(
+    pub(crate) fn start_request(
         client: &'a Client<E>,
         activity: &'static str,
         body: RequestBody,

@@ -125,7 +125,7 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<(PartyId, JobInstance), ClientError> {
         let request = RequestBody::GetDefinition(id.clone());
-        let mut exchange = Exchange::start(self, "reading the job", request, deadline);
+        let mut exchange = Exchange::start_request(self, "reading the job", request, deadline);
         loop {
             if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
                 && definition.value.specification.id == id.with_occurrence(None)

@@ -46,7 +46,7 @@ impl NetworkClient {
     pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
         let config: ClientConfig = read_toml_file(path)?;
         let membership = config.membership.load(path.parent().unwrap_or(path))?;
-        Self::connect(
+        Self::connect_to_parties(
             membership.transport,
             membership.roster,
             membership.identity,
@@ -55,7 +55,7 @@ impl NetworkClient {
     }
 
     /// Starts to connect to all parties. Needs a tokio runtime.
-    pub fn connect(
+    pub fn connect_to_parties(
         transport: TransportConfig,
         roster: Arc<Roster>,
         identity: Arc<Identity>,

@@ -129,7 +129,7 @@ impl<E: Environment> Client<E> {
         let id = job.get_id();
         let view = job.get_specification().find_view(self.member);
         let view = view.ok_or_else(|| Refusal::NotRecipient(id.clone()))?;
-        let mut exchange = Exchange::start(
+        let mut exchange = Exchange::start_request(
             self,
             "waiting for the result",
             RequestBody::GetResult(id.clone()),

@@ -98,7 +98,7 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobStatus, ClientError> {
-        let mut exchange = Exchange::start(
+        let mut exchange = Exchange::start_request(
             self,
             "reading the job's status",
             RequestBody::GetStatus(id.clone()),
@@ -155,7 +155,7 @@ impl<E: Environment> Client<E> {
     /// Returns the most recently opened jobs, newest first.
     pub async fn list_jobs(&self, deadline: Timestamp) -> Result<Vec<JobStatus>, ClientError> {
         let mut exchange =
-            Exchange::start(self, "listing the jobs", RequestBody::ListJobs, deadline);
+            Exchange::start_request(self, "listing the jobs", RequestBody::ListJobs, deadline);
         let accept = |answer| match answer {
             ResponseBody::Jobs(views) => Some(views),
             _ => None,

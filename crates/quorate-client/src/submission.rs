@@ -195,7 +195,7 @@ impl<E: Environment> Client<E> {
         is_optimistic: bool,
         deadline: Timestamp,
     ) -> Result<SlotStatus, ClientError> {
-        let mut exchange = Exchange::start(
+        let mut exchange = Exchange::start_request(
             self,
             "reading the input slot",
             RequestBody::GetSlot(id.clone()),
@@ -236,7 +236,7 @@ impl<E: Environment> Client<E> {
             revision,
             proposal,
         };
-        let mut exchange = Exchange::start(self, "committing the input", request, deadline);
+        let mut exchange = Exchange::start_request(self, "committing the input", request, deadline);
         let job = input.job.compute_digest();
         let mut answers = Vec::new();
         loop {

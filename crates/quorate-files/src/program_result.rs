@@ -41,7 +41,7 @@ struct FormattedOutput<'a> {
 impl ProgramResult {
     /// Returns the result in `format`, ending in a line break. A table and CSV have one row per
     /// value, with its row-major index.
-    pub fn render(&self, format: OutputFormat) -> String {
+    pub fn render_text(&self, format: OutputFormat) -> String {
         let rows = self.outputs.iter().map(format_output).flat_map(|output| {
             let values = output.values.into_iter().enumerate();
             values.map(move |(index, value)| {

@@ -79,7 +79,7 @@ pub struct Report {
 
 impl Report {
     /// Returns the report in `format`, ending in a line break.
-    pub fn render(&self, format: OutputFormat) -> String {
+    pub fn render_text(&self, format: OutputFormat) -> String {
         match format {
             OutputFormat::Table => self.render_table(),
             OutputFormat::Csv => self.render_csv(false),
@@ -189,7 +189,7 @@ mod tests {
     #[test]
     fn csv_escapes_formulas_and_keeps_negative_amounts() {
         let expected = "rank,counterparty_id,total_exposure\n1,'=1+1,-0.05\n2,\"C,2\",\n";
-        assert_eq!(build_report().render(OutputFormat::Csv), expected);
+        assert_eq!(build_report().render_text(OutputFormat::Csv), expected);
     }
 
     #[test]
@@ -201,12 +201,15 @@ mod tests {
             "currency: EUR\n",
             "absent banks: bank-02\n",
         );
-        assert_eq!(build_report().render(OutputFormat::Table), expected);
+        assert_eq!(build_report().render_text(OutputFormat::Table), expected);
     }
 
     #[test]
     fn json_has_the_csv_fields_with_amounts_as_strings() {
-        let json: serde_json::Value = build_report().render(OutputFormat::Json).parse().unwrap();
+        let json: serde_json::Value = build_report()
+            .render_text(OutputFormat::Json)
+            .parse()
+            .unwrap();
         let expected = serde_json::json!({
             "job_id": "daily", "currency": "EUR", "as_of": null,
             "rows": [

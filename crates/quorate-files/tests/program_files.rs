@@ -38,7 +38,7 @@ fn render_file(content: &str, format: OutputFormat) -> TestResult<String> {
         outputs,
         ..ProgramResult::default()
     }
-    .render(format))
+    .render_text(format))
 }
 
 #[test]

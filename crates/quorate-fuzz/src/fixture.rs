@@ -32,7 +32,7 @@ pub fn create_runtime() -> Runtime {
 
 pub fn create_fixture() -> (Cluster, Recording) {
     create_runtime().block_on(async {
-        let cluster = Cluster::start().await;
+        let cluster = Cluster::start_default().await;
         let mut recording = Recording {
             roster: cluster.roster.clone(),
             messages: Vec::new(),

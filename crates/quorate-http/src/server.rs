@@ -72,7 +72,10 @@ pub struct Server {
 
 impl Server {
     /// Loads the token and starts to listen.
-    pub async fn bind(config: &ServerConfig, client: NetworkClient) -> Result<Self, ServerError> {
+    pub async fn bind_listener(
+        config: &ServerConfig,
+        client: NetworkClient,
+    ) -> Result<Self, ServerError> {
         let address = config.listen_address;
         if !(address.ip().is_loopback() || config.allows_remote_plaintext) {
             return Err(ServerError::RemoteAddress(address));

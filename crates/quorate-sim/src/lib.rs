@@ -21,6 +21,7 @@ mod process;
 pub mod random_program;
 mod scenario;
 mod schedule;
+mod script;
 mod simulation;
 mod workload;
 
@@ -28,5 +29,5 @@ pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
 pub use scenario::{FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, Scenario};
 pub use schedule::ScheduledFault;
+pub use script::{JobScript, SubmissionScript};
 pub use simulation::{RunError, Simulation};
-pub use workload::{JobScript, SubmissionScript};

@@ -68,7 +68,7 @@ fn main() -> ExitCode {
                 jobs,
                 faults,
                 ..
-            } = Scenario::generate(seed);
+            } = Scenario::from_seed(seed);
             println!("{config:?}");
             jobs.iter().for_each(|job| println!("{job:?}"));
             faults.iter().for_each(|fault| println!("{fault:?}"));
@@ -83,7 +83,7 @@ fn main() -> ExitCode {
 
 /// Runs `seed`, and prints the cause if it fails.
 fn run_seed(seed: u64) -> Totals {
-    match catch_unwind(|| Scenario::generate(seed).run()) {
+    match catch_unwind(|| Scenario::from_seed(seed).run_simulation()) {
         Ok(Ok(history)) => return count_events(&history),
         Ok(Err(error)) => println!("seed {seed}: {error}"),
         Err(_) => println!("seed {seed}: panic"),

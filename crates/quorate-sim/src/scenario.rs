@@ -15,8 +15,8 @@ use crate::history::{History, InputSeed};
 use crate::oracle::ReportShape;
 use crate::random_program::RandomProgram;
 use crate::schedule::{ScheduleBuilder, ScheduledFault};
+use crate::script::{JobScript, SubmissionScript};
 use crate::simulation::{RunError, Simulation};
-use crate::workload::{JobScript, SubmissionScript};
 
 /// Pairs of party count and threshold. Small clusters repeat because their runs are cheaper.
 const CLUSTER_SIZES: [(usize, usize); 16] = [
@@ -81,7 +81,7 @@ enum Step {
 
 impl Scenario {
     /// Draws the scenario of `seed`.
-    pub fn generate(seed: u64) -> Self {
+    pub fn from_seed(seed: u64) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         let (party_count, threshold) = choose_item(random, &CLUSTER_SIZES);
         let parameters = match seed >= FIRST_DEALT_SEED {
@@ -166,14 +166,14 @@ impl Scenario {
     }
 
     /// Runs the scenario, and returns its history if every check passes.
-    pub fn run(mut self) -> Result<History, RunError> {
+    pub fn run_simulation(mut self) -> Result<History, RunError> {
         if self.is_timed {
             let baseline = Self {
                 faults: Vec::new(),
                 is_timed: false,
                 ..self.clone()
             };
-            let job_times = measure_job_times(&baseline.run()?);
+            let job_times = measure_job_times(&baseline.run_simulation()?);
             for job in &mut self.jobs {
                 job.no_fault_time = job_times.get(&job.id).copied();
             }

@@ -23,7 +23,8 @@ use crate::observer::Observer;
 use crate::oracle::JobOracle;
 use crate::planted::CleartextSearcher;
 use crate::process::{Machine, ProcessEvent};
-use crate::workload::{JobScript, Workload};
+use crate::script::JobScript;
+use crate::workload::Workload;
 
 /// How often [`Simulation::run_until`] evaluates its condition.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

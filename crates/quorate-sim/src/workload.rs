@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_circuit::Program;
-use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
+use quorate_circuit::report::{ReportParameters, ReportView};
 use quorate_client::{
     Channel, Client, ClientError, Environment, JobId, JobParameters, JobResult, JobState, Policy,
     Series,
@@ -12,15 +12,16 @@ use quorate_client::{
 use quorate_files::{Counterparty, CounterpartyList};
 use quorate_protocol::directory::{Refusal, RequestBody};
 use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{Digest, MemberId, PartyId};
+use quorate_protocol::ids::{Digest, MemberId};
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
 
 use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
 use crate::event::START_TIMESTAMP;
-use crate::history::{EventKind, InputSeed, Submission, SubmitOutcome};
+use crate::history::{EventKind, Submission, SubmitOutcome};
 use crate::oracle::{ReportShape, compute_report_digest, generate_amounts};
 use crate::random_program::{RandomProgram, compute_outputs_digest};
+use crate::script::{JobScript, SubmissionScript};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -28,75 +29,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// A bank stops retrying after this many commands with an unknown outcome.
 const MAX_SUBMIT_ATTEMPT_COUNT: usize = 3;
 const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
-
-/// The client commands of one job.
-#[derive(Clone, Debug)]
-pub struct JobScript {
-    /// The job ID. With `name@N`, the script is about occurrence N of a series whose period is
-    /// `deadline`; the scripts of one series must have equal shapes and deadlines.
-    pub id: String,
-    /// The size of the report.
-    pub shape: ReportShape,
-    /// If set, the job runs this program instead of the report.
-    pub program: Option<RandomProgram>,
-    /// The algorithm, unless it is the shuffle and the client finds another cheaper.
-    pub algorithm: TopKAlgorithm,
-    /// The time until the risk desk creates the job.
-    pub delay: Duration,
-    /// The time from creation to the deadline.
-    pub deadline: Duration,
-    /// If set, the first `job create` dies after this time, and another follows.
-    pub creator_lifetime: Option<Duration>,
-    /// If set, the risk desk tries to cancel the job this long after it has opened.
-    pub cancel_delay: Option<Duration>,
-    /// The job time without faults, if P3 is to be checked.
-    pub no_fault_time: Option<Duration>,
-    /// The submissions, which may overlap.
-    pub submissions: Vec<SubmissionScript>,
-}
-
-/// One bank's attempts to submit one input.
-#[derive(Clone, Debug)]
-pub struct SubmissionScript {
-    /// The bank.
-    pub bank: PartyId,
-    /// The time from the creation of the job to the first attempt.
-    pub delay: Duration,
-    /// The values.
-    pub input: InputSeed,
-    /// Whether they may replace an earlier input.
-    pub is_replacement: bool,
-    /// If set, the first attempt dies this long after it has read the job.
-    pub lifetime: Option<Duration>,
-    /// Whether an attempt with an unknown outcome is repeated.
-    pub is_retried: bool,
-}
-
-impl JobScript {
-    /// Returns a job to which each of `banks` submits at once, with a deadline of one minute.
-    pub fn new(id: &str, shape: ReportShape, banks: impl Iterator<Item = PartyId>) -> Self {
-        let build_submission = |bank: PartyId| SubmissionScript {
-            bank,
-            delay: Duration::ZERO,
-            input: InputSeed(bank.0.into()),
-            is_replacement: false,
-            lifetime: None,
-            is_retried: true,
-        };
-        Self {
-            id: id.to_owned(),
-            shape,
-            program: None,
-            algorithm: TopKAlgorithm::Shuffle,
-            delay: Duration::ZERO,
-            deadline: Duration::from_secs(60),
-            creator_lifetime: None,
-            cancel_delay: None,
-            no_fault_time: None,
-            submissions: banks.map(build_submission).collect(),
-        }
-    }
-}
 
 /// Runs scripts. Each command is a new client process. An error that no fault explains panics.
 #[derive(Clone)]

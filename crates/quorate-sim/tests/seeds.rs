@@ -9,7 +9,7 @@ fn the_first_seeds_keep_every_promise() {
         .into_par_iter()
         .chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 60)
         .for_each(|seed| {
-            if let Err(error) = Scenario::generate(seed).run() {
+            if let Err(error) = Scenario::from_seed(seed).run_simulation() {
                 panic!("seed {seed}: {error}");
             }
         });
@@ -21,7 +21,7 @@ fn random_programs_keep_every_promise() {
         .into_par_iter()
         .flat_map(|seed| [seed, FIRST_DEALT_SEED + seed])
         .for_each(|seed| {
-            if let Err(error) = Scenario::generate(seed).run() {
+            if let Err(error) = Scenario::from_seed(seed).run_simulation() {
                 panic!("seed {seed}: {error}");
             }
         });
@@ -30,7 +30,7 @@ fn random_programs_keep_every_promise() {
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {
-        let run_seed = || Scenario::generate(seed).run().ok();
+        let run_seed = || Scenario::from_seed(seed).run_simulation().ok();
         assert_eq!(run_seed(), run_seed());
     }
 }

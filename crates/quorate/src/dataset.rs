@@ -38,7 +38,7 @@ pub struct WrongReport(String);
 
 impl Dataset {
     /// Generates heavy-tailed exposures. Each bank deals with 30% to 90% of the counterparties.
-    pub fn generate(bank_count: usize, counterparty_count: usize, seed: u64) -> Self {
+    pub fn generate_exposures(bank_count: usize, counterparty_count: usize, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let sizes: Vec<f64> = (0..counterparty_count)
             .map(|_| MIN_SIZE_HUNDREDTHS * (1.0 - random.random::<f64>()).powf(-1.0 / PARETO_SHAPE))
@@ -232,8 +232,8 @@ mod tests {
 
     #[test]
     fn generated_totals_are_reproducible_and_heavy_tailed() {
-        let dataset = Dataset::generate(3, 10_000, 1);
-        assert_eq!(dataset, Dataset::generate(3, 10_000, 1));
+        let dataset = Dataset::generate_exposures(3, 10_000, 1);
+        assert_eq!(dataset, Dataset::generate_exposures(3, 10_000, 1));
         let rows = dataset.compute_top_rows(&[0, 1, 2], 10_000);
         assert!(rows[0].1 > 500 * rows[5000].1 && rows[5000].1 > 0 && rows[9999].1 < 0);
     }

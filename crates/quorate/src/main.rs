@@ -24,7 +24,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
     let outcome = quorate_node::disable_core_dumps().map_err(anyhow::Error::from);
-    match outcome.and_then(|()| command.run()) {
+    match outcome.and_then(|()| command.run_command()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             commands::print_progress(format_args!("error: {error}"));

@@ -36,7 +36,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts four parties with threshold 1.
-    pub async fn start() -> Self {
+    pub async fn start_default() -> Self {
         Self::start_with(4, 1, DirectoryConfig::default()).await
     }
 

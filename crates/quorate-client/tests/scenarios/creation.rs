@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep
 
 #[tokio::test(start_paused = true)]
 async fn creation_is_idempotent_and_refuses_other_parameters() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let mut parameters = build_parameters("daily");
     let (first, concurrent) = tokio::join!(cluster.create_job(&parameters), async {
         tokio::time::sleep(crate::world::LATENCY).await;
@@ -40,7 +40,7 @@ async fn creation_is_idempotent_and_refuses_other_parameters() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unknown_job_is_refused_and_a_missing_quorum_is_a_timeout() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let parameters = build_parameters("daily");
     let unknown = Refusal::UnknownJob(parameters.id.clone());
     assert_eq!(
@@ -92,7 +92,7 @@ async fn an_unknown_job_is_refused_and_a_missing_quorum_is_a_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn parties_validate_the_creator_and_the_definition() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let desk = cluster.banks.len();
     let mut valid = cluster
         .create_job(&build_parameters("first"))
@@ -149,7 +149,7 @@ async fn parties_validate_the_creator_and_the_definition() {
 
 #[tokio::test(start_paused = true)]
 async fn only_the_creator_cancels_and_only_before_the_job_is_due() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let due = cluster.create_job(&build_parameters("due")).await.unwrap();
     cluster.submit_inputs(&due, 0..4, 1).await;
     assert_eq!(

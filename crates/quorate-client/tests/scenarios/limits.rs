@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
 
 #[tokio::test(start_paused = true)]
 async fn a_job_past_the_limit_is_refused_until_another_ends() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let mut creations = JoinSet::new();
     for index in 0..MAX_ACTIVE_JOB_COUNT {
         let (desk, deadline) = (cluster.desk.clone(), cluster.get_deadline());
@@ -31,7 +31,7 @@ async fn a_job_past_the_limit_is_refused_until_another_ends() {
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_past_the_size_limit_is_refused() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await

@@ -42,7 +42,7 @@ async fn a_job_runs_when_four_holders_leave_and_the_other_four_parties_return() 
 
 #[tokio::test(start_paused = true)]
 async fn a_due_job_pauses_below_quorum_and_a_result_survives_a_full_restart() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
@@ -88,7 +88,7 @@ async fn a_due_job_pauses_below_quorum_and_a_result_survives_a_full_restart() {
 
 #[tokio::test(start_paused = true)]
 async fn missed_and_corrupted_blobs_are_repaired() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     cluster.lock_world().nodes[3].ignores_clients = true;
     let job = cluster
         .create_job(&build_parameters("daily"))
@@ -190,7 +190,7 @@ async fn a_storage_receipt_holds_across_restarts_until_the_job_closes() {
 
 #[tokio::test(start_paused = true)]
 async fn one_party_with_a_short_retention_deletes_nothing() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     cluster.lock_world().nodes[0].config.directory.retention = Duration::from_secs(1);
     cluster.start_parties([0]);
     let job = cluster
@@ -205,7 +205,7 @@ async fn one_party_with_a_short_retention_deletes_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn clients_that_reach_one_party_of_a_quorum_work_through_it() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     cluster.stop_parties([3]);
     for node in &mut cluster.lock_world().nodes[..2] {
         node.ignores_clients = true;
@@ -228,7 +228,7 @@ async fn clients_that_reach_one_party_of_a_quorum_work_through_it() {
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_replaces_a_copy_that_was_lost_unnoticed() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     cluster
         .create_job(&build_parameters("first"))
         .await

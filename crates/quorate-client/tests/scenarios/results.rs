@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, build_parameters, get_refusal, get_total, sleep_se
 
 #[tokio::test(start_paused = true)]
 async fn an_absent_bank_and_its_party_do_not_block_the_job() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     cluster.stop_parties([0]);
     let job = cluster
         .create_job(&build_parameters("daily"))
@@ -58,7 +58,7 @@ async fn an_absent_bank_and_its_party_do_not_block_the_job() {
 
 #[tokio::test(start_paused = true)]
 async fn a_job_with_too_few_inputs_fails() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let mut needs_all = build_parameters("needs-all");
     needs_all.min_bank_count = Some(4);
     for (parameters, count, expected) in [
@@ -100,7 +100,7 @@ async fn a_job_with_too_few_inputs_fails() {
 
 #[tokio::test(start_paused = true)]
 async fn a_bank_recipient_gets_ranks_and_other_banks_get_nothing() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let mut parameters = build_parameters("daily");
     parameters.recipients = vec!["risk-desk".to_owned(), "bank-01".to_owned()];
     let job = cluster.create_job(&parameters).await.unwrap();
@@ -126,7 +126,7 @@ async fn a_bank_recipient_gets_ranks_and_other_banks_get_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn connected_counterparties_are_added_up() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let list = CounterpartyList::parse_bytes(
         "list",
         b"counterparty_id,name,group_id\nA,Alpha,G\nB,Beta,\nC,Gamma,G\n",
@@ -167,7 +167,7 @@ async fn connected_counterparties_are_added_up() {
 
 #[tokio::test(start_paused = true)]
 async fn an_altered_certificate_or_receipt_does_not_verify() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
@@ -193,7 +193,7 @@ async fn an_altered_certificate_or_receipt_does_not_verify() {
 
 #[tokio::test(start_paused = true)]
 async fn cluster_status_reports_the_slack() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     for (stopped_count, expected_slack) in [(0, 1), (1, 0), (2, -3)] {
         cluster.stop_parties(0..stopped_count);
         sleep_seconds(5).await;
@@ -210,7 +210,7 @@ async fn cluster_status_reports_the_slack() {
 
 #[tokio::test(start_paused = true)]
 async fn each_result_has_the_names_of_its_own_list() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let names = [("first", "Alpha"), ("second", "Beta"), ("third", "Beta")];
     for (id, name) in names {
         let text = format!("counterparty_id,name\nC1,{name}\n");

@@ -36,7 +36,7 @@ async fn wait_for_occurrence(cluster: &Cluster, series: &Job, occurrence: u32) -
 
 #[tokio::test(start_paused = true)]
 async fn a_late_banks_input_is_carried_forward_until_its_maximum_age() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let series = create_series(&cluster, 2 * PERIOD).await;
     cluster.submit_input(&series, 3, 100).await.unwrap();
     let early = series.with_occurrence(2).unwrap();
@@ -66,7 +66,7 @@ async fn a_late_banks_input_is_carried_forward_until_its_maximum_age() {
 
 #[tokio::test(start_paused = true)]
 async fn by_default_no_report_of_a_series_omits_a_bank() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let mut parameters = build_parameters("hourly");
     parameters.set_period(PERIOD, Some(PERIOD));
     let series = cluster.create_job(&parameters).await.unwrap();
@@ -90,7 +90,7 @@ async fn by_default_no_report_of_a_series_omits_a_bank() {
 
 #[tokio::test(start_paused = true)]
 async fn carried_inputs_do_not_count_as_fresh_and_pass_through_failed_occurrences() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let series = create_series(&cluster, 100 * PERIOD).await;
     cluster.submit_inputs(&series, 0..4, 100).await;
     let second = wait_for_occurrence(&cluster, &series, 2).await;

@@ -14,7 +14,7 @@ use crate::world::LATENCY;
 
 #[tokio::test(start_paused = true)]
 async fn equal_amounts_succeed_and_other_amounts_need_a_replacement() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
@@ -51,7 +51,7 @@ async fn equal_amounts_succeed_and_other_amounts_need_a_replacement() {
 
 #[tokio::test(start_paused = true)]
 async fn parties_cannot_tell_that_a_replacement_restores_earlier_amounts() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
@@ -65,7 +65,7 @@ async fn parties_cannot_tell_that_a_replacement_restores_earlier_amounts() {
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_clients_of_one_bank_agree_on_one_input() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
@@ -95,7 +95,7 @@ async fn concurrent_clients_of_one_bank_agree_on_one_input() {
 
 #[tokio::test(start_paused = true)]
 async fn a_commit_near_the_deadline_succeeds_exactly_if_it_is_in_the_plan() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let mut outcomes = Vec::new();
     for step_count in 0..6 {
         let job = cluster
@@ -129,7 +129,7 @@ async fn a_commit_near_the_deadline_succeeds_exactly_if_it_is_in_the_plan() {
 
 #[tokio::test(start_paused = true)]
 async fn the_last_allowed_revision_ends_the_slot() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
@@ -150,7 +150,7 @@ async fn the_last_allowed_revision_ends_the_slot() {
 
 #[tokio::test(start_paused = true)]
 async fn a_slot_takes_only_its_own_banks_stored_bundle() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
@@ -202,7 +202,7 @@ async fn a_slot_takes_only_its_own_banks_stored_bundle() {
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_sent_for_a_job_outside_the_policy_or_for_invalid_values() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let mut for_other_bank = build_parameters("recipient");
     for_other_bank.recipients = vec!["bank-02".to_owned()];
     let mut all_totals = build_parameters("totals");
@@ -243,7 +243,7 @@ async fn nothing_is_sent_for_a_job_outside_the_policy_or_for_invalid_values() {
 
 #[tokio::test(start_paused = true)]
 async fn full_disks_refuse_an_input_and_lose_nothing() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_default().await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await

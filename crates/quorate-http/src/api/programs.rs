@@ -133,7 +133,7 @@ async fn get_outputs(
                 certificate,
             })
             .into_response(),
-            ResultFormat::Csv => build_csv_response(result.render(OutputFormat::Csv)),
+            ResultFormat::Csv => build_csv_response(result.render_text(OutputFormat::Csv)),
         })
     };
     state.run_blocking(render_outputs).await

@@ -134,7 +134,7 @@ impl Directory {
     pub(super) fn propose_for_engine(&mut self, plan: Digest, index: u32, value: Bytes) {
         if let Some(id) = self.started_plans.get(&plan) {
             let key = RegisterKey::new(&id.to_group(), FIRST_ENGINE_INDEX | index);
-            if let Err(error) = self.registers.propose(key, value) {
+            if let Err(error) = self.registers.propose_value(key, value) {
                 tracing::warn!(job = %id, index, %error, "a proposal of the engine was refused");
             }
         }

@@ -119,7 +119,7 @@ impl KeyEpochs {
                 }
                 Output::Propose { epoch, value } => {
                     let key = RegisterKey::new(&encode_group(epoch), 0);
-                    if let Err(error) = registers.propose(key, value) {
+                    if let Err(error) = registers.propose_value(key, value) {
                         tracing::warn!(epoch, %error, "a key proposal was refused");
                     }
                 }

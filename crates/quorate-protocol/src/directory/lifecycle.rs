@@ -134,7 +134,7 @@ impl Directory {
         let key = id.to_register_key(register);
         let value = Bytes::from(encode_value(value));
         let outcome = match kind {
-            ProposalKind::Requested => self.registers.propose(key.clone(), value.clone()),
+            ProposalKind::Requested => self.registers.propose_value(key.clone(), value.clone()),
             ProposalKind::Default => self.registers.propose_default(key.clone(), value.clone()),
         };
         if let Err(error) = outcome {

@@ -125,7 +125,7 @@ impl Registers {
 
     /// Proposes `value`. One party's call suffices, and it has no effect on a decided register.
     /// The proposal survives a crash of this party once its vote is durable.
-    pub fn propose(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
+    pub fn propose_value(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
         let is_default = false;
         self.add_proposal(key, Proposal { value, is_default })
     }

@@ -44,7 +44,7 @@ pub enum Property {
     UniqueMask,
 }
 
-/// A place where a history breaks a property.
+/// A violation of a property in a history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 #[error("{property:?}: {description}")]
 pub struct Violation {

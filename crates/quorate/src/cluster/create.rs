@@ -23,7 +23,7 @@ use super::{
 impl LocalCluster {
     /// Generates keys and configuration files in `directory`, without starting a party.
     /// `executable` is the `quorate` binary. No existing file is overwritten.
-    pub fn create(
+    pub fn create_cluster(
         directory: &Path,
         options: &ClusterOptions,
         executable: &Path,
@@ -108,6 +108,6 @@ impl LocalCluster {
         }
         // Written last, because it marks the directory as a complete cluster.
         create_toml_file(&directory.join(OPTIONS_FILE_NAME), &resolved)?;
-        Self::open(directory, executable)
+        Self::open_cluster(directory, executable)
     }
 }

@@ -50,8 +50,8 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Opens the cluster in `directory`. `executable` is the `quorate` binary that runs its parties.
-    pub fn open(directory: &Path, executable: &Path) -> Result<Self, ClusterError> {
-        if !Self::exists(directory) {
+    pub fn open_cluster(directory: &Path, executable: &Path) -> Result<Self, ClusterError> {
+        if !Self::has_cluster(directory) {
             return Err(ClusterError::Usage(format!(
                 "{} is not a cluster directory: it has no {OPTIONS_FILE_NAME}",
                 directory.display()
@@ -67,7 +67,7 @@ impl LocalCluster {
     }
 
     /// Returns whether `directory` holds a cluster.
-    pub fn exists(directory: &Path) -> bool {
+    pub fn has_cluster(directory: &Path) -> bool {
         directory.join(OPTIONS_FILE_NAME).exists()
     }
 

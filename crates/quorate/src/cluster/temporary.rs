@@ -17,10 +17,13 @@ pub struct TemporaryCluster {
 }
 
 impl TemporaryCluster {
-    /// Creates the cluster as [`LocalCluster::create`] does, without starting a party.
-    pub fn create(options: &ClusterOptions, executable: &Path) -> Result<Self, ClusterError> {
+    /// Creates the cluster as [`LocalCluster::create_cluster`] does, without starting a party.
+    pub fn create_cluster(
+        options: &ClusterOptions,
+        executable: &Path,
+    ) -> Result<Self, ClusterError> {
         let directory = TempDir::with_prefix("quorate-").with_path(&std::env::temp_dir())?;
-        let cluster = LocalCluster::create(directory.path(), options, executable)?;
+        let cluster = LocalCluster::create_cluster(directory.path(), options, executable)?;
         Ok(Self {
             cluster: LocalCluster {
                 is_attached: true,

@@ -28,7 +28,7 @@ pub enum AuditCommand {
 
 impl AuditCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let Self::Verify { files, roster } = self;
         let RosterFile { roster, .. } = read_toml_file(&roster)?;
         let mut documents = Vec::new();
@@ -103,7 +103,7 @@ pub struct AuditFile {
 
 impl AuditFile {
     /// Prepares to write the file at `path`, or a file in the directory at `path`.
-    pub fn create(path: &Path) -> Result<Self, ConfigError> {
+    pub fn create_file(path: &Path) -> Result<Self, ConfigError> {
         let prepare_file = || {
             let is_directory = path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/");
             let path = std::path::absolute(path)?;

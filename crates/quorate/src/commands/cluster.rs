@@ -92,17 +92,17 @@ impl LinkOptions {
 
 impl ClusterCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let executable = std::env::current_exe()?;
         match self {
-            Self::Status(command) => command.run()?,
+            Self::Status(command) => command.run_command()?,
             Self::Up {
                 directory,
                 options,
                 timeout,
             } => start_cluster(&directory, &options, timeout, &executable)?,
             Self::Start { target } => {
-                let cluster = LocalCluster::open(&target.directory, &executable)?;
+                let cluster = LocalCluster::open_cluster(&target.directory, &executable)?;
                 let party = cluster.find_party(target.party)?;
                 let state = if cluster.start_party(party)? {
                     "listening"
@@ -117,7 +117,7 @@ impl ClusterCommand {
                 one_way,
                 change,
             } => {
-                let cluster = LocalCluster::open(&target.directory, &executable)?;
+                let cluster = LocalCluster::open_cluster(&target.directory, &executable)?;
                 let selection = LinkSelection {
                     member: cluster.find_party(target.party)?.into(),
                     peer: peer
@@ -129,7 +129,7 @@ impl ClusterCommand {
                 cluster.change_links(selection, change.to_change())?;
             }
             Self::Down { directory } => {
-                LocalCluster::open(&directory, &executable)?.stop_cluster()?;
+                LocalCluster::open_cluster(&directory, &executable)?.stop_cluster()?;
                 print_progress("All parties are stopped");
             }
         }
@@ -143,11 +143,11 @@ fn start_cluster(
     timeout: Duration,
     executable: &Path,
 ) -> Result<(), ClusterError> {
-    let is_new = !LocalCluster::exists(directory);
+    let is_new = !LocalCluster::has_cluster(directory);
     let cluster = if is_new {
-        LocalCluster::create(directory, options, executable)?
+        LocalCluster::create_cluster(directory, options, executable)?
     } else {
-        let cluster = LocalCluster::open(directory, executable)?;
+        let cluster = LocalCluster::open_cluster(directory, executable)?;
         options.verify_compatible(cluster.get_options())?;
         cluster
     };

@@ -33,7 +33,7 @@ pub struct StatusCommand {
 
 impl StatusCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
             let party_index = self.find_party_index(client)?;
             let mut status = client.get_cluster_status(deadline).await?;

@@ -60,14 +60,14 @@ struct PartyFile {
 
 impl ConfigCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let Self::Create(command) = self;
-        command.run()
+        command.run_command()
     }
 }
 
 impl CreateCommand {
-    fn run(self) -> anyhow::Result<()> {
+    fn run_command(self) -> anyhow::Result<()> {
         let config = MembershipConfig {
             identity_file: IDENTITY_FILE_NAME.into(),
             roster_file: ROSTER_FILE_NAME.into(),

@@ -39,7 +39,7 @@ pub struct DemoCommand {
 
 impl DemoCommand {
     /// Runs the demo. The cluster is removed on every path, an interruption included.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Runtime::new()?;
         let result = runtime.block_on(async {
             let mut interrupt = signal(SignalKind::interrupt())?;
@@ -63,7 +63,8 @@ impl DemoCommand {
             "Generating exposures to {} counterparties",
             self.counterparties
         ));
-        let dataset = Dataset::generate(self.parties, self.counterparties, rand::random());
+        let dataset =
+            Dataset::generate_exposures(self.parties, self.counterparties, rand::random());
         let files = dataset.write_files(&cluster.get_directory().join("inputs"))?;
 
         let desk = NetworkClient::connect_from_file(
@@ -103,7 +104,7 @@ impl DemoCommand {
             latency_ms: Some(LatencyRange::WIDE_AREA),
             ..ClusterOptions::default()
         };
-        let cluster = TemporaryCluster::create(&options, &std::env::current_exe()?)?;
+        let cluster = TemporaryCluster::create_cluster(&options, &std::env::current_exe()?)?;
         print_progress(format_args!(
             "Starting {} parties with threshold {} on {} ms links",
             self.parties,
@@ -200,7 +201,7 @@ fn start_progress_bar(title: &'static str, unit: &str, length: u64) -> anyhow::R
 fn print_report(mut report: Report, job_time: Duration) -> anyhow::Result<()> {
     let row_count = report.rows.len();
     report.rows.truncate(PRINTED_ROW_COUNT);
-    print_result(&report.render(OutputFormat::Table))?;
+    print_result(&report.render_text(OutputFormat::Table))?;
     print_result(&format!(
         "The result is correct: all {row_count} rows ({} shown) match the cleartext computation.\n\
          Time from the last input to the result: {:.1} s",

@@ -85,17 +85,21 @@ enum FileSummary {
 
 impl InputCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         match self {
-            Self::Submit(command) => command.run(),
-            Self::Check(command) => command.run(),
+            Self::Submit(command) => command.run_command(),
+            Self::Check(command) => command.run_command(),
         }
     }
 }
 
 impl SubmitCommand {
-    fn run(self) -> anyhow::Result<()> {
-        let receipt_file = self.receipt.as_deref().map(AuditFile::create).transpose()?;
+    fn run_command(self) -> anyhow::Result<()> {
+        let receipt_file = self
+            .receipt
+            .as_deref()
+            .map(AuditFile::create_file)
+            .transpose()?;
         run_with_input(
             &self.connection,
             &self.id,
@@ -120,7 +124,7 @@ impl SubmitCommand {
 }
 
 impl CheckCommand {
-    fn run(self) -> anyhow::Result<()> {
+    fn run_command(self) -> anyhow::Result<()> {
         let summary = if let Some((id, config)) = self.id.zip(self.config) {
             let timeout = self.timeout;
             let connection = ConnectionOptions { config, timeout };

@@ -98,9 +98,9 @@ struct FlatDescription {
 
 impl JobCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         match self {
-            Self::Create(command) => command.run(),
+            Self::Create(command) => command.run_command(),
             Self::Show { query, program } => {
                 query.connection.run_with_client(async |client, deadline| {
                     let job = client.get_job(&query.id, deadline).await?;
@@ -119,8 +119,8 @@ impl JobCommand {
                 let status = client.get_status(&query.id, deadline).await?;
                 Ok(print_result(&format_record(&status, query.json)?)?)
             }),
-            Self::Result(command) => command.run(),
-            Self::List(command) => command.run(),
+            Self::Result(command) => command.run_command(),
+            Self::List(command) => command.run_command(),
             Self::Cancel { id, connection } => {
                 connection.run_with_client(async |client, deadline| {
                     client.cancel_job(&id, deadline).await?;
@@ -133,11 +133,11 @@ impl JobCommand {
 }
 
 impl ResultCommand {
-    fn run(self) -> anyhow::Result<()> {
+    fn run_command(self) -> anyhow::Result<()> {
         let certificate_file = self
             .certificate
             .as_deref()
-            .map(AuditFile::create)
+            .map(AuditFile::create_file)
             .transpose()?;
         self.connection.run_with_client(async |client, deadline| {
             let mut id = self.id;
@@ -147,10 +147,10 @@ impl ResultCommand {
             let result = client.get_result_by_id(&id, self.wait, deadline).await?;
             let (text, notes) = if result.job.get_custom_program().is_some() {
                 let outputs = result.to_program_result()?;
-                (outputs.render(self.format), outputs.list_notes())
+                (outputs.render_text(self.format), outputs.list_notes())
             } else {
                 let report = result.to_report()?;
-                (report.render(self.format), report.list_notes())
+                (report.render_text(self.format), report.list_notes())
             };
             if let Some(file) = certificate_file {
                 let roster = client.get_roster();
@@ -169,7 +169,7 @@ impl ResultCommand {
 }
 
 impl ListCommand {
-    fn run(self) -> anyhow::Result<()> {
+    fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
             let mut statuses = client.list_jobs(deadline).await?;
             statuses.retain(|status| self.id.iter().all(|id| status.belongs_to(id)));

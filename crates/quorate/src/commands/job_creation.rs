@@ -69,7 +69,7 @@ struct ReportArguments {
 
 impl CreateCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let options = JobOptions {
             deadline: self.deadline,
             every: self.every,

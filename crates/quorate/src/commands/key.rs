@@ -41,7 +41,7 @@ pub struct RoleOptions {
 
 impl KeyCommand {
     /// Runs the command. An existing key is kept, so that a lost member file can be written again.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let Self::Generate {
             name,
             role,

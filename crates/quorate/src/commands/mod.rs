@@ -59,20 +59,20 @@ pub enum Command {
 
 impl Command {
     /// Runs the command to its end.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         output::initialize_logging(matches!(self, Self::Party(_) | Self::Serve(_)));
         match self {
-            Self::Demo(command) => command.run(),
-            Self::Cluster(command) => command.run(),
-            Self::Key(command) => command.run(),
-            Self::Roster(command) => command.run(),
-            Self::Config(command) => command.run(),
-            Self::Party(command) => command.run(),
-            Self::Job(command) => command.run(),
-            Self::Input(command) => command.run(),
-            Self::Program(command) => command.run(),
-            Self::Audit(command) => command.run(),
-            Self::Serve(command) => command.run(),
+            Self::Demo(command) => command.run_command(),
+            Self::Cluster(command) => command.run_command(),
+            Self::Key(command) => command.run_command(),
+            Self::Roster(command) => command.run_command(),
+            Self::Config(command) => command.run_command(),
+            Self::Party(command) => command.run_command(),
+            Self::Job(command) => command.run_command(),
+            Self::Input(command) => command.run_command(),
+            Self::Program(command) => command.run_command(),
+            Self::Audit(command) => command.run_command(),
+            Self::Serve(command) => command.run_command(),
         }
     }
 }

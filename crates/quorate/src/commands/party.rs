@@ -21,7 +21,7 @@ pub enum PartyCommand {
 
 impl PartyCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let Self::Run {
             config,
             exit_on_stdin_close,

@@ -71,7 +71,7 @@ pub struct ImportCommand {
 
 impl ProgramCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let text = match self {
             Self::Inspect { file, json } => {
                 let summary = ProgramSummary::new(&read_program(&file)?)?;
@@ -81,7 +81,7 @@ impl ProgramCommand {
                     format_summary(&summary)
                 }
             }
-            Self::Evaluate(command) => command.evaluate_program()?.render(command.format),
+            Self::Evaluate(command) => command.evaluate_program()?.render_text(command.format),
             Self::ImportBristol(command) => command.import_circuit()?.to_json(),
         };
         Ok(print_result(&text)?)

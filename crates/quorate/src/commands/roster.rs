@@ -38,7 +38,7 @@ pub enum RosterCommand {
 
 impl RosterCommand {
     /// Runs the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let roster_file = match self {
             Self::Create {
                 member_files,

@@ -34,7 +34,7 @@ pub struct ServeCommand {
 
 impl ServeCommand {
     /// Serves until SIGTERM or SIGINT.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(WORKER_THREAD_COUNT)
             .enable_all()
@@ -56,7 +56,7 @@ impl ServeCommand {
             allowed_hosts: self.allowed_hosts,
             allows_remote_plaintext: self.allow_remote_plaintext,
         };
-        let server = Server::bind(&config, client.clone()).await?;
+        let server = Server::bind_listener(&config, client.clone()).await?;
         print_result(&format!(
             "Dashboard and API: http://{}/\nToken file: {}",
             server.get_address(),

@@ -6,7 +6,7 @@ use crate::harness::{RISK_DESK, TestCluster};
 
 #[test]
 fn the_result_is_exact_in_every_format() {
-    let cluster = TestCluster::start("--parties 3");
+    let cluster = TestCluster::start_cluster("--parties 3");
     cluster.write_file(
         "list.csv",
         "counterparty_id,name\nA,Alder\nB,Birch\nC,Cedar\nD,Deodar\n",
@@ -71,7 +71,7 @@ fn the_result_is_exact_in_every_format() {
 
 #[test]
 fn each_organization_keeps_to_its_role() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     let job = cluster.create_generated_job("report", 300, "");
     cluster
         .run_as(
@@ -93,14 +93,14 @@ fn each_organization_keeps_to_its_role() {
 
 #[test]
 fn a_bank_refuses_a_job_outside_its_policy() {
-    let cluster = TestCluster::start("--parties 3");
-    let job = cluster.create_job("report", Dataset::generate(3, 1500, 1), 1001, "");
+    let cluster = TestCluster::start_cluster("--parties 3");
+    let job = cluster.create_job("report", Dataset::generate_exposures(3, 1500, 1), 1001, "");
     job.submit_input(1, "").expect_error(1, "policy");
 }
 
 #[test]
 fn repeating_a_command_succeeds_only_with_the_same_parameters() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     let job = cluster.create_generated_job("report", 300, "--deadline 10m");
     let create = "job create report --counterparties report/counterparties.csv";
     cluster
@@ -143,7 +143,7 @@ fn repeating_a_command_succeeds_only_with_the_same_parameters() {
 
 #[test]
 fn bad_input_names_the_file_line_and_cause_and_changes_nothing() {
-    let cluster = TestCluster::start("--parties 3");
+    let cluster = TestCluster::start_cluster("--parties 3");
     let job = cluster.create_generated_job("report", 300, "");
     for (row, cause) in [
         ("UNKNOWN,1.00", "UNKNOWN"),
@@ -191,7 +191,7 @@ fn bad_input_names_the_file_line_and_cause_and_changes_nothing() {
 
 #[test]
 fn a_job_with_too_few_inputs_fails() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     let job = cluster.create_generated_job("report", 10, "--deadline 10s");
     job.submit_inputs([1, 2]);
     cluster
@@ -202,7 +202,7 @@ fn a_job_with_too_few_inputs_fails() {
 
 #[test]
 fn commands_time_out_below_quorum_and_can_be_repeated() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     let job = cluster.create_generated_job("report", 300, "");
     cluster.kill_banks([3, 4]);
     job.submit_input(1, "--timeout 2s").expect_error(3, "");

@@ -28,8 +28,8 @@ pub struct Consortium {
 
 impl Consortium {
     /// Writes all files. The last bank is behind NAT: it does not listen on its roster address.
-    pub fn create() -> Self {
-        let permit = ClusterPermit::acquire();
+    pub fn create_members() -> Self {
+        let permit = ClusterPermit::acquire_permit();
         let mut addresses = allocate_addresses(BANKS.len() + 1).unwrap();
         for (address, number) in addresses.iter_mut().zip(1..) {
             address.set_ip(Ipv4Addr::new(127, 0, 0, number).into());
@@ -49,7 +49,7 @@ impl Consortium {
             .zip(roles)
             .chain([(DESK, "--no-party".into())])
         {
-            (consortium.run(&format!("key generate {name} {role} --directory {name}")))
+            (consortium.run_quorate(&format!("key generate {name} {role} --directory {name}")))
                 .expect_success();
         }
         let mut members = [&BANKS[..], &[DESK]].concat();
@@ -78,12 +78,12 @@ impl Consortium {
         };
         let paths = Vec::from_iter(member_directories.iter().map(format_path)).join(" ");
         let arguments = format!("roster create {paths} --output {output_directory}/roster.toml");
-        let output = self.run(&arguments).expect_success().stdout;
+        let output = self.run_quorate(&arguments).expect_success().stdout;
         output.split_whitespace().last().unwrap().to_owned()
     }
 
     pub fn create_config(&self, directory: &str, fingerprint: &str, options: &str) -> Outcome {
-        self.run(&format!(
+        self.run_quorate(&format!(
             "config create --directory {directory} --fingerprint {fingerprint} {options}"
         ))
     }
@@ -110,13 +110,13 @@ impl Consortium {
         assert!(child.wait().unwrap().success());
     }
 
-    pub fn run(&self, arguments: &str) -> Outcome {
+    pub fn run_quorate(&self, arguments: &str) -> Outcome {
         run_quorate(self.directory.path(), arguments)
     }
 
     /// Runs a client command with the configuration in `directory`.
     pub fn run_as(&self, directory: &str, arguments: &str) -> Outcome {
-        self.run(&format!(
+        self.run_quorate(&format!(
             "{arguments} --config {directory}/client.toml --timeout {TIMEOUT:?}"
         ))
     }

@@ -8,7 +8,7 @@ use crate::programs::{build_limit_program, format_adder, get_digest, run_circuit
 
 #[test]
 fn a_report_survives_five_killed_parties_and_then_five_lost_disks() {
-    let cluster = TestCluster::start("--parties 16 --latency-ms 100");
+    let cluster = TestCluster::start_cluster("--parties 16 --latency-ms 100");
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_all_inputs().wait_for_layer(2);
     cluster.kill_banks([1, 4, 6, 11, 16]);
@@ -25,7 +25,7 @@ fn a_report_survives_five_killed_parties_and_then_five_lost_disks() {
 
 #[test]
 fn an_integer_program_gives_its_outputs() {
-    let cluster = TestCluster::start("--parties 16");
+    let cluster = TestCluster::start_cluster("--parties 16");
     cluster.write_file("limits.json", &build_limit_program(16));
     let exposures = "input,value\nexposure,1.50\nexposure,-2\nexposure,10\n";
     cluster.write_file("bank.csv", exposures);

@@ -14,7 +14,7 @@ const INPUT: &str = "counterparty_id,exposure\nA,1\n";
 
 #[test]
 fn a_substituted_roster_or_key_is_refused_before_any_connection() {
-    let consortium = Consortium::create();
+    let consortium = Consortium::create_members();
     let fingerprint = &consortium.fingerprint;
     let secret_key = consortium.read_file("alder/identity.key");
     for (arguments, cause) in [
@@ -33,7 +33,7 @@ fn a_substituted_roster_or_key_is_refused_before_any_connection() {
         ),
         ("roster create alder/identity.key", "alder/identity.key"),
     ] {
-        let outcome = consortium.run(arguments).expect_error(2, cause);
+        let outcome = consortium.run_quorate(arguments).expect_error(2, cause);
         assert!(!outcome.stderr.contains(secret_key.trim()));
     }
     assert_eq!(consortium.read_file("alder/identity.key"), secret_key);
@@ -43,12 +43,14 @@ fn a_substituted_roster_or_key_is_refused_before_any_connection() {
     let member_file = consortium.read_file("alder/alder.member.toml");
     let sealing_key = member_file.split('"').nth_back(1).unwrap();
     consortium.edit_file("alder/roster.toml", sealing_key, &"09".repeat(32));
-    let output = consortium.run("roster show alder/roster.toml").stdout;
+    let output = consortium
+        .run_quorate("roster show alder/roster.toml")
+        .stdout;
     let other_fingerprint = output.split_whitespace().last().unwrap();
     (consortium.create_config("alder", other_fingerprint, "")).expect_error(2, "not in the roster");
     for outcome in [
         consortium.create_config("alder", fingerprint, ""),
-        consortium.run("party run --config alder/party.toml"),
+        consortium.run_quorate("party run --config alder/party.toml"),
         consortium.run_as("alder", "job list"),
     ] {
         outcome.expect_error(2, &format!("expected {fingerprint}"));
@@ -57,7 +59,7 @@ fn a_substituted_roster_or_key_is_refused_before_any_connection() {
 
 #[test]
 fn an_unknown_key_and_a_bank_under_another_name_are_refused() {
-    let mut consortium = Consortium::create();
+    let mut consortium = Consortium::create_members();
     consortium.start_parties();
     consortium.write_file("list.csv", LIST);
     consortium.write_file("input.csv", INPUT);
@@ -75,7 +77,7 @@ fn an_unknown_key_and_a_bank_under_another_name_are_refused() {
     ] {
         let address = consortium.addresses[usize::from(name == "birch")];
         let options = format!("--address {address} --directory {directory}/{name}");
-        (consortium.run(&format!("key generate {name} {options}"))).expect_success();
+        (consortium.run_quorate(&format!("key generate {name} {options}"))).expect_success();
     }
     for [impostor, birch] in [
         ["stranger/alder", "birch"],
@@ -113,7 +115,7 @@ fn an_unknown_key_and_a_bank_under_another_name_are_refused() {
 
 #[test]
 fn the_default_policy_refuses_every_job_that_would_leak_by_subtraction() {
-    let mut consortium = Consortium::create();
+    let mut consortium = Consortium::create_members();
     consortium.start_parties();
     consortium.write_file("list.csv", LIST);
     consortium.write_file("groups.csv", "counterparty_id,group_id\nA,G\nB,G\n");
@@ -153,7 +155,7 @@ fn the_default_policy_refuses_every_job_that_would_leak_by_subtraction() {
 
 #[test]
 fn cluster_status_says_when_a_party_can_be_stopped() {
-    let mut consortium = Consortium::create();
+    let mut consortium = Consortium::create_members();
     consortium.start_parties();
     (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
     (consortium.run_as(DESK, "cluster status --safe-to-stop")).expect_error(2, "name of a bank");
@@ -182,7 +184,7 @@ fn cluster_status_says_when_a_party_can_be_stopped() {
 /// submissions that succeeded.
 #[test]
 fn a_series_reports_through_a_rolling_restart_and_key_rotations_and_frees_its_disk() {
-    let mut consortium = Consortium::create();
+    let mut consortium = Consortium::create_members();
     for bank in BANKS {
         let path = format!("{bank}/party.toml");
         consortium.edit_file(&path, "\"7days\"", "\"15s\"");

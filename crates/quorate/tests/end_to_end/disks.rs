@@ -48,7 +48,7 @@ fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
 
 #[test]
 fn every_party_in_turn_loses_its_disk_during_one_job() {
-    let cluster = TestCluster::start("--latency-ms 1");
+    let cluster = TestCluster::start_cluster("--latency-ms 1");
     let job = cluster.create_generated_job("report", 10_000, "");
     job.submit_inputs(1..=10);
     let change_party_links = |change| {
@@ -91,27 +91,27 @@ fn every_party_in_turn_loses_its_disk_during_one_job() {
         change_party_links(LinkChange::LatencyMs(500.0));
     }
     change_party_links(LinkChange::Heal);
-    cluster.run("cluster up cluster").expect_success();
+    cluster.run_quorate("cluster up cluster").expect_success();
     job.verify_complete_result();
     assert!(job.get_status()["handoff_count"].as_u64() > Some(0));
 }
 
 #[test]
 fn inputs_saved_at_seven_parties_survive_three_lost_disks() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_cluster("");
     cluster.kill_banks(8..=11);
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_inputs(1..=10);
     for bank in 1..=3 {
         cluster.wipe_party(to_party(bank)).unwrap();
     }
-    cluster.run("cluster up cluster").expect_success();
+    cluster.run_quorate("cluster up cluster").expect_success();
     job.submit_inputs([11]).verify_complete_result();
 }
 
 #[test]
 fn inputs_saved_at_seven_parties_are_used_when_four_of_them_are_replaced_by_the_others() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_cluster("");
     cluster.kill_banks(8..=11);
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_inputs(1..=10);
@@ -122,7 +122,7 @@ fn inputs_saved_at_seven_parties_are_used_when_four_of_them_are_replaced_by_the_
 
 #[test]
 fn a_restored_backup_is_detected_and_catches_up() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     cluster.kill_banks([4]);
     let job = cluster.create_generated_job("report", 500, "");
     let backup = read_files(&cluster.get_data_directory(to_party(1)));
@@ -148,7 +148,7 @@ fn a_restored_backup_is_detected_and_catches_up() {
 
 #[test]
 fn corrupted_files_at_three_of_exactly_seven_parties_do_not_change_results() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_cluster("");
     let finished_job = cluster.create_generated_job("finished", 1000, "");
     finished_job.submit_all_inputs().verify_complete_result();
     let open_job = cluster.create_generated_job("open", 1000, "");
@@ -168,7 +168,7 @@ fn corrupted_files_at_three_of_exactly_seven_parties_do_not_change_results() {
 
 #[test]
 fn a_full_disk_refuses_inputs_clearly_and_loses_nothing() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     let finished_job = cluster.create_generated_job("finished", 500, "");
     finished_job.submit_all_inputs().verify_complete_result();
     let open_job = cluster.create_generated_job("open", 500, "");

@@ -25,7 +25,7 @@ fn get_committee(status: &Value) -> Vec<usize> {
 
 #[test]
 fn four_parties_killed_or_frozen_before_the_job() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_cluster("");
     cluster.kill_banks([1, 2, 3, 4]);
     cluster
         .create_generated_job("killed", 2000, "")
@@ -43,7 +43,7 @@ fn four_parties_killed_or_frozen_before_the_job() {
 
 #[test]
 fn four_parties_killed_during_the_job() {
-    let cluster = TestCluster::start(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(SLOW_LINKS);
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_all_inputs().wait_for_layer(2);
     cluster.kill_banks([1, 4, 6, 11]);
@@ -52,7 +52,7 @@ fn four_parties_killed_during_the_job() {
 
 #[test]
 fn four_parties_frozen_during_the_job() {
-    let cluster = TestCluster::start(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(SLOW_LINKS);
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_all_inputs().wait_for_layer(2);
     for bank in [2, 3, 8, 9] {
@@ -69,7 +69,7 @@ fn four_parties_frozen_during_the_job() {
 
 #[test]
 fn a_bank_and_its_party_are_absent_past_the_deadline() {
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_cluster("");
     cluster.kill_banks([3]);
     let job = cluster.create_generated_job("report", 500, "--deadline 20s");
     let banks = (1..=11).filter(|&bank| bank != 3);
@@ -79,7 +79,7 @@ fn a_bank_and_its_party_are_absent_past_the_deadline() {
 
 #[test]
 fn a_standby_replaces_a_dead_or_frozen_committee_member() {
-    let cluster = TestCluster::start(&format!("--committee-size 7 {SLOW_LINKS}"));
+    let cluster = TestCluster::start_cluster(&format!("--committee-size 7 {SLOW_LINKS}"));
     let job = cluster.create_generated_job("report", 2000, "");
     let committee = get_committee(&job.submit_all_inputs().wait_for_layer(2));
     assert_eq!(committee.len(), 7);
@@ -92,7 +92,7 @@ fn a_standby_replaces_a_dead_or_frozen_committee_member() {
 
 #[test]
 fn a_job_pauses_below_quorum_and_resumes_with_another_quorum_after_all_parties_died() {
-    let cluster = TestCluster::start(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(SLOW_LINKS);
     cluster.kill_banks(8..=11);
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_all_inputs();
@@ -118,16 +118,16 @@ fn a_job_pauses_below_quorum_and_resumes_with_another_quorum_after_all_parties_d
 fn cut_links_inside_the_only_quorum(cluster: &TestCluster) {
     cluster.kill_banks(8..=11);
     cluster
-        .run("cluster link cluster --party 1 --peer 2 --cut")
+        .run_quorate("cluster link cluster --party 1 --peer 2 --cut")
         .expect_success();
     cluster
-        .run("cluster link cluster --party 3 --peer 4 --one-way --cut")
+        .run_quorate("cluster link cluster --party 3 --peer 4 --one-way --cut")
         .expect_success();
 }
 
 #[test]
 fn a_quorum_with_a_cut_and_a_one_way_link_makes_progress() {
-    let cluster = TestCluster::start("--latency-ms 5-20");
+    let cluster = TestCluster::start_cluster("--latency-ms 5-20");
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_inputs(1..=4);
     cut_links_inside_the_only_quorum(&cluster);
@@ -136,7 +136,7 @@ fn a_quorum_with_a_cut_and_a_one_way_link_makes_progress() {
 
 #[test]
 fn banks_behind_a_cut_link_inside_the_quorum_can_submit() {
-    let cluster = TestCluster::start("--latency-ms 5-20");
+    let cluster = TestCluster::start_cluster("--latency-ms 5-20");
     cut_links_inside_the_only_quorum(&cluster);
     cluster
         .create_generated_job("report", 2000, "")
@@ -146,7 +146,7 @@ fn banks_behind_a_cut_link_inside_the_quorum_can_submit() {
 
 #[test]
 fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
-    let cluster = TestCluster::start(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(SLOW_LINKS);
     let job = cluster.create_generated_job("report", 2000, "");
     job.submit_all_inputs().wait_for_layer(2);
     for (bank, change) in [
@@ -156,7 +156,7 @@ fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
         (4, "--latency-ms 5000"),
     ] {
         cluster
-            .run(&format!("cluster link cluster --party {bank} {change}"))
+            .run_quorate(&format!("cluster link cluster --party {bank} {change}"))
             .expect_success();
     }
     job.verify_complete_result();
@@ -167,7 +167,7 @@ fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
 
     for bank in 1..=4 {
         cluster
-            .run(&format!("cluster link cluster --party {bank} --heal"))
+            .run_quorate(&format!("cluster link cluster --party {bank} --heal"))
             .expect_success();
     }
     cluster.kill_banks(8..=11);

@@ -23,7 +23,7 @@ static CLUSTER_STOPPED: Condvar = Condvar::new();
 pub struct ClusterPermit;
 
 impl ClusterPermit {
-    pub fn acquire() -> Self {
+    pub fn acquire_permit() -> Self {
         let max_count = std::thread::available_parallelism()
             .unwrap()
             .get()
@@ -66,8 +66,8 @@ pub fn to_parties(banks: impl IntoIterator<Item = usize>) -> PartySet {
 }
 
 impl TestCluster {
-    pub fn start(options: &str) -> Self {
-        let permit = ClusterPermit::acquire();
+    pub fn start_cluster(options: &str) -> Self {
+        let permit = ClusterPermit::acquire_permit();
         let directory = TempDir::with_prefix("quorate-test-").unwrap();
         run_quorate(
             directory.path(),
@@ -75,7 +75,8 @@ impl TestCluster {
         )
         .expect_success();
         let cluster =
-            LocalCluster::open(&directory.path().join("cluster"), get_executable()).unwrap();
+            LocalCluster::open_cluster(&directory.path().join("cluster"), get_executable())
+                .unwrap();
         Self {
             cluster,
             directory,
@@ -91,7 +92,7 @@ impl TestCluster {
         self.get_parties().len()
     }
 
-    pub fn run(&self, arguments: &str) -> Outcome {
+    pub fn run_quorate(&self, arguments: &str) -> Outcome {
         run_quorate(self.directory.path(), arguments)
     }
 
@@ -102,7 +103,7 @@ impl TestCluster {
         } else {
             format!("--timeout {TIMEOUT:?}")
         };
-        self.run(&format!(
+        self.run_quorate(&format!(
             "{arguments} --config cluster/{member}/client.toml {timeout}"
         ))
     }
@@ -117,7 +118,7 @@ impl TestCluster {
 
     pub fn start_banks(&self, banks: impl IntoIterator<Item = usize>) {
         run_concurrently(banks, |bank| {
-            self.run(&format!("cluster start cluster --party {bank}"))
+            self.run_quorate(&format!("cluster start cluster --party {bank}"))
                 .expect_success();
         });
     }
@@ -143,7 +144,7 @@ impl TestCluster {
         let seed = quorate_protocol::ids::Digest::from_bytes(id.as_bytes()).to_prefix();
         self.create_job(
             id,
-            Dataset::generate(self.get_bank_count(), counterparty_count, seed),
+            Dataset::generate_exposures(self.get_bank_count(), counterparty_count, seed),
             200,
             options,
         )

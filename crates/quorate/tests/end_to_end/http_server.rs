@@ -58,7 +58,7 @@ impl Reply {
 
 impl TestServer {
     /// Starts the server of `member` on a free port, with every log level enabled.
-    pub fn start(cluster: &TestCluster, member: &str) -> Self {
+    pub fn start_server(cluster: &TestCluster, member: &str) -> Self {
         let directory = cluster.get_directory().join(member);
         let log_path = directory.join("serve.log");
         let mut process = build_command(

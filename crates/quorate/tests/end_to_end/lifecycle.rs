@@ -12,7 +12,7 @@ use crate::harness::{ClusterPermit, TestCluster, to_parties, to_party};
 
 #[test]
 fn the_demo_checks_its_result() {
-    let _permit = ClusterPermit::acquire();
+    let _permit = ClusterPermit::acquire_permit();
     let outcome = run_quorate(
         &std::env::temp_dir(),
         "demo --parties 4 --counterparties 1000",
@@ -23,7 +23,7 @@ fn the_demo_checks_its_result() {
 
 #[test]
 fn an_interrupted_or_killed_demo_leaves_no_party_running() {
-    let _permit = ClusterPermit::acquire();
+    let _permit = ClusterPermit::acquire_permit();
     for signal in [Signal::INT, Signal::KILL] {
         let directory = tempfile::tempdir().unwrap();
         let mut command = build_command(directory.path(), "demo --parties 3");
@@ -40,9 +40,11 @@ fn an_interrupted_or_killed_demo_leaves_no_party_running() {
         let mut paths = std::fs::read_dir(directory.path())
             .unwrap()
             .map(|entry| entry.unwrap().path());
-        let cluster =
-            LocalCluster::open(&paths.find(|path| path.is_dir()).unwrap(), get_executable())
-                .unwrap();
+        let cluster = LocalCluster::open_cluster(
+            &paths.find(|path| path.is_dir()).unwrap(),
+            get_executable(),
+        )
+        .unwrap();
         let pid_file =
             std::fs::File::open(cluster.get_directory().join("bank-01/party.pid")).unwrap();
         assert!(pid_file.try_lock().is_err());
@@ -75,16 +77,16 @@ fn invalid_cluster_options_are_refused_with_their_cause() {
 
 #[test]
 fn up_restarts_only_stopped_parties_and_down_also_ends_frozen_ones() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     let job = cluster.create_generated_job("report", 300, "");
     job.submit_inputs([1, 2]);
     let process_id = cluster.find_process_id(to_party(1)).unwrap();
     cluster.kill_banks([2, 3]);
     cluster
-        .run("cluster up cluster --parties 5")
+        .run_quorate("cluster up cluster --parties 5")
         .expect_error(2, "differs");
     cluster
-        .run("cluster up cluster --parties 4")
+        .run_quorate("cluster up cluster --parties 4")
         .expect_success();
     cluster.start_banks([1]);
     assert_eq!(cluster.find_process_id(to_party(1)).unwrap(), process_id);
@@ -93,14 +95,14 @@ fn up_restarts_only_stopped_parties_and_down_also_ends_frozen_ones() {
         cluster.get_parties()
     );
     cluster
-        .run("cluster start cluster --party 5")
+        .run_quorate("cluster start cluster --party 5")
         .expect_error(2, "1 to 4");
     cluster
-        .run("cluster link cluster --party 1 --cut")
+        .run_quorate("cluster link cluster --party 1 --cut")
         .expect_error(2, "--latency-ms");
 
     cluster.freeze_party(to_party(4)).unwrap();
-    cluster.run("cluster down cluster").expect_success();
+    cluster.run_quorate("cluster down cluster").expect_success();
     assert!(
         cluster
             .find_running_parties(cluster.get_parties())
@@ -118,13 +120,13 @@ fn up_restarts_only_stopped_parties_and_down_also_ends_frozen_ones() {
         cluster.find_running_parties(cluster.get_parties()).unwrap(),
         to_parties([1])
     );
-    cluster.run("cluster up cluster").expect_success();
+    cluster.run_quorate("cluster up cluster").expect_success();
     job.submit_inputs([3, 4]).verify_complete_result();
 }
 
 #[test]
 fn down_does_not_signal_a_process_that_reuses_a_stale_pid() {
-    let cluster = TestCluster::start("--parties 3");
+    let cluster = TestCluster::start_cluster("--parties 3");
     cluster.kill_banks([1]);
     let mut bystander = std::process::Command::new("cat")
         .stdin(Stdio::piped())
@@ -134,18 +136,18 @@ fn down_does_not_signal_a_process_that_reuses_a_stale_pid() {
         "cluster/bank-01/party.pid",
         &format!("{}\n", bystander.id()),
     );
-    cluster.run("cluster down cluster").expect_success();
+    cluster.run_quorate("cluster down cluster").expect_success();
     assert!(bystander.wait().unwrap().success());
 }
 
 #[test]
 fn a_party_refuses_a_second_process_and_another_partys_data() {
-    let cluster = TestCluster::start("--parties 3");
+    let cluster = TestCluster::start_cluster("--parties 3");
     cluster
-        .run("party run --config cluster/bank-01/party.toml")
+        .run_quorate("party run --config cluster/bank-01/party.toml")
         .expect_error(1, "another process");
     cluster
-        .run("party run --config cluster/bank-01/client.toml")
+        .run_quorate("party run --config cluster/bank-01/client.toml")
         .expect_error(2, "client.toml");
     cluster.wipe_party(to_party(1)).unwrap();
     cluster.kill_banks([2]);
@@ -156,14 +158,14 @@ fn a_party_refuses_a_second_process_and_another_partys_data() {
     )
     .unwrap();
     cluster
-        .run("cluster start cluster --party 1")
+        .run_quorate("cluster start cluster --party 1")
         .expect_error(1, "another party");
 }
 
 #[test]
 fn a_party_reports_metrics_and_logs_json_without_amounts() {
     const AMOUNT_HUNDREDTHS: i64 = 314_159_265_358;
-    let cluster = TestCluster::start("--parties 3");
+    let cluster = TestCluster::start_cluster("--parties 3");
     let job = cluster.create_job(
         "report",
         Dataset::from_fn(3, 300, |_, _| AMOUNT_HUNDREDTHS),
@@ -181,7 +183,7 @@ fn a_party_reports_metrics_and_logs_json_without_amounts() {
         assert!(cluster.get_metric(1, name) > 3000.0, "{name}");
     }
 
-    cluster.run("cluster down cluster").expect_success();
+    cluster.run_quorate("cluster down cluster").expect_success();
     let log = cluster.read_log_tail(to_party(1), usize::MAX);
     assert!(
         log.lines()
@@ -195,13 +197,13 @@ fn a_party_reports_metrics_and_logs_json_without_amounts() {
 
 #[test]
 fn a_party_refuses_an_unknown_setting() {
-    let cluster = TestCluster::start("--parties 3");
+    let cluster = TestCluster::start_cluster("--parties 3");
     let config = std::fs::read_to_string(cluster.get_party_config_path(to_party(1))).unwrap();
     cluster.write_file(
         "cluster/bank-01/typo.toml",
         &config.replace("reserve_bytes", "reserved_bytes"),
     );
     cluster
-        .run("party run --config cluster/bank-01/typo.toml")
+        .run_quorate("party run --config cluster/bank-01/typo.toml")
         .expect_error(2, "reserved_bytes");
 }

@@ -12,6 +12,7 @@ mod disks;
 mod faults;
 mod harness;
 mod http;
+mod http_refusals;
 mod http_server;
 mod lifecycle;
 mod options;

@@ -8,7 +8,7 @@ use crate::harness::{RISK_DESK, TestCluster};
 const BANKS: [&str; 3] = ["bank-01", "bank-02", "bank-03"];
 
 fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::start("--parties 3");
+    let cluster = TestCluster::start_cluster("--parties 3");
     cluster.write_file(
         "list.csv",
         "counterparty_id,name\nA,Ash\nB,Beech\nC,Cedar\n",
@@ -132,12 +132,12 @@ fn exported_files_give_the_clean_result_and_names_stay_text() {
     );
     cluster.write_file("bank-03.csv", "counterparty_id;exposure\nb;1.234\n");
 
-    let summary = cluster.run("input check bank-02.csv --counterparties list.csv --json");
+    let summary = cluster.run_quorate("input check bank-02.csv --counterparties list.csv --json");
     assert_eq!(
         summary.parse_json(),
         json!({"row_count": 2, "total": "2001.25"})
     );
-    (cluster.run("input check bank-03.csv"))
+    (cluster.run_quorate("input check bank-03.csv"))
         .expect_error(2, "line 2: exposure \"1.234\" is ambiguous");
     cluster.write_file("bank-03.csv", "counterparty_id;exposure\nb;0,5\n");
     run_job(&cluster, "forms", "list.csv");
@@ -175,7 +175,7 @@ fn receipts_and_certificates_verify_offline_and_alterations_do_not() {
     cluster.kill_banks(1..=3);
 
     let verify_files = |files: &str| {
-        cluster.run(&format!(
+        cluster.run_quorate(&format!(
             "audit verify {files} --roster cluster/roster.toml"
         ))
     };

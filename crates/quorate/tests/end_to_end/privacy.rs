@@ -8,7 +8,7 @@ use crate::harness::{RISK_DESK, TestCluster, to_party};
 const BANK_COUNT: usize = 4;
 
 fn search_cluster(options: &str) {
-    let cluster = TestCluster::start(&format!("--parties {BANK_COUNT} {options}"));
+    let cluster = TestCluster::start_cluster(&format!("--parties {BANK_COUNT} {options}"));
     let dataset = Dataset {
         amounts: vec![generate_planted_amounts(1500); BANK_COUNT],
     };

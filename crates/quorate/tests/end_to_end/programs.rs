@@ -40,14 +40,14 @@ pub fn build_limit_program(bank_count: usize) -> String {
 
 pub fn get_digest(cluster: &TestCluster, file: &str) -> String {
     let summary = cluster
-        .run(&format!("program inspect {file} --json"))
+        .run_quorate(&format!("program inspect {file} --json"))
         .parse_json();
     summary["digest"].as_str().unwrap().to_owned()
 }
 
 #[test]
 fn an_approved_program_gives_each_recipient_its_outputs() {
-    let cluster = TestCluster::start("--parties 4");
+    let cluster = TestCluster::start_cluster("--parties 4");
     cluster.write_file("limits.json", &build_limit_program(4));
     cluster.write_file("other.json", &build_limit_program(5));
     let exposures = "input,value\nexposure,1.50\nexposure,-2\nexposure,10\n";
@@ -112,7 +112,7 @@ fn an_approved_program_gives_each_recipient_its_outputs() {
 
     let inputs = "--input bank-02=bank.csv --input bank-03=bank.csv --input bank-04=bank.csv";
     let evaluate_program = |options: &str| {
-        cluster.run(&format!(
+        cluster.run_quorate(&format!(
             "program evaluate limits.json --format csv {inputs} {options}"
         ))
     };
@@ -136,9 +136,9 @@ pub fn run_circuit_with_faults(
     key: &str,
     blocks: &[&str],
 ) -> Value {
-    let cluster = TestCluster::start(&format!("--parties {party_count} --latency-ms 150"));
+    let cluster = TestCluster::start_cluster(&format!("--parties {party_count} --latency-ms 150"));
     cluster.write_file("circuit.txt", circuit);
-    let program = cluster.run(&format!(
+    let program = cluster.run_quorate(&format!(
         "program import-bristol circuit.txt --roster cluster/roster.toml --input key=bank-02 \
          --input block=bank-09 --output result={RISK_DESK} --instances {} --common key",
         blocks.len()

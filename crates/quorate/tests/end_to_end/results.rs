@@ -7,7 +7,7 @@ use crate::command::run_concurrently;
 use crate::harness::TestCluster;
 
 fn verify_generated_job(cluster_options: &str, counterparty_count: usize) {
-    let cluster = TestCluster::start(cluster_options);
+    let cluster = TestCluster::start_cluster(cluster_options);
     cluster
         .create_generated_job("report", counterparty_count, "")
         .submit_all_inputs()
@@ -73,7 +73,7 @@ fn edge_case_amounts_and_sizes() {
             (index * 7919 + bank) % 1009
         }),
     ];
-    let cluster = TestCluster::start("");
+    let cluster = TestCluster::start_cluster("");
     for (id, counterparty_count, top_count, get_amount) in cases {
         let dataset = Dataset::from_fn(11, counterparty_count, |bank, index| {
             get_amount(bank as i64, index as i64)
@@ -87,7 +87,7 @@ fn edge_case_amounts_and_sizes() {
 
 #[test]
 fn thirty_overlapping_jobs_all_finish() {
-    let cluster = TestCluster::start("--latency-ms 10-40");
+    let cluster = TestCluster::start_cluster("--latency-ms 10-40");
     let jobs: Vec<_> = (0..30)
         .map(|index| {
             cluster.create_generated_job(

@@ -23,7 +23,7 @@ pub const INPUT: Bytes = Bytes::from_static(b"input");
 pub const OTHER_INPUT: Bytes = Bytes::from_static(b"other input");
 pub const ABSENT: Bytes = Bytes::from_static(b"absent");
 
-pub fn make_key(index: u32) -> RegisterKey {
+pub fn build_key(index: u32) -> RegisterKey {
     RegisterKey::new(b"job", index)
 }
 
@@ -85,7 +85,7 @@ impl Cluster {
     }
 
     /// Creates a cluster whose parties are synced and idle.
-    pub fn start(party_count: usize, threshold: usize) -> Self {
+    pub fn start_cluster(party_count: usize, threshold: usize) -> Self {
         let mut cluster = Self::new(party_count, threshold, 0);
         cluster.start_parties(0..party_count);
         cluster.run_for(1000);
@@ -141,7 +141,7 @@ impl Cluster {
     }
 
     /// Cuts all links between `side` and the other parties, and restores all others.
-    pub fn partition(&mut self, side: impl IntoIterator<Item = usize>) {
+    pub fn partition_network(&mut self, side: impl IntoIterator<Item = usize>) {
         let side: PartySet = side.into_iter().map(|party| PartyId(party as u8)).collect();
         let others = PartySet::with_all(self.nodes.len()) - side;
         for (party, node) in self.nodes.iter_mut().enumerate() {
@@ -151,7 +151,7 @@ impl Cluster {
     }
 
     pub fn heal_links(&mut self) {
-        self.partition([]);
+        self.partition_network([]);
     }
 
     /// Drops all broadcast votes, except those for `receivers`.
@@ -162,15 +162,22 @@ impl Cluster {
         }
     }
 
-    pub fn propose(&mut self, parties: impl IntoIterator<Item = usize>, index: u32, value: Bytes) {
+    pub fn propose_value(
+        &mut self,
+        parties: impl IntoIterator<Item = usize>,
+        index: u32,
+        value: Bytes,
+    ) {
         self.call_parties(parties, |registers| {
-            registers.propose(make_key(index), value.clone()).unwrap();
+            registers
+                .propose_value(build_key(index), value.clone())
+                .unwrap();
         });
     }
 
     pub fn pass_deadline(&mut self, parties: impl IntoIterator<Item = usize>, index: u32) {
         self.call_parties(parties, |registers| {
-            registers.propose_default(make_key(index), ABSENT).unwrap();
+            registers.propose_default(build_key(index), ABSENT).unwrap();
         });
     }
 
@@ -216,7 +223,7 @@ impl Cluster {
     /// Returns the milliseconds until all running parties have decided register `index`.
     #[track_caller]
     pub fn wait_for_decision(&mut self, index: u32) -> u64 {
-        let key = make_key(index);
+        let key = build_key(index);
         self.wait_until(|registers| registers.get_decision(&key).is_some())
     }
 

@@ -1,6 +1,6 @@
 //! Snapshots of the wire and disk formats.
 
-use super::cluster::{ABSENT, Cluster, INPUT, make_key};
+use super::cluster::{ABSENT, Cluster, INPUT, build_key};
 use crate::ids::{PartyId, encode_value};
 use crate::register::Message;
 use crate::register::incarnation::{Incarnation, VectorEncoding};
@@ -20,7 +20,7 @@ fn message_encodings_are_stable() {
     };
     let ballot = Ballot { round: 3, owner: 4 };
     let votes = vec![(
-        make_key(5),
+        build_key(5),
         Vote {
             promised: ballot,
             choice: Choice::Accepted(ballot, INPUT),
@@ -37,7 +37,7 @@ fn message_encodings_are_stable() {
     let request = PullRequest {
         cursor,
         log_digest: 8,
-        first_vote: Some(make_key(5)),
+        first_vote: Some(build_key(5)),
     };
     let response = PullResponse {
         requester: sender,
@@ -86,8 +86,8 @@ fn message_encodings_are_stable() {
 
 #[test]
 fn record_encodings_are_stable() {
-    let mut cluster = Cluster::start(3, 1);
-    cluster.propose(0..3, 0, INPUT);
+    let mut cluster = Cluster::start_cluster(3, 1);
+    cluster.propose_value(0..3, 0, INPUT);
     cluster.wait_for_decision(0);
     cluster.pass_deadline([0], 1);
     cluster.call_parties([0], |registers| {

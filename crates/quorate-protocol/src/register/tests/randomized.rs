@@ -102,7 +102,7 @@ impl Run {
                     true => registers
                         .propose_default(key.clone(), value.clone())
                         .unwrap(),
-                    false => registers.propose(key.clone(), value.clone()).unwrap(),
+                    false => registers.propose_value(key.clone(), value.clone()).unwrap(),
                 }
             }
         });
@@ -125,7 +125,7 @@ impl Run {
                     .cut_links
                     .insert(PartyId(peer as u8))
             }
-            26..30 => self.cluster.partition(party..peer),
+            26..30 => self.cluster.partition_network(party..peer),
             30..32 => self.cluster.nodes[party].is_disk_full = true,
             32..40 => self.repair_cluster(),
             40 => self.cluster.call_parties([party], |registers| {

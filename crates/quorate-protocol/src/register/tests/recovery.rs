@@ -1,6 +1,6 @@
 //! Restarts with intact, lost and restored disks.
 
-use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, make_key};
+use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, build_key};
 use crate::ids::{PartyId, PartySet};
 use crate::register::log::{Entry, Subject};
 use crate::register::vote::EndorsementState;
@@ -13,7 +13,7 @@ const SYNC_MS: u64 = 2 * HOP_MS + WRITE_MS;
 fn new_cluster_starts_with_exactly_a_quorum() {
     let mut cluster = Cluster::new(11, 3, 0);
     cluster.start_parties(0..6);
-    cluster.propose([0], 0, INPUT);
+    cluster.propose_value([0], 0, INPUT);
     cluster.run_for(10_000);
     assert!(!cluster.iter_running().any(Registers::is_synced));
     cluster.start_parties([6]);
@@ -22,9 +22,9 @@ fn new_cluster_starts_with_exactly_a_quorum() {
 
 #[test]
 fn restarted_party_knows_missed_decisions_after_one_round_trip() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     cluster.crash_parties([0]);
-    cluster.propose(1..11, 0, INPUT);
+    cluster.propose_value(1..11, 0, INPUT);
     cluster.run_for(1000);
     cluster.start_parties([0]);
     assert_eq!(cluster.wait_until(Registers::is_synced), SYNC_MS);
@@ -33,8 +33,8 @@ fn restarted_party_knows_missed_decisions_after_one_round_trip() {
 
 #[test]
 fn full_restart_of_a_quorum_finishes_an_open_register() {
-    let mut cluster = Cluster::start(11, 3);
-    cluster.propose([0], 0, INPUT);
+    let mut cluster = Cluster::start_cluster(11, 3);
+    cluster.propose_value([0], 0, INPUT);
     cluster.run_for(WRITE_MS);
     cluster.crash_parties(0..11);
     cluster.run_for(1000);
@@ -45,8 +45,8 @@ fn full_restart_of_a_quorum_finishes_an_open_register() {
 #[test]
 fn restarted_quorum_recovers_up_to_two_lost_disks() {
     for (wiped_count, is_recoverable) in [(2, true), (3, false)] {
-        let mut cluster = Cluster::start(11, 3);
-        cluster.propose(0..11, 0, INPUT);
+        let mut cluster = Cluster::start_cluster(11, 3);
+        cluster.propose_value(0..11, 0, INPUT);
         cluster.run_for(1000);
         cluster.crash_parties(0..11);
         cluster.wipe_parties(0..wiped_count);
@@ -64,13 +64,13 @@ fn restarted_quorum_recovers_up_to_two_lost_disks() {
 
 #[test]
 fn decision_survives_the_loss_of_every_disk_in_turn() {
-    let mut cluster = Cluster::start(4, 1);
-    cluster.propose(0..4, 0, INPUT);
+    let mut cluster = Cluster::start_cluster(4, 1);
+    cluster.propose_value(0..4, 0, INPUT);
     cluster.wait_for_decision(0);
     for party in 0..4 {
         cluster.wipe_parties([party]);
         cluster.start_parties([party]);
-        cluster.propose([party], 0, OTHER_INPUT);
+        cluster.propose_value([party], 0, OTHER_INPUT);
         cluster.wait_until(Registers::is_synced);
         assert_eq!(cluster.wait_for_decision(0), 0);
     }
@@ -78,13 +78,13 @@ fn decision_survives_the_loss_of_every_disk_in_turn() {
 
 #[test]
 fn acceptances_survive_lost_disks_while_the_only_learner_is_down() {
-    let mut cluster = Cluster::start(4, 1);
-    cluster.partition(0..3);
-    cluster.propose(0..3, 0, INPUT);
+    let mut cluster = Cluster::start_cluster(4, 1);
+    cluster.partition_network(0..3);
+    cluster.propose_value(0..3, 0, INPUT);
     cluster.run_for(HOP_MS);
     cluster.restrict_votes(PartySet::with_all(1));
     cluster.run_for(2 * HOP_MS);
-    assert_eq!(cluster.decisions[&make_key(0)], INPUT);
+    assert_eq!(cluster.decisions[&build_key(0)], INPUT);
     cluster.crash_parties([0]);
     cluster.heal_links();
     for party in [1, 2] {
@@ -92,22 +92,22 @@ fn acceptances_survive_lost_disks_while_the_only_learner_is_down() {
         cluster.start_parties([party]);
         cluster.wait_until(Registers::is_synced);
     }
-    cluster.propose(1..4, 0, OTHER_INPUT);
+    cluster.propose_value(1..4, 0, OTHER_INPUT);
     cluster.restrict_votes(PartySet::with_all(4));
     assert!(cluster.wait_for_decision(0) > 0);
 }
 
 #[test]
 fn recovered_party_abstains_if_its_sources_endorsed_different_values() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     cluster.crash_parties([3]);
     cluster.restrict_votes(PartySet::default());
-    cluster.propose([1], 0, INPUT);
-    cluster.propose([2], 0, OTHER_INPUT);
+    cluster.propose_value([1], 0, INPUT);
+    cluster.propose_value([2], 0, OTHER_INPUT);
     cluster.wipe_parties([0]);
     cluster.start_parties([0]);
     cluster.wait_until(Registers::is_synced);
-    let vote = &cluster.get_registers(0).open_registers[&make_key(0)]
+    let vote = &cluster.get_registers(0).open_registers[&build_key(0)]
         .instance
         .vote;
     assert_eq!(vote.get_endorsement().unwrap().1, EndorsementState::Void);
@@ -117,15 +117,15 @@ fn recovered_party_abstains_if_its_sources_endorsed_different_values() {
 
 #[test]
 fn sync_answer_of_a_forgotten_incarnation_stops_counting() {
-    let mut cluster = Cluster::start(4, 1);
-    cluster.partition([0, 1]);
+    let mut cluster = Cluster::start_cluster(4, 1);
+    cluster.partition_network([0, 1]);
     cluster.start_parties([0]);
     cluster.run_for(1000);
-    cluster.partition([0]);
+    cluster.partition_network([0]);
     cluster.wipe_parties([1]);
     cluster.start_parties([1]);
     cluster.run_for(1000);
-    cluster.partition([0, 2]);
+    cluster.partition_network([0, 2]);
     cluster.run_for(10_000);
     assert!(!cluster.get_registers(0).is_synced());
     cluster.heal_links();
@@ -134,21 +134,23 @@ fn sync_answer_of_a_forgotten_incarnation_stops_counting() {
 
 #[test]
 fn deadline_closes_a_slot_that_is_reserved_for_another_default() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     cluster.pass_deadline(0..3, 0);
     cluster.run_for(1000);
     cluster.start_parties(0..11);
     cluster.run_for(10_000);
     assert!(cluster.decisions.is_empty());
     cluster.call_parties(0..11, |registers| {
-        registers.propose_default(make_key(0), OTHER_INPUT).unwrap();
+        registers
+            .propose_default(build_key(0), OTHER_INPUT)
+            .unwrap();
     });
     assert_eq!(cluster.wait_for_decision(0) / HOP_MS, 5);
 }
 
 #[test]
 fn disk_stays_damaged_until_the_recovered_state_is_durable() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     cluster.wipe_parties([0]);
     cluster.nodes[0].is_disk_full = true;
     cluster.start_parties([0]);
@@ -161,7 +163,7 @@ fn disk_stays_damaged_until_the_recovered_state_is_durable() {
 
 #[test]
 fn party_with_an_unreadable_record_is_no_source() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     cluster.nodes[0]
         .disk
         .records
@@ -173,7 +175,7 @@ fn party_with_an_unreadable_record_is_no_source() {
 
 #[test]
 fn peer_answers_a_sync_only_after_recording_the_incarnation() {
-    let mut cluster = Cluster::start(3, 1);
+    let mut cluster = Cluster::start_cluster(3, 1);
     cluster.nodes[1].is_disk_full = true;
     cluster.start_parties([0]);
     cluster.run_for(10_000);
@@ -184,8 +186,8 @@ fn peer_answers_a_sync_only_after_recording_the_incarnation() {
 
 #[test]
 fn vote_of_a_forgotten_incarnation_stops_counting() {
-    let mut cluster = Cluster::start(4, 1);
-    cluster.partition([0, 1]);
+    let mut cluster = Cluster::start_cluster(4, 1);
+    cluster.partition_network([0, 1]);
     cluster.pass_deadline([0], 0);
     cluster.run_for(1000);
     cluster.wipe_parties([0]);
@@ -199,18 +201,18 @@ fn vote_of_a_forgotten_incarnation_stops_counting() {
     assert!(cluster.decisions.is_empty());
     cluster.pass_deadline([3], 0);
     cluster.wait_for_decision(0);
-    assert_eq!(cluster.decisions[&make_key(0)], ABSENT);
+    assert_eq!(cluster.decisions[&build_key(0)], ABSENT);
 }
 
 #[test]
 fn undetected_rollbacks_of_two_machines_keep_the_decision() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     let snapshots = [5, 6].map(|party| (party, cluster.nodes[party].disk.clone()));
     cluster.start_parties([5, 6]);
     cluster.start_parties([5, 6]);
     cluster.run_for(1000);
-    cluster.partition(0..7);
-    cluster.propose(0..7, 0, INPUT);
+    cluster.partition_network(0..7);
+    cluster.propose_value(0..7, 0, INPUT);
     cluster.run_for(1000);
     // The second quorum shares only party 4 and the two rolled-back parties with the first.
     cluster.crash_parties(0..7);
@@ -219,18 +221,18 @@ fn undetected_rollbacks_of_two_machines_keep_the_decision() {
         cluster.nodes[party].disk = snapshot;
     }
     cluster.start_parties(4..7);
-    cluster.propose(5..11, 0, OTHER_INPUT);
+    cluster.propose_value(5..11, 0, OTHER_INPUT);
     cluster.wait_for_decision(0);
-    cluster.propose(4..11, 1, INPUT);
+    cluster.propose_value(4..11, 1, INPUT);
     cluster.wait_for_decision(1);
     assert!(cluster.get_registers(5).incarnation.counter > 3);
 }
 
 #[test]
 fn entries_that_reuse_rolled_back_sequence_numbers_are_pulled() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     let snapshot = cluster.nodes[0].disk.clone();
-    cluster.propose(0..4, 0, INPUT);
+    cluster.propose_value(0..4, 0, INPUT);
     cluster.run_for(10_000);
     cluster.crash_parties(0..3);
     cluster.nodes[0].disk = snapshot;
@@ -243,7 +245,7 @@ fn entries_that_reuse_rolled_back_sequence_numbers_are_pulled() {
 
 #[test]
 fn catch_up_costs_only_the_missing_part_of_a_large_log() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     cluster.call_parties(0..4, |registers| {
         registers.learn_entries((0..100_000).map(|index| Entry {
             subject: Subject::Register(RegisterKey::new(b"old", index)),
@@ -254,10 +256,10 @@ fn catch_up_costs_only_the_missing_part_of_a_large_log() {
     let sum_sent_bytes =
         |cluster: &Cluster| -> usize { cluster.nodes.iter().map(|node| node.sent_bytes).sum() };
 
-    cluster.propose(0..4, 0, INPUT);
+    cluster.propose_value(0..4, 0, INPUT);
     cluster.run_for(1000);
     cluster.crash_parties([0]);
-    cluster.propose(1..4, 1, INPUT);
+    cluster.propose_value(1..4, 1, INPUT);
     cluster.run_for(1000);
     cluster.reset_counters();
     cluster.start_parties([0]);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::cluster::{Cluster, INPUT, OTHER_INPUT, make_key};
+use super::cluster::{Cluster, INPUT, OTHER_INPUT, build_key};
 use crate::register::{ProposeError, RegisterEvent, RegisterKey, Registers};
 
 const TOMBSTONE: Bytes = Bytes::from_static(b"finished");
@@ -17,9 +17,9 @@ fn is_job_deleted(registers: &Registers) -> bool {
 
 #[test]
 fn deletion_at_one_party_leaves_only_a_tombstone_everywhere() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     let initial_record_count = cluster.nodes[3].disk.records.len();
-    cluster.propose(0..4, 0, INPUT);
+    cluster.propose_value(0..4, 0, INPUT);
     cluster.pass_deadline([3], 1);
     cluster.wait_for_decision(0);
     cluster.call_parties([0], delete_job);
@@ -30,15 +30,15 @@ fn deletion_at_one_party_leaves_only_a_tombstone_everywhere() {
         let expected = RegisterEvent::Deleted {
             group: "job".into(),
             tombstone: TOMBSTONE,
-            decisions: vec![(make_key(0), INPUT)],
+            decisions: vec![(build_key(0), INPUT)],
         };
         assert_eq!(node.events.last(), Some(&expected));
     }
     cluster.call_parties(0..4, |registers| {
-        assert!(!registers.is_pending(&make_key(1)));
+        assert!(!registers.is_pending(&build_key(1)));
         assert_eq!(registers.iter_group(b"job").count(), 0);
         assert_eq!(
-            registers.propose(make_key(0), INPUT),
+            registers.propose_value(build_key(0), INPUT),
             Err(ProposeError::Deleted)
         );
     });
@@ -46,17 +46,17 @@ fn deletion_at_one_party_leaves_only_a_tombstone_everywhere() {
 
 #[test]
 fn stale_and_wiped_parties_cannot_decide_a_deleted_register_again() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     cluster.crash_parties(7..11);
-    cluster.propose(0..7, 0, INPUT);
+    cluster.propose_value(0..7, 0, INPUT);
     cluster.wait_for_decision(0);
     cluster.call_parties(0..7, delete_job);
     cluster.run_for(100);
     cluster.wipe_parties(0..3);
     let stale_parties = [0, 1, 2, 7, 8, 9, 10];
-    cluster.partition(stale_parties);
+    cluster.partition_network(stale_parties);
     cluster.start_parties(stale_parties);
-    cluster.propose(stale_parties, 0, OTHER_INPUT);
+    cluster.propose_value(stale_parties, 0, OTHER_INPUT);
     cluster.run_for(10_000);
     cluster.heal_links();
     cluster.wait_until(|registers| is_job_deleted(registers) && registers.is_synced());
@@ -69,15 +69,15 @@ fn stale_and_wiped_parties_cannot_decide_a_deleted_register_again() {
 
 #[test]
 fn groups_that_share_a_prefix_are_independent() {
-    let mut cluster = Cluster::start(3, 1);
+    let mut cluster = Cluster::start_cluster(3, 1);
     let longer_key = RegisterKey::new(b"job2", 0);
     cluster.call_parties([0], |registers| {
         for key in [
-            make_key(0),
+            build_key(0),
             longer_key.clone(),
             RegisterKey::new(b"keys", 0),
         ] {
-            registers.propose(key, INPUT).unwrap();
+            registers.propose_value(key, INPUT).unwrap();
         }
     });
     cluster.wait_for_decision(0);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, make_key};
+use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, build_key};
 use crate::register::message::PAGE_BYTES;
 use crate::register::vote::{Ballot, Choice, Vote};
 use crate::register::{
@@ -14,18 +14,18 @@ const STEP_MS: u64 = HOP_MS + WRITE_MS;
 #[test]
 fn common_proposal_is_decided_in_two_hops_by_any_quorum() {
     for crashed in [0..0, 0..4, 7..11] {
-        let mut cluster = Cluster::start(11, 3);
+        let mut cluster = Cluster::start_cluster(11, 3);
         cluster.crash_parties(crashed);
-        cluster.propose(0..11, 0, INPUT);
+        cluster.propose_value(0..11, 0, INPUT);
         assert_eq!(cluster.wait_for_decision(0), 2 * STEP_MS);
     }
 }
 
 #[test]
 fn probable_value_is_reported_before_any_write() {
-    let mut cluster = Cluster::start(4, 1);
-    cluster.propose([0], 0, INPUT);
-    let (key, value) = (make_key(0), INPUT);
+    let mut cluster = Cluster::start_cluster(4, 1);
+    cluster.propose_value([0], 0, INPUT);
+    let (key, value) = (build_key(0), INPUT);
     assert_eq!(cluster.get_registers(0).get_probable(&key), Some(&value));
     assert_eq!(cluster.get_registers(0).get_decision(&key), None);
     let expected = RegisterEvent::Probable { key, value };
@@ -34,9 +34,9 @@ fn probable_value_is_reported_before_any_write() {
 
 #[test]
 fn acceptors_finish_the_proposal_of_a_crashed_party() {
-    let mut cluster = Cluster::start(11, 3);
-    cluster.partition([0, 1]);
-    cluster.propose([0], 0, INPUT);
+    let mut cluster = Cluster::start_cluster(11, 3);
+    cluster.partition_network([0, 1]);
+    cluster.propose_value([0], 0, INPUT);
     cluster.run_for(WRITE_MS);
     cluster.crash_parties([0]);
     cluster.heal_links();
@@ -45,9 +45,9 @@ fn acceptors_finish_the_proposal_of_a_crashed_party() {
 
 #[test]
 fn split_endorsements_fall_back_to_one_classic_round() {
-    let mut cluster = Cluster::start(11, 3);
-    cluster.propose(0..5, 0, INPUT);
-    cluster.propose(5..11, 0, OTHER_INPUT);
+    let mut cluster = Cluster::start_cluster(11, 3);
+    cluster.propose_value(0..5, 0, INPUT);
+    cluster.propose_value(5..11, 0, OTHER_INPUT);
     assert_eq!(cluster.wait_for_decision(0) / HOP_MS, 5);
 }
 
@@ -69,30 +69,30 @@ fn value_adopted_after_a_higher_promise_is_no_acceptance() {
 
 #[test]
 fn deadline_at_t_parties_leaves_the_slot_open() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     cluster.pass_deadline(0..3, 0);
     cluster.run_for(20_000);
     assert!(cluster.decisions.is_empty());
-    cluster.propose([5], 0, INPUT);
+    cluster.propose_value([5], 0, INPUT);
     assert_eq!(cluster.wait_for_decision(0), 3 * STEP_MS);
-    assert_eq!(cluster.decisions[&make_key(0)], INPUT);
+    assert_eq!(cluster.decisions[&build_key(0)], INPUT);
 }
 
 #[test]
 fn deadline_at_t_plus_one_parties_closes_the_slot() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     cluster.pass_deadline(0..4, 0);
     assert_eq!(cluster.wait_for_decision(0), 3 * STEP_MS);
-    assert_eq!(cluster.decisions[&make_key(0)], ABSENT);
+    assert_eq!(cluster.decisions[&build_key(0)], ABSENT);
 }
 
 #[test]
 fn different_defaults_close_the_slot() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     for party in 0..11 {
         cluster.call_parties([party], |registers| {
             registers
-                .propose_default(make_key(0), vec![party as u8].into())
+                .propose_default(build_key(0), vec![party as u8].into())
                 .unwrap();
         });
     }
@@ -101,19 +101,19 @@ fn different_defaults_close_the_slot() {
 
 #[test]
 fn input_wins_a_slot_that_is_contested_at_the_deadline() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     cluster.crash_parties(7..11);
     cluster.pass_deadline(0..6, 0);
-    cluster.propose([6], 0, INPUT);
+    cluster.propose_value([6], 0, INPUT);
     cluster.wait_for_decision(0);
-    assert_eq!(cluster.decisions[&make_key(0)], INPUT);
+    assert_eq!(cluster.decisions[&build_key(0)], INPUT);
 }
 
 #[test]
 fn nothing_is_decided_below_quorum() {
-    let mut cluster = Cluster::start(11, 3);
-    cluster.partition(0..6);
-    cluster.propose(0..11, 0, INPUT);
+    let mut cluster = Cluster::start_cluster(11, 3);
+    cluster.partition_network(0..6);
+    cluster.propose_value(0..11, 0, INPUT);
     cluster.run_for(60_000);
     assert!(cluster.decisions.is_empty());
     cluster.heal_links();
@@ -122,9 +122,9 @@ fn nothing_is_decided_below_quorum() {
 
 #[test]
 fn party_with_a_full_disk_votes_only_after_its_write_succeeds() {
-    let mut cluster = Cluster::start(3, 1);
+    let mut cluster = Cluster::start_cluster(3, 1);
     cluster.nodes[2].is_disk_full = true;
-    cluster.propose(0..3, 0, INPUT);
+    cluster.propose_value(0..3, 0, INPUT);
     cluster.run_for(10_000);
     assert!(cluster.decisions.is_empty());
     cluster.nodes[2].is_disk_full = false;
@@ -133,9 +133,9 @@ fn party_with_a_full_disk_votes_only_after_its_write_succeeds() {
 
 #[test]
 fn party_that_missed_every_vote_learns_the_decision() {
-    let mut cluster = Cluster::start(11, 3);
-    cluster.partition([10]);
-    cluster.propose(0..10, 0, INPUT);
+    let mut cluster = Cluster::start_cluster(11, 3);
+    cluster.partition_network([10]);
+    cluster.propose_value(0..10, 0, INPUT);
     cluster.run_for(1000);
     cluster.heal_links();
     assert!(cluster.wait_for_decision(0) < 1000);
@@ -143,10 +143,10 @@ fn party_that_missed_every_vote_learns_the_decision() {
 
 #[test]
 fn slots_of_thirty_jobs_share_their_writes_and_messages() {
-    let mut cluster = Cluster::start(11, 3);
+    let mut cluster = Cluster::start_cluster(11, 3);
     cluster.call_parties(0..11, |registers| {
         for index in 0..330 {
-            registers.propose(make_key(index), INPUT).unwrap();
+            registers.propose_value(build_key(index), INPUT).unwrap();
         }
     });
     assert_eq!(cluster.wait_for_decision(329), 2 * STEP_MS);
@@ -159,11 +159,11 @@ fn slots_of_thirty_jobs_share_their_writes_and_messages() {
 
 #[test]
 fn votes_of_a_hundred_parties_omit_the_incarnation_vector() {
-    let mut cluster = Cluster::start(100, 33);
-    cluster.propose(0..100, 0, INPUT);
+    let mut cluster = Cluster::start_cluster(100, 33);
+    cluster.propose_value(0..100, 0, INPUT);
     cluster.run_for(3 * STEP_MS);
     cluster.reset_counters();
-    cluster.propose(0..100, 1, INPUT);
+    cluster.propose_value(0..100, 1, INPUT);
     assert_eq!(cluster.wait_for_decision(1), 2 * STEP_MS);
     let node = &cluster.nodes[0];
     assert!(node.sent_bytes < 2 * 99 * 64, "{}", node.sent_bytes);
@@ -171,12 +171,14 @@ fn votes_of_a_hundred_parties_omit_the_incarnation_vector() {
 
 #[test]
 fn large_batches_are_split_into_bounded_messages() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     let value = Bytes::from(vec![7; 20_000]);
     cluster.crash_parties([2, 3]);
     cluster.call_parties([0], |registers| {
         for index in 0..100 {
-            registers.propose(make_key(index), value.clone()).unwrap();
+            registers
+                .propose_value(build_key(index), value.clone())
+                .unwrap();
         }
     });
     cluster.run_for(1000);
@@ -187,28 +189,28 @@ fn large_batches_are_split_into_bounded_messages() {
 
 #[test]
 fn largest_value_is_sent_twice_over_slow_links() {
-    let mut cluster = Cluster::start(4, 1);
+    let mut cluster = Cluster::start_cluster(4, 1);
     cluster.latency_ms = 1500..=1500;
-    cluster.propose(0..4, 0, vec![7; MAX_VALUE_BYTES].into());
+    cluster.propose_value(0..4, 0, vec![7; MAX_VALUE_BYTES].into());
     cluster.wait_for_decision(0);
     assert_eq!(cluster.nodes[0].sent_bytes / MAX_VALUE_BYTES, 2 * 3);
 }
 
 #[test]
 fn proposals_beyond_the_limits_are_refused() {
-    Cluster::start(3, 1).call_parties([0], |registers| {
-        let result = registers.propose(make_key(0), vec![0; MAX_VALUE_BYTES + 1].into());
+    Cluster::start_cluster(3, 1).call_parties([0], |registers| {
+        let result = registers.propose_value(build_key(0), vec![0; MAX_VALUE_BYTES + 1].into());
         assert_eq!(result, Err(ProposeError::ValueTooLong(MAX_VALUE_BYTES + 1)));
-        let result = registers.propose(RegisterKey::new(&[0; MAX_GROUP_BYTES + 1], 0), INPUT);
+        let result = registers.propose_value(RegisterKey::new(&[0; MAX_GROUP_BYTES + 1], 0), INPUT);
         assert_eq!(result, Err(ProposeError::GroupTooLong(MAX_GROUP_BYTES + 1)));
         for index in 0..MAX_UNDECIDED_COUNT as u32 {
-            registers.propose(make_key(index), INPUT).unwrap();
+            registers.propose_value(build_key(index), INPUT).unwrap();
         }
-        let result = registers.propose(make_key(u32::MAX), INPUT);
+        let result = registers.propose_value(build_key(u32::MAX), INPUT);
         assert_eq!(
             result,
             Err(ProposeError::TooManyUndecided(MAX_UNDECIDED_COUNT))
         );
-        assert_eq!(registers.propose(make_key(0), INPUT), Ok(()));
+        assert_eq!(registers.propose_value(build_key(0), INPUT), Ok(()));
     });
 }

@@ -1,0 +1,77 @@
+//! How long a blob is kept: references, pins and the sweep.
+
+use super::{Content, ContentId, Urgency};
+use crate::action::Action;
+use crate::context::Context;
+use crate::ids::Digest;
+use crate::storage::BlobName;
+use crate::time::Timestamp;
+
+impl Content {
+    /// Makes the party hold the blob. If it is missing at `repair_at`, it is fetched.
+    pub fn add_reference(&mut self, id: ContentId, repair_at: Timestamp) {
+        let entry = self.entries.entry(id.digest).or_default();
+        entry.size_bytes = id.size_bytes;
+        entry.reference_count += 1;
+        if !entry.is_durable && entry.unwritten_data.is_none() {
+            let is_lost = repair_at < self.recovery_ends_at;
+            let not_before = if is_lost {
+                Timestamp::default()
+            } else {
+                repair_at
+            };
+            self.fetcher.add_blob(id, Urgency::Repair, not_before);
+        }
+    }
+
+    /// Reverts one [`Self::add_reference`], and pins the blob until now.
+    pub fn remove_reference(&mut self, context: &mut Context, digest: Digest) {
+        let Some(entry) = self.entries.get_mut(&digest) else {
+            return;
+        };
+        entry.pinned_until = entry.pinned_until.max(context.now);
+        entry.reference_count = entry.reference_count.saturating_sub(1);
+        if entry.reference_count == 0 {
+            entry.load_priority = None;
+            self.fetcher.remove_blob(context, digest);
+        }
+    }
+
+    /// Keeps an unreferenced blob until the sweep horizon passes `pinned_until`.
+    pub fn pin_blob(&mut self, digest: Digest, pinned_until: Timestamp) {
+        if let Some(entry) = self.entries.get_mut(&digest) {
+            entry.pinned_until = entry.pinned_until.max(pinned_until);
+        }
+    }
+
+    /// Leaves the lifetime of a referenced blob to its references.
+    pub fn unpin_blob(&mut self, digest: Digest) {
+        if let Some(entry) = self.entries.get_mut(&digest) {
+            entry.pinned_until = Timestamp::default();
+        }
+    }
+
+    /// Keeps every unreferenced blob until the sweep horizon passes `pinned_until`.
+    pub fn pin_unreferenced(&mut self, pinned_until: Timestamp) {
+        for entry in self.entries.values_mut() {
+            if entry.reference_count == 0 {
+                entry.pinned_until = entry.pinned_until.max(pinned_until);
+            }
+        }
+    }
+
+    /// Deletes the unreferenced blobs whose pin ends before `horizon`.
+    pub fn sweep_blobs(&mut self, context: &mut Context, horizon: Timestamp) {
+        self.entries.retain(|digest, entry| {
+            let is_kept = entry.reference_count > 0
+                || entry.pinned_until >= horizon
+                || entry.unwritten_data.is_some()
+                || entry.is_reading;
+            if !is_kept && entry.is_durable {
+                let name = BlobName::Content(*digest);
+                context.outbox.push_action(Action::DeleteBlob(name));
+            }
+            is_kept
+        });
+    }
+}

@@ -1,0 +1,79 @@
+//! The client commands that a scenario schedules.
+
+use std::time::Duration;
+
+use quorate_circuit::report::TopKAlgorithm;
+use quorate_protocol::ids::PartyId;
+
+use crate::history::InputSeed;
+use crate::oracle::ReportShape;
+use crate::random_program::RandomProgram;
+
+/// The client commands of one job.
+#[derive(Clone, Debug)]
+pub struct JobScript {
+    /// The job ID. With `name@N`, the script is about occurrence N of a series whose period is
+    /// `deadline`; the scripts of one series must have equal shapes and deadlines.
+    pub id: String,
+    /// The size of the report.
+    pub shape: ReportShape,
+    /// If set, the job runs this program instead of the report.
+    pub program: Option<RandomProgram>,
+    /// The algorithm, unless it is the shuffle and the client finds another cheaper.
+    pub algorithm: TopKAlgorithm,
+    /// The time until the risk desk creates the job.
+    pub delay: Duration,
+    /// The time from creation to the deadline.
+    pub deadline: Duration,
+    /// If set, the first `job create` dies after this time, and another follows.
+    pub creator_lifetime: Option<Duration>,
+    /// If set, the risk desk tries to cancel the job this long after it has opened.
+    pub cancel_delay: Option<Duration>,
+    /// The job time without faults, if P3 is to be checked.
+    pub no_fault_time: Option<Duration>,
+    /// The submissions, which may overlap.
+    pub submissions: Vec<SubmissionScript>,
+}
+
+/// One bank's attempts to submit one input.
+#[derive(Clone, Debug)]
+pub struct SubmissionScript {
+    /// The bank.
+    pub bank: PartyId,
+    /// The time from the creation of the job to the first attempt.
+    pub delay: Duration,
+    /// The values.
+    pub input: InputSeed,
+    /// Whether they may replace an earlier input.
+    pub is_replacement: bool,
+    /// If set, the first attempt dies this long after it has read the job.
+    pub lifetime: Option<Duration>,
+    /// Whether an attempt with an unknown outcome is repeated.
+    pub is_retried: bool,
+}
+
+impl JobScript {
+    /// Returns a job to which each of `banks` submits at once, with a deadline of one minute.
+    pub fn new(id: &str, shape: ReportShape, banks: impl Iterator<Item = PartyId>) -> Self {
+        let build_submission = |bank: PartyId| SubmissionScript {
+            bank,
+            delay: Duration::ZERO,
+            input: InputSeed(bank.0.into()),
+            is_replacement: false,
+            lifetime: None,
+            is_retried: true,
+        };
+        Self {
+            id: id.to_owned(),
+            shape,
+            program: None,
+            algorithm: TopKAlgorithm::Shuffle,
+            delay: Duration::ZERO,
+            deadline: Duration::from_secs(60),
+            creator_lifetime: None,
+            cancel_delay: None,
+            no_fault_time: None,
+            submissions: banks.map(build_submission).collect(),
+        }
+    }
+}
