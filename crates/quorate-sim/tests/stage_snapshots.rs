@@ -6,7 +6,7 @@
 
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Step;
-use quorate_circuit::{Program, ProgramContext};
+use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_protocol::ids::Digest;
 use quorate_sim::random_program::RandomProgram;
 use rand::{RngCore, SeedableRng};
@@ -17,7 +17,14 @@ const BANK_COUNT: usize = 5;
 const MAX_STEP_COUNT: usize = 12;
 
 fn compute_steps_digest(programs: impl Iterator<Item = Program>) -> String {
-    let context = ProgramContext::with_fresh_banks(2, 0..BANK_COUNT);
+    compute_phase_digest(programs, Phase::Whole)
+}
+
+fn compute_phase_digest(programs: impl Iterator<Item = Program>, phase: Phase) -> String {
+    let context = ProgramContext {
+        phase,
+        ..ProgramContext::with_fresh_banks(2, 0..BANK_COUNT)
+    };
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut digests = Vec::new();
     for program in programs {
@@ -60,6 +67,18 @@ fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
         "74694f965aa036090803e99119dfca9d877d493cfe3376a280bafad43d33057a"
+    );
+}
+
+#[test]
+fn the_stages_of_a_prepared_report_match_their_snapshot() {
+    let phases = [Phase::Preparation, Phase::Remainder(vec![0, 1, 3, 4])];
+    assert_eq!(
+        phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
+        [
+            "b3a4664bac04c4fc686d7289dab77b5fb4f62ecc27fee45772e27051904d5842",
+            "1225109a5dbe44e446cf58ee7663fb82baa8e11b7cce1911fac826b588b1dfbc"
+        ]
     );
 }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
+use quorate_circuit::machine::SecretSource;
 use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
 use quorate_circuit::stage::{InputId, Step};
-use quorate_circuit::{Program, ProgramContext, evaluate_cleartext};
+use quorate_circuit::{InputKind, Phase, Program, ProgramContext, evaluate_cleartext};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -102,21 +103,62 @@ impl Job {
         Ok(views)
     }
 
+    /// Returns the rows of a run whose first stage reads the prepared sum of `early_banks`.
+    pub fn run_prepared(&self, early_banks: Vec<usize>) -> TestResult<Vec<ReportRow>> {
+        let preparation = ProgramContext {
+            phase: Phase::Preparation,
+            ..ProgramContext::with_fresh_banks(self.context.threshold, early_banks.clone())
+        };
+        let Step::Stage(stage) = self.get_program().build_step(&preparation, &[])? else {
+            return Err("the preparation has no stage".into());
+        };
+        let (variable, mut preparer) = (stage.outputs[0].0, self.create_evaluator());
+        preparer.run_stage(stage)?;
+        let preparer = &preparer;
+        let bits = &preparer
+            .get_variable(variable)
+            .ok_or("no sum is stored")?
+            .data;
+        let pack_byte = |bits: &[u8]| bits.iter().rev().fold(0, |byte, bit| byte << 1 | bit);
+        let packed: Vec<u8> = bits.chunks(8).map(pack_byte).collect();
+        let mut evaluator = self.create_evaluator();
+        evaluator.set_input(InputId::PREPARED, InputKind::Bits, &packed);
+        let remainder = ProgramContext {
+            phase: Phase::Remainder(early_banks),
+            ..self.context.clone()
+        };
+        let (_, view) = self.run_evaluator(evaluator, &remainder, |_, output| output.clone())?;
+        Ok(self.parameters.decode_output(ReportView::Totals, &view)?)
+    }
+
     /// Returns the public output of every stage, and the totals view. The program sees each output
     /// after `alter_output(stage_index, output)`.
     pub fn run_stages(
         &self,
         alter_output: impl Fn(usize, &Bytes) -> Bytes,
     ) -> TestResult<(Vec<Bytes>, Vec<u8>)> {
+        self.run_evaluator(self.create_evaluator(), &self.context, alter_output)
+    }
+
+    fn create_evaluator(&self) -> CleartextEvaluator {
         let (program, mut evaluator) = (self.get_program(), CleartextEvaluator::default());
         for (&bank, parts) in &self.inputs {
             for (part, layout) in program.get_input_layout(bank).iter().enumerate() {
                 evaluator.set_input(InputId { bank, part }, layout.kind, &parts[part]);
             }
         }
+        evaluator
+    }
+
+    fn run_evaluator(
+        &self,
+        mut evaluator: CleartextEvaluator,
+        context: &ProgramContext,
+        alter_output: impl Fn(usize, &Bytes) -> Bytes,
+    ) -> TestResult<(Vec<Bytes>, Vec<u8>)> {
         let mut revealed = Vec::new();
         loop {
-            match program.build_step(&self.context, &revealed)? {
+            match self.get_program().build_step(context, &revealed)? {
                 Step::Stage(stage) => evaluator.run_stage(stage)?,
                 Step::Release(release) => {
                     return Ok((revealed, evaluator.evaluate_release(&release)?.remove(0)));

@@ -67,6 +67,22 @@ fn small_lists_equal_a_sort_for_every_distribution() -> TestResult {
 }
 
 #[test]
+fn a_prepared_sum_gives_the_same_rows_for_every_distribution() -> TestResult {
+    for (seed, draw) in (0..).zip(DISTRIBUTIONS) {
+        // The last amount adds a bit to the totals of 9 banks, and none to those of 11.
+        for (bank_count, row_count, top_count) in [(11, 333, 20), (9, 129, 200), (4, 1, 1)] {
+            let parameters = ReportParameters::new(row_count, top_count);
+            let job = Job::new(parameters, bank_count, 1, draw, seed)?;
+            let early_banks = (0..bank_count).filter(|&bank| bank != 2).collect();
+            assert_eq!(job.run_prepared(early_banks)?, job.compute_expected_rows());
+            let all_banks = (0..bank_count).collect();
+            assert_eq!(job.run_prepared(all_banks)?, job.compute_expected_rows());
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn long_list_equals_a_sort() -> TestResult {
     Job::new(
         ReportParameters::new(400_000, 1000),

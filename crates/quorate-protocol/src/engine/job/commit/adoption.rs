@@ -125,7 +125,10 @@ impl Job {
         // Only the parties of a decided plan vote.
         self.assignment.is_final = true;
         if mark.is_result {
-            shared.statistics.prepared_job_count += u64::from(self.assignment.is_preparation());
+            if self.assignment.is_preparation() {
+                tracing::info!(?plan, "the early inputs are summed");
+                shared.statistics.prepared_job_count += 1;
+            }
             self.stop_run(context, shared);
             (self.attempt, self.failure) = (mark.attempt, None);
             self.committee

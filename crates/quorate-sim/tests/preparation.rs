@@ -1,0 +1,158 @@
+//! Reports on 11 parties whose early inputs are summed before they are due.
+
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_protocol::engine::EngineStatistics;
+use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_sim::checker::measure_job_times;
+use quorate_sim::history::{EventKind, FaultKind, InputSeed};
+use quorate_sim::oracle::ReportShape;
+use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation, SubmissionScript};
+
+const PARTY_COUNT: usize = 11;
+const TIMEOUT: Duration = Duration::from_secs(60);
+const LATE_DELAY: Duration = Duration::from_secs(10);
+const SHAPE: ReportShape = ReportShape {
+    counterparty_count: 24,
+    top_count: 10,
+};
+
+type TestResult<T = ()> = Result<T, RunError>;
+
+fn select_parties(indices: impl IntoIterator<Item = u8>) -> PartySet {
+    indices.into_iter().map(PartyId).collect()
+}
+
+/// Returns a job to which bank 4 submits `delay` after the others.
+fn build_job(delay: Duration) -> JobScript {
+    let mut job = JobScript::new("job", SHAPE, PartySet::with_all(PARTY_COUNT).iter());
+    job.submissions[4].delay = delay;
+    job
+}
+
+fn start_job(job: JobScript, seed: u64) -> TestResult<Simulation> {
+    let parameters = SharingParameters::new(PARTY_COUNT, 3).expect("the parameters are allowed");
+    let mut simulation = Simulation::new(ClusterConfig::new(parameters), seed);
+    simulation.run_until("the cluster starts", TIMEOUT, Simulation::is_repaired)?;
+    simulation.start_job(job);
+    Ok(simulation)
+}
+
+fn sum_statistics(simulation: &Simulation, get_count: fn(&EngineStatistics) -> u64) -> u64 {
+    let statistics = (PartySet::with_all(PARTY_COUNT).iter())
+        .filter_map(|party| simulation.get_statistics(party));
+    statistics.map(|party| get_count(&party.engine)).sum()
+}
+
+fn count_preparations(simulation: &Simulation) -> u64 {
+    sum_statistics(simulation, |engine| engine.prepared_job_count)
+}
+
+fn count_submissions(simulation: &Simulation) -> usize {
+    simulation.count_events(|kind| matches!(kind, EventKind::SubmitEnded(..)))
+}
+
+fn wait_for_preparations(simulation: &mut Simulation, count: u64) -> TestResult {
+    simulation.run_until("the parties prepare", TIMEOUT, |simulation| {
+        count_preparations(simulation) >= count
+    })?;
+    assert_eq!(simulation.count_results(), 0);
+    Ok(())
+}
+
+/// Checks the promises and the result, and returns the job time.
+fn finish_job(simulation: &mut Simulation) -> TestResult<Duration> {
+    let job_times = measure_job_times(&simulation.finish_run()?);
+    assert!(simulation.count_results() > 0);
+    Ok(job_times["job"])
+}
+
+#[test]
+fn a_late_input_finds_the_others_summed_and_the_job_is_shorter() -> TestResult {
+    let mut late = start_job(build_job(LATE_DELAY), 1)?;
+    wait_for_preparations(&mut late, 11)?;
+    assert_eq!(count_submissions(&late), 10);
+    assert_eq!(
+        sum_statistics(&late, |engine| engine.running_job_count as u64),
+        0
+    );
+    let prepared_time = finish_job(&mut late)?;
+    assert_eq!(count_preparations(&late), 11);
+
+    let mut simultaneous = start_job(build_job(Duration::ZERO), 1)?;
+    let unprepared_time = finish_job(&mut simultaneous)?;
+    assert_eq!(count_preparations(&simultaneous), 0);
+    assert!(prepared_time < unprepared_time);
+    Ok(())
+}
+
+#[test]
+fn a_job_with_an_absent_bank_reads_the_same_preparation() -> TestResult {
+    let mut job = build_job(Duration::ZERO);
+    job.submissions.remove(4);
+    job.deadline = LATE_DELAY;
+    let mut simulation = start_job(job, 2)?;
+    wait_for_preparations(&mut simulation, 11)?;
+    finish_job(&mut simulation)?;
+    assert_eq!(count_preparations(&simulation), 11);
+    Ok(())
+}
+
+#[test]
+fn a_replaced_input_is_summed_again() -> TestResult {
+    let mut job = build_job(2 * LATE_DELAY);
+    job.submissions.push(SubmissionScript {
+        delay: LATE_DELAY,
+        input: InputSeed(99),
+        is_replacement: true,
+        ..job.submissions[0].clone()
+    });
+    let mut simulation = start_job(job, 3)?;
+    wait_for_preparations(&mut simulation, 22)?;
+    finish_job(&mut simulation).map(drop)
+}
+
+#[test]
+fn a_preparation_is_computed_again_after_a_total_power_loss() -> TestResult {
+    let mut simulation = start_job(build_job(LATE_DELAY), 4)?;
+    wait_for_preparations(&mut simulation, 11)?;
+    simulation.start_fault(FaultKind::PowerLoss, select_parties(0..4));
+    let power_loss = simulation.start_fault(FaultKind::PowerLoss, select_parties(4..11));
+    simulation.end_fault(power_loss);
+    finish_job(&mut simulation)?;
+    assert_eq!(count_preparations(&simulation), 7);
+    Ok(())
+}
+
+#[test]
+fn parties_that_missed_a_preparation_fetch_it_from_its_last_three_holders() -> TestResult {
+    let mut simulation = start_job(build_job(LATE_DELAY), 5)?;
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties(7..11));
+    wait_for_preparations(&mut simulation, 7)?;
+    simulation.start_fault(FaultKind::Kill, select_parties(0..4));
+    simulation.end_fault(outage);
+    finish_job(&mut simulation)?;
+    assert_eq!(count_preparations(&simulation), 7);
+    Ok(())
+}
+
+#[test]
+fn a_job_whose_preparation_met_corruption_runs_from_the_inputs() -> TestResult {
+    let mut failed_count = 0;
+    for seed in 0..6 {
+        let mut simulation = start_job(build_job(LATE_DELAY), seed)?;
+        simulation.start_fault(FaultKind::Kill, select_parties(7..11));
+        simulation.run_until("a bank submits", TIMEOUT, |simulation| {
+            count_submissions(simulation) > 0
+        })?;
+        let corruption = simulation.start_fault(FaultKind::CorruptedMemory, select_parties(0..3));
+        simulation.run_for(LATE_DELAY / 2);
+        simulation.end_fault(corruption);
+        let has_stopped = sum_statistics(&simulation, |engine| engine.stopped_attempt_count) > 0;
+        finish_job(&mut simulation)?;
+        failed_count += usize::from(has_stopped && count_preparations(&simulation) == 0);
+    }
+    assert!(failed_count > 0);
+    Ok(())
+}
