@@ -4,7 +4,6 @@ use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 
 use quorate_files::MAX_FILE_BYTES;
-use serde_json::json;
 
 use crate::harness::{RISK_DESK, TestCluster};
 use crate::http::COUNTERPARTIES;
