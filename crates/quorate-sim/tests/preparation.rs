@@ -143,8 +143,8 @@ fn a_job_whose_preparation_met_corruption_runs_from_the_inputs() -> TestResult {
     for seed in 0..6 {
         let mut simulation = start_job(build_job(LATE_DELAY), seed)?;
         simulation.start_fault(FaultKind::Kill, select_parties(7..11));
-        simulation.run_until("a bank submits", TIMEOUT, |simulation| {
-            count_submissions(simulation) > 0
+        simulation.run_until("the preparation opens a layer", TIMEOUT, |simulation| {
+            sum_statistics(simulation, |engine| engine.opened_bytes) > 0
         })?;
         let corruption = simulation.start_fault(FaultKind::CorruptedMemory, select_parties(0..3));
         simulation.run_for(LATE_DELAY / 2);
