@@ -217,6 +217,17 @@ impl Program {
         }
     }
 
+    /// Returns the public outputs of the stages in a typical run, up to the last one that reveals
+    /// anything. The program must have passed [`Self::validate`].
+    pub fn estimate_reveals(&self, context: &ProgramContext) -> Vec<Bytes> {
+        match self {
+            Self::Report(parameters) if parameters.algorithm == report::TopKAlgorithm::Shuffle => {
+                report::estimate_reveals(parameters, context)
+            }
+            Self::Report(_) | Self::Custom(_) => Vec::new(),
+        }
+    }
+
     /// Returns the typical cost of one run. It takes as long as building all stages of that run.
     pub fn estimate_cost(&self, context: &ProgramContext) -> Result<CostEstimate, ProgramError> {
         self.validate()?;

@@ -7,7 +7,7 @@ use crate::prime::PRIME_MODULUS;
 use crate::{binary, prime};
 
 /// A finite field. Scalars are `u64`; vectors are byte slices of little-endian elements.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Field {
     /// GF(2^8) with the AES polynomial; one byte per element.
     Binary,

@@ -9,10 +9,11 @@ use serde::Serialize;
 
 use crate::action::{Action, Delivery, Outbox, TaskOutput};
 use crate::context::Context;
+use crate::dealing::SegmentId;
 use crate::directory::{Directory, DirectoryConfig, Request};
 use crate::engine::{Engine, EngineConfig, EngineStatistics};
 use crate::identity::Identity;
-use crate::ids::{ClientId, PartyId, PartySet};
+use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::message::{Forward, Message};
 use crate::roster::Roster;
 use crate::routing::Router;
@@ -224,6 +225,11 @@ impl Party {
     /// Returns the size of the inputs of the jobs that are still collecting them.
     pub fn get_collected_bytes(&self) -> usize {
         self.directory.get_collected_bytes()
+    }
+
+    /// Returns the current attempt of `plan`, and the dealt segment that it has consumed last.
+    pub fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
+        self.engine.get_consumed_segment(plan)
     }
 
     /// Returns the figures for monitoring.

@@ -103,8 +103,8 @@ fn build_id(field: Field) -> SegmentId {
         zero_bytes: 48,
     };
     SegmentId {
-        plan: Digest([1; 32]),
-        attempt: 0,
+        job: Digest([1; 32]),
+        generation: 0,
         stage_index: 0,
         demand,
     }
@@ -152,10 +152,13 @@ fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
     assert_eq!(open_prefix(id), open_prefix(id));
     for other in [
         SegmentId {
-            plan: Digest([2; 32]),
+            job: Digest([2; 32]),
             ..id
         },
-        SegmentId { attempt: 1, ..id },
+        SegmentId {
+            generation: 1,
+            ..id
+        },
         SegmentId {
             stage_index: 1,
             ..id

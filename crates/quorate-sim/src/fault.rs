@@ -131,6 +131,9 @@ impl Simulation {
             condition: DiskCondition::Damaged,
             ..image
         };
+        if matches!(kind, FaultKind::RestoredDisk | FaultKind::RestoredMachine) {
+            machine.restored_incarnation = Some(machine.incarnation + 1);
+        }
         match kind {
             FaultKind::LostDisk => machine.disk.image = mark_damaged(DiskImage::default()),
             FaultKind::RestoredDisk => machine.disk.image = mark_damaged(machine.backup.clone()),

@@ -144,8 +144,44 @@ pub enum EventKind {
         /// The ID of the [`EventKind::FaultStarted`] event.
         id: u64,
     },
+    /// A party sent shares that a dealt segment masks.
+    SegmentConsumed {
+        /// The ID of the segment.
+        segment: String,
+        /// The plan of the shares.
+        plan: Digest,
+        /// Their attempt.
+        attempt: u32,
+    },
+    /// A party's statistics have shown a fault of dealing at least once since the last such event.
+    DealingFaultSeen {
+        /// The case.
+        fault: DealingFault,
+        /// Whether the party is known to have had no due job.
+        is_before_due: bool,
+    },
     /// Recording stopped.
     RunEnded,
+}
+
+/// The cases of dealt randomness that fault tests must reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DealingFault {
+    /// A dealer of a claimed segment became unresponsive before its correction reached the party.
+    IncompleteDealing,
+    /// The party was restored from a backup, and repeated a dealing of a claimed segment.
+    RestoredDealer,
+    /// An epoch started before the previous one had opened a layer.
+    InterruptedEpoch,
+}
+
+impl DealingFault {
+    /// All cases.
+    pub const ALL: [Self; 3] = [
+        Self::IncompleteDealing,
+        Self::RestoredDealer,
+        Self::InterruptedEpoch,
+    ];
 }
 
 /// One run of `input submit`.

@@ -8,7 +8,7 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 use quorate_sim::Scenario;
 use quorate_sim::checker::measure_job_times;
-use quorate_sim::history::{EventKind, History, SubmitOutcome};
+use quorate_sim::history::{DealingFault, EventKind, History, SubmitOutcome};
 use rayon::prelude::*;
 
 const FAILED_SEEDS: &str = "FAILED seeds";
@@ -110,6 +110,18 @@ fn count_events(history: &History) -> Totals {
                 "submissions with an unknown outcome"
             }
             EventKind::FaultStarted { .. } => "faults",
+            EventKind::DealingFaultSeen {
+                fault,
+                is_before_due,
+            } => match (fault, is_before_due) {
+                (DealingFault::IncompleteDealing, false) => "dealers lost halfway",
+                (DealingFault::IncompleteDealing, true) => "dealers lost halfway, before due",
+                (DealingFault::RestoredDealer, false) => "dealings repeated after a restore",
+                (DealingFault::RestoredDealer, true) => {
+                    "dealings repeated after a restore, before due"
+                }
+                (DealingFault::InterruptedEpoch, _) => "epoch changes during an epoch change",
+            },
             _ => continue,
         };
         *totals.entry(name).or_default() += 1;

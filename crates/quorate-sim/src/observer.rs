@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_math::{Field, reconstruct_vector};
-use quorate_protocol::dealing::DealtHeader;
+use quorate_protocol::dealing::{DealtHeader, SegmentId};
 use quorate_protocol::directory::{RequestBody, Response, ResponseBody};
-use quorate_protocol::engine::{self, Body, PieceKind, list_snapshot_names};
-use quorate_protocol::ids::{ClientId, Digest, PartyId};
+use quorate_protocol::engine::{self, Body, PieceKind, StockBody, list_snapshot_names};
+use quorate_protocol::ids::{ClientId, Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
 
-use crate::history::{Event, EventKind};
+use crate::history::{DealingFault, Event, EventKind};
 use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
 
@@ -21,6 +21,8 @@ pub struct Observer {
     pub has_corrupted_memory: bool,
     pub searcher: Option<CleartextSearcher>,
     masked_values: BTreeSet<(String, [u8; 16])>,
+    /// Each dealt segment with each plan and attempt that has consumed it.
+    consumed_segments: BTreeSet<(SegmentId, Digest, u32)>,
     /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
     first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
     /// Each uploaded header and its job, until a party reports the input as saved.
@@ -74,16 +76,29 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn observe_message(&mut self, sender: PartyId, message: &Message) {
+    pub(crate) fn observe_message(
+        &mut self,
+        sender: PartyId,
+        receivers: PartySet,
+        message: &Message,
+    ) {
         let Message::Engine(engine::Message::Job {
             plan,
             attempt,
-            body: Body::Piece(header, kind),
+            body,
             payload,
         }) = message
         else {
             return;
         };
+        if let Body::Stock(StockBody::Correction(id)) = body {
+            let label = format!("the correction of {sender} to {receivers:?} for {id:?}");
+            self.observe_masked_value(label, payload);
+        }
+        let Body::Piece(header, kind) = body else {
+            return;
+        };
+        self.observe_consumed_segment(sender, *plan);
         if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
             self.observe_first_layer((*plan, *attempt), header.field, sender, prefix);
         }
@@ -194,6 +209,52 @@ impl Simulation {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Records the faults of dealing that `party` has counted since the last call.
+    pub(crate) fn observe_dealing_faults(&mut self, party: PartyId) {
+        let machine = &mut self.machines[party.to_index()];
+        let Some(process) = machine
+            .party
+            .as_ref()
+            .filter(|_| self.config.parameters.is_dealt)
+        else {
+            return;
+        };
+        let statistics = process.get_statistics().engine;
+        let is_restored = machine.restored_incarnation == Some(machine.incarnation);
+        for (fault, known_count) in DealingFault::ALL
+            .into_iter()
+            .zip(&mut machine.dealing_fault_counts)
+        {
+            let count = match fault {
+                DealingFault::IncompleteDealing => statistics.incomplete_segment_count,
+                DealingFault::RestoredDealer if is_restored => statistics.repeated_dealing_count,
+                DealingFault::RestoredDealer => 0,
+                DealingFault::InterruptedEpoch => statistics.interrupted_epoch_count,
+            };
+            if std::mem::replace(known_count, count) < count {
+                let is_before_due = statistics.running_job_count == 0;
+                (self.clients).record_event(EventKind::DealingFaultSeen {
+                    fault,
+                    is_before_due,
+                });
+            }
+        }
+    }
+
+    fn observe_consumed_segment(&mut self, sender: PartyId, plan: Digest) {
+        if let Some(party) = &self.machines[sender.to_index()].party
+            && let Some((attempt, id)) = party.get_consumed_segment(plan)
+            && self.observer.consumed_segments.insert((id, plan, attempt))
+        {
+            let segment = format!("{id:?}");
+            (self.clients).record_event(EventKind::SegmentConsumed {
+                segment,
+                plan,
+                attempt,
+            });
         }
     }
 

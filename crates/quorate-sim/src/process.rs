@@ -16,6 +16,7 @@ use rand::Rng;
 use crate::corruption::{corrupt_message, corrupt_read, corrupt_response, run_corrupted_task};
 use crate::disk::{Disk, DiskImage, DiskOperation};
 use crate::event::{Event, START_TIMESTAMP};
+use crate::history::DealingFault;
 use crate::network::{Endpoint, Signal};
 use crate::simulation::Simulation;
 
@@ -40,6 +41,10 @@ pub struct Machine {
     pub stop_count: u32,
     pub freeze_count: u32,
     pub corruption_count: u32,
+    /// The incarnation that started from a restored backup last.
+    pub restored_incarnation: Option<u64>,
+    /// The process's last count of each [`DealingFault`].
+    pub dealing_fault_counts: [u64; DealingFault::ALL.len()],
     /// What has happened while the process was frozen.
     pub deferred_events: Vec<ProcessEvent>,
 }
@@ -55,6 +60,8 @@ impl Machine {
             stop_count: 0,
             freeze_count: 0,
             corruption_count: 0,
+            restored_incarnation: None,
+            dealing_fault_counts: Default::default(),
             deferred_events: Vec::new(),
         }
     }
@@ -72,6 +79,7 @@ impl Simulation {
             return;
         }
         machine.incarnation += 1;
+        machine.dealing_fault_counts = Default::default();
         let config = PartyConfig {
             party,
             roster: Arc::clone(&self.roster),
@@ -113,6 +121,7 @@ impl Simulation {
                 let next_tick = Event::Process(id, machine.incarnation, ProcessEvent::Tick);
                 self.queue.schedule_after(TICK_INTERVAL, next_tick);
                 party.handle_tick(now);
+                self.observe_dealing_faults(id);
             }
             ProcessEvent::Network(peer, signal) => deliver_signal(party, now, peer, signal),
             ProcessEvent::Written(write_id, outcome) => {
@@ -148,7 +157,7 @@ impl Simulation {
                     !receivers.contains(party),
                     "{party} sends a message to itself"
                 );
-                self.observe_message(party, &message);
+                self.observe_message(party, receivers, &message);
                 if is_corrupting {
                     corrupt_message(&mut message, &mut self.random);
                 }

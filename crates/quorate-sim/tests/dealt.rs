@@ -6,7 +6,7 @@ use quorate_circuit::report::TopKAlgorithm;
 use quorate_math::SharingParameters;
 use quorate_protocol::engine::EngineStatistics;
 use quorate_protocol::ids::{PartyId, PartySet};
-use quorate_sim::history::{EventKind, FaultKind};
+use quorate_sim::history::{DealingFault, EventKind, FaultKind, History};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, FaultId, JobScript, RunError, Simulation};
 use rayon::prelude::*;
@@ -68,8 +68,8 @@ fn count_epoch_changes(simulation: &Simulation) -> u64 {
 }
 
 /// Checks the promises, that no job failed, and that no party saw inconsistent shares.
-fn expect_results(simulation: &mut Simulation) -> TestResult {
-    simulation.finish_run()?;
+fn expect_results(simulation: &mut Simulation) -> TestResult<History> {
+    let history = simulation.finish_run()?;
     assert_eq!(
         simulation.count_events(|kind| matches!(kind, EventKind::JobFailed { .. })),
         0
@@ -78,22 +78,50 @@ fn expect_results(simulation: &mut Simulation) -> TestResult {
         find_maximum(simulation, |statistics| statistics.stopped_attempt_count),
         0
     );
-    Ok(())
+    Ok(history)
 }
 
-/// Runs `scenario` with a fault after each of 12 delays, and returns the greatest epoch count.
+/// The outcome of a scenario with a fault after each of 12 delays.
+struct Sweep {
+    max_epoch_count: u64,
+    events: Vec<EventKind>,
+}
+
+impl Sweep {
+    fn has_fault(&self, fault: DealingFault, is_before_due: bool) -> bool {
+        (self.events).contains(&EventKind::DealingFaultSeen {
+            fault,
+            is_before_due,
+        })
+    }
+}
+
 fn sweep_delays(
     step_ms: u64,
     scenario: impl Fn(u64, Duration) -> TestResult<Simulation> + Sync,
-) -> u64 {
+) -> Sweep {
     let run_seed = |seed: u64| {
         let outcome =
             scenario(seed, Duration::from_millis(seed * step_ms)).and_then(|mut simulation| {
-                expect_results(&mut simulation).map(|()| count_epoch_changes(&simulation))
+                let history = expect_results(&mut simulation)?;
+                Ok((count_epoch_changes(&simulation), history.events))
             });
         outcome.unwrap_or_else(|error| panic!("seed {seed}: {error}"))
     };
-    (0..12).into_par_iter().map(run_seed).max().unwrap_or(0)
+    let (epoch_counts, events): (Vec<_>, Vec<_>) = (0..12).into_par_iter().map(run_seed).unzip();
+    Sweep {
+        max_epoch_count: epoch_counts.into_iter().max().unwrap_or(0),
+        events: (events.into_iter().flatten().map(|event| event.kind)).collect(),
+    }
+}
+
+/// Returns a job that bank 6 does not submit to, so that it is open until `deadline`.
+fn build_open_job(deadline: Duration) -> JobScript {
+    JobScript {
+        algorithm: TopKAlgorithm::RadixSelect,
+        deadline,
+        ..JobScript::new("job", SHAPE, PartySet::with_all(PARTY_COUNT - 1).iter())
+    }
 }
 
 /// Returns a job that parties 2 to 6 have run up to a commit, and the outage of the other two.
@@ -114,32 +142,68 @@ fn sixteen_parties_finish_a_job_without_an_epoch_change() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn dealers_that_die_halfway_cost_at_most_an_epoch() {
-    let epoch_count = sweep_delays(200, |seed, delay| {
-        let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
-        let job = JobScript::new("job", SHAPE, PartySet::with_all(PARTY_COUNT - 1).iter());
-        simulation.start_job(JobScript {
-            algorithm: TopKAlgorithm::RadixSelect,
-            deadline: Duration::from_secs(3),
-            ..job
-        });
-        simulation.run_for(Duration::from_millis(2900));
+/// Cuts party 6 off from `fault_time` on, and kills parties 0 and 1 when it returns.
+fn kill_dealers_halfway(config: &ClusterConfig, fault_time: Duration) -> Sweep {
+    sweep_delays(200, |seed, delay| {
+        let mut simulation = start_cluster(config.clone(), seed)?;
+        simulation.start_job(build_open_job(Duration::from_secs(3)));
+        simulation.run_for(fault_time);
         // The corrections of parties 0 and 1 do not reach party 6 before they die.
         let partition = simulation.start_fault(FaultKind::Partition, select_parties([6]));
         simulation.run_for(delay);
         simulation.start_fault(FaultKind::PowerLoss, select_parties(0..2));
         simulation.end_fault(partition);
         Ok(simulation)
-    });
-    assert_eq!(epoch_count, 1);
+    })
+}
+
+#[test]
+fn dealers_that_die_halfway_cost_at_most_an_epoch() {
+    let mut config = build_config(PARTY_COUNT);
+    // Without a budget, dealing starts when the job is due.
+    config.engine.memory_budget_bytes = 0;
+    let sweep = kill_dealers_halfway(&config, Duration::from_millis(2900));
+    assert!(sweep.has_fault(DealingFault::IncompleteDealing, false));
+    assert_eq!(sweep.max_epoch_count, 1);
+}
+
+#[test]
+fn dealers_that_die_after_dealing_before_due_cost_no_epoch() {
+    let sweep = kill_dealers_halfway(&build_config(PARTY_COUNT), Duration::from_millis(2900));
+    assert_eq!(sweep.max_epoch_count, 0);
+}
+
+#[test]
+fn dealers_that_die_halfway_before_due_cost_at_most_an_epoch() {
+    let sweep = kill_dealers_halfway(&build_config(PARTY_COUNT), Duration::ZERO);
+    assert!(sweep.has_fault(DealingFault::IncompleteDealing, true));
+    assert_eq!(sweep.max_epoch_count, 1);
+}
+
+#[test]
+fn a_dealer_restored_before_due_repeats_its_dealings_exactly() {
+    for kind in [FaultKind::RestoredDisk, FaultKind::RestoredMachine] {
+        let sweep = sweep_delays(200, |seed, delay| {
+            let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
+            let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+            simulation.take_backup(select_parties([3]));
+            simulation.start_job(build_open_job(Duration::from_secs(8)));
+            simulation.run_for(delay);
+            let restore = simulation.start_fault(kind, select_parties([3]));
+            simulation.end_fault(restore);
+            simulation.end_fault(outage);
+            Ok(simulation)
+        });
+        assert!(sweep.has_fault(DealingFault::RestoredDealer, true));
+        assert_eq!(sweep.max_epoch_count, 0);
+    }
 }
 
 /// The checker compares every share that a party sends under one label, before and after.
 #[test]
 fn a_dealer_restored_from_backup_repeats_its_dealings_exactly() {
     for kind in [FaultKind::RestoredDisk, FaultKind::RestoredMachine] {
-        sweep_delays(300, |seed, delay| {
+        let sweep = sweep_delays(300, |seed, delay| {
             let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
             // With two parties away, every other party is a dealer of every segment.
             let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
@@ -151,6 +215,7 @@ fn a_dealer_restored_from_backup_repeats_its_dealings_exactly() {
             simulation.end_fault(outage);
             Ok(simulation)
         });
+        assert!(sweep.has_fault(DealingFault::RestoredDealer, false));
     }
 }
 
@@ -166,7 +231,7 @@ fn parties_without_state_join_from_t_plus_one_holders() -> TestResult {
 
 #[test]
 fn an_epoch_change_during_an_epoch_change_loses_no_committed_layer() {
-    let epoch_count = sweep_delays(180, |seed, delay| {
+    let sweep = sweep_delays(180, |seed, delay| {
         let (mut simulation, first_outage) = commit_with_bare_quorum(seed)?;
         // The next segment is decided without parties 0 and 1 by then.
         simulation.run_for(Duration::from_millis(500));
@@ -180,7 +245,8 @@ fn an_epoch_change_during_an_epoch_change_loses_no_committed_layer() {
         simulation.end_fault(second_outage);
         Ok(simulation)
     });
-    assert!(epoch_count >= 2);
+    assert!(sweep.max_epoch_count >= 2);
+    assert!(sweep.has_fault(DealingFault::InterruptedEpoch, false));
 }
 
 #[test]
@@ -213,7 +279,7 @@ fn inputs_saved_at_a_bare_quorum_survive_t_lost_disks_and_are_repaired() -> Test
     simulation.run_for(Duration::from_secs(15));
     // Only repaired shares can now give the inputs t+1 holders.
     simulation.start_fault(FaultKind::PowerLoss, select_parties(4..6));
-    expect_results(&mut simulation)
+    expect_results(&mut simulation).map(drop)
 }
 
 #[test]
@@ -256,7 +322,7 @@ fn a_job_finishes_while_every_party_in_turn_is_wiped() -> TestResult {
                 .is_some_and(|statistics| statistics.engine.randomness_stock_bytes > 0)
         })?;
     }
-    expect_results(&mut simulation)
+    expect_results(&mut simulation).map(drop)
 }
 
 #[test]

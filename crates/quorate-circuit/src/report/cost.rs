@@ -15,17 +15,28 @@ pub(crate) fn estimate_cost(
     context: &ProgramContext,
 ) -> Result<CostEstimate, ProgramError> {
     let layout = Layout::new(parameters);
+    let report = Report::new(parameters, &layout, context)?;
+    count_cost(&report, &simulate_typical_reveals(&report))
+}
+
+/// Returns the public outputs of the stages in the run of [`estimate_cost`].
+pub(crate) fn estimate_reveals(
+    parameters: &ReportParameters,
+    context: &ProgramContext,
+) -> Vec<Bytes> {
+    let layout = Layout::new(parameters);
+    Report::new(parameters, &layout, context)
+        .map_or(Vec::new(), |report| simulate_typical_reveals(&report))
+}
+
+fn simulate_typical_reveals(report: &Report) -> Vec<Bytes> {
     // Fibonacci hashing spreads every run of consecutive rows evenly over the ranks.
     let create_keys = |count: usize| {
         (1..=count as u32)
             .map(|row| row.wrapping_mul(0x9e37_79b9))
             .collect()
     };
-    let report = Report::new(parameters, &layout, context)?;
-    count_cost(
-        &report,
-        &simulate_reveals(&report, create_keys, |_, count| create_keys(count)),
-    )
+    simulate_reveals(report, create_keys, |_, count| create_keys(count))
 }
 
 /// Returns the public output of each stage up to the last comparison. The closures return the

@@ -27,6 +27,8 @@ pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,
 };
 
+pub(crate) use cost::estimate_reveals;
+
 use crate::stage::Step;
 use crate::{CostEstimate, Phase, ProgramContext, ProgramError};
 

@@ -1,4 +1,4 @@
-//! The randomness of one stage in one attempt: what each party deals, and what is extracted.
+//! The randomness of one stage: what each party deals, and what is extracted.
 //!
 //! A dealing is a function of the dealer's pairwise keys and the [`SegmentId`], so a dealer keeps no
 //! state and can repeat it after any restart. A register fixes the dealers of each segment, so a
@@ -25,7 +25,7 @@ const SECTION_KINDS: [SharingKind; 3] =
 const BIT_STREAM: u64 = SECTION_KINDS.len() as u64;
 
 /// The size of one party's shares of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Demand {
     /// The field of the shares.
     pub field: Field,
@@ -45,21 +45,37 @@ impl Demand {
             .fold(0, usize::saturating_add)
     }
 
+    /// Returns whether a segment of this size has all the sharings of `other`.
+    pub fn covers(&self, other: Self) -> bool {
+        let mut sizes = (self.get_section_sizes().into_iter()).zip(other.get_section_sizes());
+        self.field == other.field && sizes.all(|(own_bytes, other_bytes)| own_bytes >= other_bytes)
+    }
+
+    /// Returns the demand of `factor` times as many sharings.
+    pub fn scale(self, factor: usize) -> Self {
+        Self {
+            element_bytes: self.element_bytes * factor,
+            bit_bytes: self.bit_bytes * factor,
+            zero_bytes: self.zero_bytes * factor,
+            ..self
+        }
+    }
+
     fn get_section_sizes(&self) -> [usize; 3] {
         [self.element_bytes, self.bit_bytes, self.zero_bytes]
     }
 }
 
 /// Names a segment. Different IDs give independent randomness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SegmentId {
-    /// The job.
-    pub plan: Digest,
-    /// The attempt.
-    pub attempt: u32,
+    /// The digest of the job.
+    pub job: Digest,
     /// The zero-based index of the stage.
     pub stage_index: u32,
-    /// What the stage consumes.
+    /// Distinguishes the segments of one stage. Each attempt that runs the stage takes another.
+    pub generation: u32,
+    /// At least what the stage consumes.
     pub demand: Demand,
 }
 

@@ -10,7 +10,7 @@ use quorate_circuit::{Phase, Program, ProgramContext};
 use super::Directory;
 use super::dealt_inputs::{PartId, Reader};
 use super::job::{HashedPlan, Job};
-use super::job_id::{FIRST_ENGINE_INDEX, JobId};
+use super::job_id::JobId;
 use super::opener::BundleOpener;
 use super::plan::{InputRecord, JobFailure, Participation};
 use super::slot::Certainty;
@@ -19,7 +19,6 @@ use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
 use crate::context::Context;
 use crate::engine::{Assignment, Engine, RandomnessSource, RunState};
 use crate::ids::{Digest, PartyId};
-use crate::register::RegisterKey;
 
 /// The input parts that the engine waits for, by plan.
 pub(super) type InputLoads = BTreeMap<(Digest, InputId), InputLoad>;
@@ -60,7 +59,10 @@ impl Directory {
             self.stop_run(context, engine, id);
         }
         let source = key_epoch.and_then(|epoch| match &self.dealt_inputs {
-            Some(inputs) => Ok(Some(RandomnessSource::Dealt(inputs.keys.clone()))),
+            Some(inputs) => Ok(Some(RandomnessSource::Dealt(
+                inputs.keys.clone(),
+                plan.value.job.compute_digest(),
+            ))),
             None => Ok(self
                 .keys
                 .find_keys(&self.registers, epoch)?
@@ -79,6 +81,7 @@ impl Directory {
                 tracing::info!(job = %id, %failure, "the job failed");
                 job.failure = Some(failure);
                 job.ended_at = Some(context.now);
+                self.discard_stock(context, engine, id);
             }
             (Ok(Some(randomness)), Some(program)) => {
                 job.started_plan = Some(plan.clone());
@@ -112,31 +115,6 @@ impl Directory {
                 self.end_job(context, engine, digest);
             }
             _ => {}
-        }
-    }
-
-    /// Passes the decision of a register that belongs to the engine on, once the plan is decided.
-    pub(super) fn pass_decision(
-        &self,
-        context: &mut Context,
-        engine: &mut Engine,
-        key: &RegisterKey,
-        value: &[u8],
-    ) {
-        if let Some(index) = key.index.checked_sub(FIRST_ENGINE_INDEX)
-            && let Some(job) = JobId::from_group(&key.group).and_then(|id| self.jobs.get(&id))
-            && let Some(plan) = job.plan.as_ref().filter(|_| job.is_started_final)
-        {
-            engine.handle_decision(context, plan.digest, index, value);
-        }
-    }
-
-    pub(super) fn propose_for_engine(&mut self, plan: Digest, index: u32, value: Bytes) {
-        if let Some(id) = self.started_plans.get(&plan) {
-            let key = RegisterKey::new(&id.to_group(), FIRST_ENGINE_INDEX | index);
-            if let Err(error) = self.registers.propose_value(key, value) {
-                tracing::warn!(job = %id, index, %error, "a proposal of the engine was refused");
-            }
         }
     }
 

@@ -27,6 +27,7 @@ mod slot;
 mod specification;
 mod statement;
 mod status;
+mod stock;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -133,6 +134,8 @@ pub struct Directory {
     started_plans: BTreeMap<Digest, JobId>,
     /// The job of each preparation that the engine has or may start.
     preparations: BTreeMap<Digest, JobId>,
+    /// The jobs that have a stock of dealt randomness in the engine, by their digests.
+    stocked_jobs: BTreeMap<Digest, JobId>,
     /// The jobs that wait for each program blob.
     program_loads: BTreeMap<Digest, Vec<JobId>>,
     input_loads: InputLoads,
@@ -172,6 +175,7 @@ impl Directory {
             changed_jobs: BTreeSet::new(),
             started_plans: BTreeMap::new(),
             preparations: BTreeMap::new(),
+            stocked_jobs: BTreeMap::new(),
             program_loads: BTreeMap::new(),
             input_loads: InputLoads::new(),
             dealt_inputs: (roster.get_parameters().is_dealt)
@@ -376,8 +380,8 @@ impl Directory {
                 field,
                 shares,
             } => self.release_share(context, plan, token as usize, attempt, field, shares),
-            EngineEvent::Proposal { plan, index, value } => {
-                self.propose_for_engine(plan, index, value)
+            EngineEvent::Proposal { job, index, value } => {
+                self.propose_for_engine(job, index, value)
             }
             EngineEvent::Ended { plan } => self.end_job(context, engine, plan),
         }

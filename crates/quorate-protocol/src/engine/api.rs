@@ -58,8 +58,23 @@ impl Assignment {
 pub enum RandomnessSource {
     /// The PRSS keys of the plan's key epoch.
     Prss(Arc<PrssKeys>),
+    /// The keys with which the parties deal to each other, and the digest of the [`OpenJob`].
+    Dealt(Arc<PairwiseKeys>, Digest),
+}
+
+/// A job with dealt randomness whose specification is decided.
+#[derive(Clone)]
+pub struct OpenJob {
+    /// The digest of the job, which at most one decided plan ever has.
+    pub job: Digest,
+    /// When the job becomes due at the latest.
+    pub deadline: Timestamp,
+    /// What is computed.
+    pub program: Arc<Program>,
+    /// The banks that are expected to submit.
+    pub program_context: ProgramContext,
     /// The keys with which the parties deal to each other.
-    Dealt(Arc<PairwiseKeys>),
+    pub keys: Arc<PairwiseKeys>,
 }
 
 /// What the engine tells the directory.
@@ -88,8 +103,8 @@ pub enum EngineEvent {
     },
     /// Proposes a value for one of the job's registers. `Engine::handle_decision` takes the outcome.
     Proposal {
-        /// The job.
-        plan: Digest,
+        /// The digest of the [`OpenJob`].
+        job: Digest,
         /// The register, below 2^31.
         index: u32,
         /// The value.
@@ -156,14 +171,24 @@ pub struct EngineStatistics {
     pub preemption_count: u64,
     /// Bytes of opened values and snapshots that this party sent to lagging peers.
     pub catch_up_sent_bytes: u64,
-    /// The size of the dealt randomness that is ready and belongs to unfinished stages.
+    /// The size of the dealt randomness that is ready and belongs to open jobs or unfinished stages.
     pub randomness_stock_bytes: usize,
     /// The time that admitted jobs have waited for dealt randomness, summed over jobs.
     pub randomness_wait_ms: u64,
+    /// Times that a due job discarded segments that were ready, since the party started.
+    pub randomness_discard_count: u64,
+    /// Segments that became ready before their job was due.
+    pub early_segment_count: u64,
     /// Bytes of dealt randomness that this party sent.
     pub dealt_sent_bytes: u64,
     /// Times that a job moved to fresh dealt randomness since the party started.
     pub epoch_change_count: u64,
+    /// Those of them that ended an epoch in which no layer had been opened yet.
+    pub interrupted_epoch_count: u64,
+    /// Claimed segments for which this party lacked a correction of an unresponsive dealer.
+    pub incomplete_segment_count: u64,
+    /// Claimed segments that this party dealt before a restart, and has dealt again.
+    pub repeated_dealing_count: u64,
     /// Bytes of its own shares of checkpoints that this party recovered from peers.
     pub recovered_share_bytes: u64,
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::certificate::{Certificate, CheckClaim, CheckVote};
 use super::job::DealtBody;
 use super::progress::Progress;
+use super::stock::StockBody;
 use crate::ids::{Digest, PartySet};
 
 /// An engine message between parties.
@@ -21,7 +22,7 @@ pub enum Message {
     },
     /// A message about one job.
     Job {
-        /// The digest of the job's plan.
+        /// The digest of the job's plan, or that of the job for [`Body::Stock`].
         plan: Digest,
         /// The attempt that `body` belongs to.
         attempt: u32,
@@ -52,8 +53,10 @@ pub enum Body {
     RequestCertificate(u32),
     /// Asks for the receiver's latest certified snapshot.
     RequestSnapshot,
-    /// Dealt randomness, and the recovery of shares.
+    /// The recovery of shares of dealt masks.
     Dealt(DealtBody),
+    /// Dealing, which belongs to no plan or attempt.
+    Stock(StockBody),
 }
 
 /// Identifies an opening. Pieces are combined only if their headers are equal.

@@ -18,6 +18,7 @@ mod round;
 mod scheduling;
 mod shared;
 mod snapshot;
+mod stock;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use quorate_circuit::stage::InputId;
 
 pub use self::api::{
-    Assignment, EngineEvent, EngineStatistics, RandomnessSource, RunState, RunStatus,
+    Assignment, EngineEvent, EngineStatistics, OpenJob, RandomnessSource, RunState, RunStatus,
 };
 use self::catch_up::CatchUpBudget;
 pub use self::config::EngineConfig;
@@ -38,11 +39,13 @@ use self::job::{Job, Summary, get_summary_key};
 pub use self::message::{Body, LayerHeader, Message, PieceKind};
 use self::progress::Progress;
 use self::shared::Shared;
-use self::task::SnapshotSource;
+use self::stock::OpenJobs;
+pub use self::stock::StockBody;
 pub use self::task::TaskOutput;
+use self::task::{Output, SnapshotSource};
 use crate::action::Action;
 use crate::context::Context;
-use crate::dealing::RecoveryRequests;
+use crate::dealing::{RecoveryRequests, SegmentId};
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet};
@@ -58,6 +61,7 @@ pub struct Engine {
     active_jobs: BTreeSet<Digest>,
     /// The snapshots found at start whose jobs have not been assigned yet.
     stored_jobs: BTreeMap<Digest, Option<Summary>>,
+    open_jobs: OpenJobs,
     early_messages: EarlyMessages,
     announced_suspects: PartySet,
     next_full_announcement_at: Timestamp,
@@ -107,6 +111,7 @@ impl Engine {
             jobs: BTreeMap::new(),
             active_jobs: BTreeSet::new(),
             stored_jobs: stored_jobs.collect(),
+            open_jobs: OpenJobs::default(),
             early_messages: EarlyMessages::default(),
             announced_suspects: PartySet::default(),
             next_full_announcement_at: Timestamp::default(),
@@ -130,9 +135,11 @@ impl Engine {
             Some(None) => job.read_snapshot(context),
             None => {}
         }
+        let job_digest =
+            (job.get_stock_mut()).map(|stock| self.open_jobs.hand_over_stock(stock, plan));
         self.jobs.insert(plan, job);
-        for (sender, message) in self.early_messages.take_messages(plan) {
-            self.dispatch_message(context, sender, message);
+        for digest in job_digest.into_iter().chain([plan]) {
+            self.dispatch_early_messages(context, digest);
         }
         let healthy_parties = self.shared.health.get_healthy_parties(context);
         self.update_job(context, plan, |job, context, shared| {
@@ -156,20 +163,6 @@ impl Engine {
                 .outbox
                 .push_action(Action::DeleteBlob(BlobName::Checkpoint(name)));
         }
-    }
-
-    /// Applies the decision of a register that an [`EngineEvent::Proposal`] may have been for. After
-    /// [`Self::start_job`] with a decided plan, every decision must be passed, in any order.
-    pub fn handle_decision(
-        &mut self,
-        context: &mut Context,
-        plan: Digest,
-        index: u32,
-        value: &[u8],
-    ) {
-        self.update_job(context, plan, |job, context, shared| {
-            job.handle_decision(context, shared, index, value)
-        });
     }
 
     /// Answers an [`EngineEvent::InputNeeded`].
@@ -216,9 +209,15 @@ impl Engine {
             running_job_count: running_jobs.count(),
             randomness_stock_bytes: (self.active_jobs.iter())
                 .map(|plan| self.jobs[plan].get_stock_sizes_bytes().0)
+                .chain([self.open_jobs.get_stock_bytes()])
                 .sum(),
             ..self.shared.statistics.clone()
         }
+    }
+
+    /// Returns the current attempt of `plan`, and the segment that it has consumed last.
+    pub fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
+        self.jobs.get(&plan)?.get_consumed_segment()
     }
 
     /// Returns the next event for the directory.
@@ -296,14 +295,33 @@ impl Engine {
 
     /// Applies the output of a task.
     pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
-        self.update_job(context, output.plan, |job, context, shared| {
-            job.handle_output(context, shared, output.attempt, output.output);
-        });
+        match output.0 {
+            Output::Job {
+                plan,
+                attempt,
+                output,
+            } => self.update_job(context, plan, |job, context, shared| {
+                job.handle_output(context, shared, attempt, output);
+            }),
+            Output::Stock(job, output) => self.handle_stock_output(context, job, output),
+        }
+    }
+
+    fn dispatch_early_messages(&mut self, context: &mut Context, digest: Digest) {
+        for (sender, message) in self.early_messages.take_messages(digest) {
+            self.dispatch_message(context, sender, message);
+        }
     }
 
     fn dispatch_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
         match message {
             Message::Progress { jobs, .. } => self.handle_progress(context, sender, jobs),
+            Message::Job {
+                plan: job,
+                body: Body::Stock(body),
+                payload,
+                ..
+            } => self.handle_stock_message(context, (job, sender), body, payload),
             Message::Job { plan, .. } if !self.jobs.contains_key(&plan) => {
                 self.early_messages
                     .add_message(context.now, plan, sender, message);
@@ -382,6 +400,9 @@ impl Engine {
         if let Some(mut job) = self.jobs.remove(&plan) {
             job.stop_run(context, &mut self.shared);
             self.active_jobs.remove(&plan);
+            if let Some(stock) = job.into_stock() {
+                self.open_jobs.return_stock(stock);
+            }
         }
     }
 

@@ -13,14 +13,8 @@ use super::progress::Mark;
 use super::snapshot::Snapshot;
 use super::task::{Evaluated, StageCosts};
 use super::{Assignment, RandomnessSource};
-use crate::dealing::Demand;
-use crate::evaluation::{
-    Checkpoint, JobRandomness, SegmentLayout, StageEvaluator, compute_release,
-};
+use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
 use crate::ids::Digest;
-
-/// The most stages whose demands are predicted at a time.
-const MAX_PREDICTED_STAGE_COUNT: usize = 64;
 
 /// Applies opened values, and computes the shares of the next layer or the next checkpoint.
 pub struct RoundTask {
@@ -143,23 +137,6 @@ pub fn build_earlier_stage(
     }
 }
 
-/// Returns the demands of the stage after `checkpoint`, and of the following stages up to the next
-/// reveal, on which later stages may depend.
-pub fn predict_demands(assignment: &Assignment, checkpoint: &Checkpoint) -> Vec<Demand> {
-    let (program, mut revealed) = (&assignment.program, checkpoint.revealed.clone());
-    let mut demands = Vec::new();
-    while demands.len() < MAX_PREDICTED_STAGE_COUNT
-        && let Ok(Step::Stage(stage)) = program.build_step(&assignment.program_context, &revealed)
-    {
-        demands.push(SegmentLayout::new(&stage).demand);
-        if stage.openings.iter().any(|opening| opening.is_revealed) {
-            break;
-        }
-        revealed.push(Bytes::new());
-    }
-    demands
-}
-
 /// Returns this party's degree-t shares of one view of `result`.
 pub fn compute_result_shares(
     assignment: &Assignment,
@@ -174,7 +151,7 @@ pub fn compute_result_shares(
     };
     let randomness = match &assignment.randomness {
         RandomnessSource::Prss(keys) => JobRandomness::new(keys, plan, attempt),
-        RandomnessSource::Dealt(_) => {
+        RandomnessSource::Dealt(..) => {
             JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
         }
     };

@@ -23,6 +23,7 @@ impl Engine {
         self.early_messages.expire_messages(context.now);
         self.shared.catch_up.expire_requests(context.now);
         self.shared.mask_recovery.expire_requests(context);
+        self.advance_open_jobs(context);
         if self.active_jobs.is_empty() {
             return;
         }
@@ -73,6 +74,7 @@ impl Engine {
             }
         }
         self.shared.statistics.admitted_job_count = running_count;
+        self.open_jobs.set_due_demand(total_bytes, budget_bytes);
     }
 
     pub(super) fn send_progress(

@@ -136,7 +136,7 @@ impl CertifiedSnapshot {
     pub fn with_stored_masks(self, randomness: &RandomnessSource) -> Option<Self> {
         let masks = match randomness {
             RandomnessSource::Prss(_) => MaskShares::default(),
-            RandomnessSource::Dealt(_) => {
+            RandomnessSource::Dealt(..) => {
                 postcard::from_bytes(&self.disk_form.as_ref()?[self.encoded.len()..]).ok()?
             }
         };
@@ -145,7 +145,7 @@ impl CertifiedSnapshot {
 
     /// Adds this party's dealt `masks`, if they are complete and agree with the certificate.
     pub fn with_masks(mut self, randomness: &RandomnessSource, masks: MaskShares) -> Option<Self> {
-        let RandomnessSource::Dealt(keys) = randomness else {
+        let RandomnessSource::Dealt(keys, _) = randomness else {
             return Some(self);
         };
         let (claim, snapshot) = (self.certificate.claim, &self.snapshot);

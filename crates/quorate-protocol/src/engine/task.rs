@@ -9,18 +9,25 @@ use quorate_math::{Field, SharingParameters};
 
 use super::certificate::{CheckClaim, CheckVote};
 use super::error::AttemptError;
-use super::job::DealtOutput;
 use super::message::{LayerHeader, PieceKind};
 use super::opening::OwnShares;
+use super::progress::Mark;
 use super::snapshot::{CertifiedSnapshot, Snapshot};
+use super::stock::StockOutput;
 use crate::evaluation::StageEvaluator;
 use crate::ids::{Digest, PartyId};
 
 /// The output of an engine task.
-pub struct TaskOutput {
-    pub(super) plan: Digest,
-    pub(super) attempt: u32,
-    pub(super) output: JobOutput,
+pub struct TaskOutput(pub(super) Output);
+
+pub enum Output {
+    Job {
+        plan: Digest,
+        attempt: u32,
+        output: JobOutput,
+    },
+    /// For the stock of the job with this digest.
+    Stock(Digest, StockOutput),
 }
 
 pub enum JobOutput {
@@ -35,16 +42,14 @@ pub enum JobOutput {
         outcome: Result<Evaluated, AttemptError>,
     },
     /// This party's share of a check.
-    Vote {
-        claim: CheckClaim,
-        vote: CheckVote,
-    },
+    Vote { claim: CheckClaim, vote: CheckVote },
     /// A snapshot with its certificate, or `None` if the data of `source` was invalid.
     Snapshot {
         source: SnapshotSource,
         snapshot: Option<CertifiedSnapshot>,
     },
-    Dealt(DealtOutput),
+    /// The snapshot with this party's masks, or `None` if they do not match its certificate.
+    Completed(Mark, Option<CertifiedSnapshot>),
     Release {
         token: u64,
         attempt: u32,

@@ -112,7 +112,7 @@ impl SegmentLayout {
     }
 
     /// Returns a copy of the share of a mask that [`MaskShares::list_masks`] names, if the stage
-    /// has it. `segment` must have this layout's demand.
+    /// has it. `segment` must cover this layout's demand.
     pub fn copy_mask(&self, segment: &Segment, label: Label) -> Option<Bytes> {
         let share = match label.opening_index {
             STATE_MASK_INDEX => &segment.elements[HASH_BYTES..2 * HASH_BYTES],

@@ -3,6 +3,8 @@
 //! The workload repeats cleartexts across inputs and jobs. With independent masks, two masked
 //! values have the same 16-byte prefix with probability 2^-128. Conversely, a label determines its
 //! mask, so everything that is sent under one label must be equal.
+//!
+//! A dealt segment is not labelled with a plan or an attempt, so it must have only one consumer.
 
 use std::collections::BTreeMap;
 
@@ -11,8 +13,23 @@ use crate::history::{EventKind, History};
 pub(super) fn check_events(history: &History) -> Vec<String> {
     let mut labels = BTreeMap::new();
     let mut prefixes = BTreeMap::new();
+    let mut consumers = BTreeMap::new();
     let mut violations = Vec::new();
     for event in &history.events {
+        if let EventKind::SegmentConsumed {
+            segment,
+            plan,
+            attempt,
+        } = &event.kind
+        {
+            let first = *consumers.entry(segment).or_insert((plan, attempt));
+            if first != (plan, attempt) {
+                violations.push(format!(
+                    "{segment} is consumed by {first:?} and by {:?}",
+                    (plan, attempt)
+                ));
+            }
+        }
         if let EventKind::MaskedValueSeen { label, prefix } = &event.kind {
             let first_label = *labels.entry(prefix).or_insert(label);
             if first_label != label {

@@ -17,8 +17,8 @@ use self::checks::Checks;
 use self::commit::Commit;
 pub use self::commit::{Summary, get_summary_key};
 use self::committee::Committee;
-use self::dealt::{Dealt, EPOCHS_PER_RETRY};
-pub use self::dealt::{DealtBody, DealtOutput, MaskChunk, list_snapshot_names};
+use self::dealt::Dealt;
+pub use self::dealt::{DealtBody, EPOCHS_PER_RETRY, MaskChunk, list_snapshot_names};
 use self::execution::Execution;
 use self::layers::Layers;
 pub use self::preparation::PreparationNeed;
@@ -28,7 +28,7 @@ use super::message::{Body, Message};
 use super::progress::Progress;
 use super::shared::Shared;
 use super::snapshot::Snapshot;
-use super::task::{JobOutput, SnapshotSource, TaskOutput};
+use super::task::{JobOutput, Output, SnapshotSource, TaskOutput};
 use super::{Assignment, EngineEvent, RandomnessSource, RunState, RunStatus};
 use crate::action::{self, Delivery};
 use crate::context::Context;
@@ -78,7 +78,7 @@ impl Job {
     pub fn new(context: &Context, shared: &mut Shared, assignment: Assignment) -> Self {
         let dealt = match &assignment.randomness {
             RandomnessSource::Prss(_) => None,
-            RandomnessSource::Dealt(keys) => Some(Box::new(Dealt::new(keys.clone()))),
+            RandomnessSource::Dealt(keys, job) => Some(Box::new(Dealt::new(keys.clone(), *job))),
         };
         // A job that yields keeps its dealt shares in memory, so such jobs run in strict order.
         let layer_rank_ms = if dealt.is_some() {
@@ -225,14 +225,10 @@ impl Job {
             }
             Body::RequestSnapshot => return self.serve_snapshot(sender),
             Body::Dealt(body) => {
-                return self.handle_dealt_message(
-                    context,
-                    shared,
-                    (sender, attempt),
-                    body,
-                    payload,
-                );
+                return self.handle_dealt_message(context, shared, sender, body, payload);
             }
+            // The engine passes it to the stock.
+            Body::Stock(_) => return,
             _ if attempt != self.attempt => return,
             Body::Piece(header, kind) => {
                 self.add_piece(context, shared, sender, header, kind, payload)
@@ -263,8 +259,8 @@ impl Job {
         output: JobOutput,
     ) {
         let outcome = match output {
-            JobOutput::Dealt(output) => {
-                return self.handle_dealt_output(context, shared, attempt, output);
+            JobOutput::Completed(mark, snapshot) => {
+                return self.handle_completion(context, shared, mark, snapshot);
             }
             JobOutput::Snapshot { source, snapshot } if self.dealt.is_some() => {
                 return self.handle_dealt_snapshot(context, shared, (source, attempt), snapshot);
@@ -348,7 +344,7 @@ impl Job {
             RandomnessSource::Prss(keys) => {
                 Some(JobRandomness::new(keys, self.assignment.plan, self.attempt))
             }
-            RandomnessSource::Dealt(_) => None,
+            RandomnessSource::Dealt(..) => None,
         };
         self.run = Some(Box::new(Run {
             randomness: randomness.map(Arc::new),
@@ -411,7 +407,7 @@ impl Job {
         let plan = self.assignment.plan;
         if self.count_retries(attempt) == self.count_retries(self.attempt) {
             tracing::info!(?plan, attempt, "epoch started");
-            shared.statistics.epoch_change_count += 1;
+            self.count_epoch_change(context, shared);
         } else {
             tracing::warn!(?plan, attempt = self.attempt, %cause, "attempt stopped");
             shared.statistics.stopped_attempt_count += 1;
@@ -479,11 +475,11 @@ impl Job {
     fn spawn_task(&self, context: &mut Context, run: impl FnOnce() -> JobOutput + Send + 'static) {
         let (plan, attempt) = (self.assignment.plan, self.attempt);
         context.outbox.spawn_task(self.get_rank(), move || {
-            action::TaskOutput::Engine(TaskOutput {
+            action::TaskOutput::Engine(TaskOutput(Output::Job {
                 plan,
                 attempt,
                 output: run(),
-            })
+            }))
         });
     }
 }

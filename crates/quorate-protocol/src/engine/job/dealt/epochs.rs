@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
-use super::{Decision, EPOCHS_PER_RETRY, get_proposer_rank};
+use super::EPOCHS_PER_RETRY;
 use crate::context::Context;
+use crate::dealing::SegmentId;
 use crate::engine::error::AttemptError;
 use crate::engine::job::Job;
 use crate::engine::progress::{Progress, Readiness};
 use crate::engine::shared::Shared;
+use crate::engine::stock::{Decision, get_proposer_rank};
 use crate::ids::PartySet;
 use crate::time::Timestamp;
 
@@ -23,6 +25,12 @@ const MAX_STALL_DOUBLING_COUNT: u32 = 6;
 pub(super) struct Epoch {
     /// Whether the snapshot that the attempt continues from is undecided or not yet held.
     pub lacks_base: bool,
+    /// Whether the execution has a stage whose segment is not ready.
+    pub lacks_segment: bool,
+    /// The stage from which the demands were last forecast.
+    pub forecast_index: Option<u32>,
+    /// The segment that the execution has taken last.
+    pub consumed_segment: Option<SegmentId>,
     readiness: Readiness,
     /// The front layer, and since when a quorum has not moved it.
     front: Option<(u32, Timestamp)>,
@@ -63,6 +71,19 @@ impl Job {
             Some(dealt) => dealt.epoch.readiness,
             None => Readiness::Ready,
         }
+    }
+
+    /// Counts that the current epoch ends.
+    pub(in crate::engine::job) fn count_epoch_change(
+        &self,
+        context: &Context,
+        shared: &mut Shared,
+    ) {
+        let base = (self.dealt.as_ref()).and_then(|dealt| *dealt.bases.get(&self.attempt)?);
+        let is_interrupted = !self.attempt.is_multiple_of(EPOCHS_PER_RETRY)
+            && self.get_front_layer(context.peers) <= base.map_or(0, |mark| mark.layer);
+        shared.statistics.epoch_change_count += 1;
+        shared.statistics.interrupted_epoch_count += u64::from(is_interrupted);
     }
 
     pub(super) fn advance_epoch(
@@ -109,14 +130,12 @@ impl Job {
         else {
             return false;
         };
-        let Some(run) = &self.run else {
+        if self.run.is_none() {
             let is_uncommitted = self.failure.is_none() && !self.commit.is_result_committed();
             return is_uncommitted && self.find_viable_result(context).is_none();
-        };
-        let stage_index = run.execution.get_base().checkpoint.revealed.len() as u32;
-        let entry = dealt.stock.entries.get(&stage_index);
-        dealt.handoff.is_stuck
-            || entry.is_some_and(|entry| !dealt.epoch.lacks_base && !entry.is_obtainable(context))
+        }
+        let needs_segment = self.assignment.is_final && !dealt.epoch.lacks_base;
+        dealt.handoff.is_stuck || (needs_segment && dealt.stock.is_blocked(context))
     }
 
     fn detect_stall(&mut self, context: &Context, shared: &Shared, is_first: bool) -> bool {
@@ -150,7 +169,7 @@ impl Job {
         let doubling_count = (self.attempt % EPOCHS_PER_RETRY).min(MAX_STALL_DOUBLING_COUNT);
         let moved_at = epoch
             .front
-            .map_or(now, |(_, time)| time.max(dealt.stock.active_at));
+            .map_or(now, |(_, time)| time.max(dealt.stock.get_active_time()));
         now - moved_at > STALL_TIMEOUT * (1 << doubling_count)
     }
 
@@ -173,9 +192,8 @@ impl Job {
                 !mark.is_result && mark.attempt / EPOCHS_PER_RETRY == retry
             })
             .max();
-        let Some(epoch) = self.dealt.as_mut().map(|dealt| &mut dealt.epoch) else {
-            return;
-        };
+        let Some(dealt) = &mut self.dealt else { return };
+        let epoch = &mut dealt.epoch;
         if reporters.len() < shared.parameters.get_quorum_size() {
             epoch.reported_since = None;
             return;
@@ -190,7 +208,13 @@ impl Job {
             >= shared.health.get_timeout(100, 2) * rank
         {
             epoch.is_proposed = true;
-            self.propose_decision(shared, None, &Decision::Base(base));
+            let decision = Decision::Base {
+                attempt: self.attempt,
+                mark: base,
+            };
+            shared
+                .events
+                .push_back(decision.to_proposal(dealt.stock.job));
         }
     }
 }

@@ -55,16 +55,16 @@ impl Handoff {
     }
 
     /// Returns the pending snapshot, if it is the target.
-    pub fn get_wanted_pending(&mut self) -> Option<&mut Pending> {
+    pub fn get_pending_target(&mut self) -> Option<&mut Pending> {
         self.pending
             .as_mut()
             .filter(|pending| Some(pending.certified.snapshot.mark) == self.target)
     }
 
-    pub fn needs_segment(&self, stage_index: u32) -> bool {
-        (self.pending.as_ref()).is_some_and(|pending| {
-            !pending.is_deferred && pending.needed_stages.contains(&stage_index)
-        })
+    /// Returns the stages whose segments the pending snapshot waits for.
+    pub fn list_needed_stages(&self) -> BTreeSet<u32> {
+        let pending = self.pending.iter().filter(|pending| !pending.is_deferred);
+        (pending.flat_map(|pending| pending.needed_stages.iter().copied())).collect()
     }
 
     fn get_pending_mark(&self) -> Option<Mark> {
@@ -155,7 +155,7 @@ impl Job {
     }
 
     /// Applies the pending snapshot with its masks, or `None` if they were wrong.
-    pub(super) fn handle_completion(
+    pub(in crate::engine::job) fn handle_completion(
         &mut self,
         context: &mut Context,
         shared: &mut Shared,

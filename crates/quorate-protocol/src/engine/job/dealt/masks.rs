@@ -11,7 +11,7 @@ use bytes::Bytes;
 use quorate_circuit::machine::Buffer;
 use serde::{Deserialize, Serialize};
 
-use super::{DealtBody, DealtOutput};
+use super::DealtBody;
 use crate::context::Context;
 use crate::dealing::{Demand, Segment, ShareRecovery};
 use crate::engine::Assignment;
@@ -77,7 +77,7 @@ impl Sources {
             let stage =
                 build_earlier_stage(assignment, &certified.snapshot.checkpoint, stage_index)?;
             let layout =
-                Some(SegmentLayout::new(&stage)).filter(|layout| layout.demand == demand)?;
+                Some(SegmentLayout::new(&stage)).filter(|layout| demand.covers(layout.demand))?;
             for label in labels {
                 masks.0.insert(label, layout.copy_mask(&segment, label)?);
             }
@@ -128,7 +128,7 @@ impl Job {
                 .extend((!mark.is_result).then_some(next_stage_index));
         }
         let Some(pending) = handoff
-            .get_wanted_pending()
+            .get_pending_target()
             .filter(|pending| !pending.is_deferred)
         else {
             return;
@@ -137,10 +137,7 @@ impl Job {
             pending.is_completing = true;
             let assignment = self.assignment.clone();
             return self.spawn_task(context, move || {
-                JobOutput::Dealt(DealtOutput::Completed(
-                    mark,
-                    sources.complete_snapshot(&assignment, &certified),
-                ))
+                JobOutput::Completed(mark, sources.complete_snapshot(&assignment, &certified))
             });
         }
         for (chunk, size_bytes) in sources.missing_chunks {
@@ -256,16 +253,15 @@ impl Job {
             MaskShares::list_masks(&snapshot.checkpoint, snapshot.mark.attempt)
         {
             let mut own_snapshots = cached.into_iter().chain(executed).filter(|_| is_trusted);
-            let entry = (dealt.stock.entries.get(&label.stage_index)).filter(|entry| {
-                is_trusted && label.attempt == self.attempt && entry.dealers.is_some()
-            });
+            let entry = (dealt.stock.find_claimed_entry(label.stage_index))
+                .filter(|_| is_trusted && label.attempt == self.attempt);
             // The dealers of a result have stopped.
-            let is_awaited =
-                entry.is_some_and(|entry| entry.is_obtainable(context) && !snapshot.mark.is_result);
+            let is_awaited = entry
+                .is_some_and(|(_, entry)| entry.is_obtainable(context) && !snapshot.mark.is_result);
             if let Some(share) = own_snapshots.find_map(|own| own.masks.0.get(&label)) {
                 sources.shares.insert(label, vec![share.clone()]);
             } else if let Some((demand, segment)) =
-                entry.and_then(|entry| Some((entry.demand, entry.segment.clone()?)))
+                entry.and_then(|(id, entry)| Some((id.demand, entry.segment.clone()?)))
             {
                 let source = sources.segments.entry(label.stage_index);
                 source

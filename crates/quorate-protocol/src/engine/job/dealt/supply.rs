@@ -1,325 +1,141 @@
-//! Fills the stock: deals ahead of the computation, collects corrections and extracts segments.
+//! Connects a job to its stock: tells it where the job stands, and takes each stage's segment.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
-use super::stock::Entry;
-use super::{Dealt, DealtBody, DealtOutput, REGISTERS_PER_ATTEMPT};
-use crate::action::{Delivery, SendTag, TrafficClass};
+use super::EPOCHS_PER_RETRY;
 use crate::context::Context;
-use crate::dealing::{Demand, Segment, SegmentId};
+use crate::dealing::SegmentId;
 use crate::engine::error::AttemptError;
 use crate::engine::job::Job;
-use crate::engine::message::Body;
-use crate::engine::round::predict_demands;
 use crate::engine::shared::Shared;
-use crate::engine::task::JobOutput;
+use crate::engine::snapshot::Snapshot;
+use crate::engine::stock::{Consumer, Forecast, MAX_STAGE_COUNT, Stock, forecast_stages};
 use crate::evaluation::{JobRandomness, SegmentLayout};
-use crate::ids::{PartyId, PartySet};
+use crate::ids::PartyId;
+use crate::time::TICK_INTERVAL;
 
 impl Job {
+    /// Returns the stock, if the randomness is dealt.
+    pub fn get_stock_mut(&mut self) -> Option<&mut Stock> {
+        Some(&mut self.dealt.as_mut()?.stock)
+    }
+
+    /// Returns the current attempt, and the segment that it has consumed last.
+    pub fn get_consumed_segment(&self) -> Option<(u32, SegmentId)> {
+        Some((self.attempt, self.dealt.as_ref()?.epoch.consumed_segment?))
+    }
+
+    /// Asks `peer` for the corrections that may have been lost on its link.
+    pub(in crate::engine::job) fn request_lost_corrections(
+        &self,
+        context: &mut Context,
+        peer: PartyId,
+    ) {
+        if let Some(dealt) = &self.dealt {
+            dealt.stock.request_lost_corrections(context, peer);
+        }
+    }
+
+    /// Ends the job, and returns its stock.
+    pub fn into_stock(self) -> Option<Stock> {
+        Some(self.dealt?.stock)
+    }
+
     /// Returns the size of the extracted segments, and that of the corrections that wait.
     pub fn get_stock_sizes_bytes(&self) -> (usize, usize) {
-        self.dealt
-            .as_ref()
-            .map_or((0, 0), |dealt| dealt.stock.get_sizes_bytes())
+        (self.dealt.as_ref()).map_or((0, 0), |dealt| dealt.stock.get_sizes_bytes())
     }
 
     /// Returns the memory of the segments that the job deals now.
     pub(in crate::engine::job) fn get_reserved_bytes(&self) -> usize {
-        self.dealt
-            .as_ref()
-            .map_or(0, |dealt| dealt.stock.reserved_bytes)
+        (self.dealt.as_ref()).map_or(0, |dealt| dealt.stock.get_reserved_bytes())
     }
 
-    pub(super) fn advance_stock(&mut self, context: &mut Context) -> Result<(), AttemptError> {
-        let (Some(dealt), Some(run)) = (&mut self.dealt, &self.run) else {
-            return Ok(());
-        };
-        let (stock, base) = (&mut dealt.stock, run.execution.get_base().clone());
-        let stage_index = base.checkpoint.revealed.len() as u32;
-        if stage_index >= REGISTERS_PER_ATTEMPT - 1 {
-            return Err(AttemptError::from_evaluation("it has too many stages"));
-        }
-        let has_stage = run.execution.get_stage().is_some();
-        if std::mem::take(&mut stock.is_changed) || stock.first_stage_index != stage_index {
-            stock.update_window(stage_index);
-            self.start_extractions(context);
-            self.start_dealing(context);
-        }
-        let Some(stock) = self
-            .dealt
-            .as_mut()
-            .map(|dealt| &mut dealt.stock)
-            .filter(|_| has_stage)
-        else {
-            return Ok(());
-        };
-        if stock.window_end == stage_index
-            && stock.predicted_from.replace(stage_index) != Some(stage_index)
-        {
-            let assignment = self.assignment.clone();
-            self.spawn_task(context, move || {
-                let demands = predict_demands(&assignment, &base.checkpoint);
-                JobOutput::Dealt(DealtOutput::Demands(stage_index, demands))
-            });
-        }
-        self.install_segment(stage_index)
-    }
-
-    /// Makes the next call of [`Self::advance_stock`] look at every segment.
-    pub(super) fn mark_stock_changed(&mut self) {
-        if let Some(dealt) = &mut self.dealt {
-            dealt.stock.is_changed = true;
-        }
-    }
-
-    pub(super) fn set_demands(&mut self, first_stage_index: u32, demands: Vec<Demand>) {
-        let Some(dealt) = &mut self.dealt else { return };
-        for (stage_index, demand) in (first_stage_index..REGISTERS_PER_ATTEMPT - 1).zip(demands) {
-            dealt
-                .stock
-                .open_entry(&dealt.keys, stage_index, demand, true);
-            // If the register has another demand, `install_segment` reports it.
-            if let Some(entry) = dealt.stock.entries.get_mut(&stage_index) {
-                entry.is_predicted = true;
-            }
-        }
-    }
-
-    pub(super) fn add_correction(
-        &mut self,
-        context: &Context,
-        shared: &Shared,
-        dealer: PartyId,
-        stage_index: u32,
-        demand: Demand,
-        correction: Bytes,
-    ) {
-        let id = self.build_segment_id(stage_index, demand);
-        let is_over_budget = shared.statistics.buffered_bytes > shared.config.buffer_budget_bytes;
-        let is_awaited =
-            |dealt: &Dealt| self.is_admitted || dealt.handoff.needs_segment(stage_index);
-        if let Some(dealt) = (self.dealt.as_mut())
-            .filter(|dealt| !is_over_budget || is_awaited(dealt) || dealer == context.party)
-            && correction.len()
-                == id.get_correction_size_bytes(shared.parameters, dealer, context.party)
-            && let Some(entry) = dealt
-                .stock
-                .open_entry(&dealt.keys, stage_index, demand, false)
-            && entry.dealers.is_none_or(|dealers| dealers.contains(dealer))
-            && entry.held.insert(dealer)
-        {
-            entry.corrections.insert(dealer, correction);
-            dealt.stock.active_at = context.now;
-        }
-    }
-
-    pub(super) fn add_segment(&mut self, id: SegmentId, segment: Segment) {
-        if let Some(dealt) = &mut self.dealt
-            && let Some(entry) =
-                dealt
-                    .stock
-                    .open_entry(&dealt.keys, id.stage_index, id.demand, false)
-        {
-            entry.segment = Some(Arc::new(segment));
-        }
-    }
-
-    /// Deals to `receiver` again, unless its correction is still to come.
-    pub(super) fn queue_correction(&mut self, receiver: PartyId, stage_index: u32) {
-        let Some(dealt) = &mut self.dealt else { return };
-        let entries = &mut dealt.stock.entries;
-        if let Some(&(demand, dealers)) = dealt.dealers.get(&(self.attempt, stage_index)) {
-            let entry = entries
-                .entry(stage_index)
-                .or_insert_with(|| Entry::new(&dealt.keys, demand));
-            entry.dealers = Some(dealers);
-        }
-        if let Some(entry) = entries.get_mut(&stage_index)
-            && (entry.dealers.is_some() || !entry.served.is_empty())
-        {
-            dealt.stock.is_changed |= entry.requesters.insert(receiver);
-        }
-    }
-
-    pub(super) fn send_corrections(
+    pub(super) fn advance_stock(
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
-        id: SegmentId,
-        corrections: BTreeMap<PartyId, Bytes>,
-    ) {
-        let Some(dealt) = &mut self.dealt else { return };
-        (dealt.stock.is_dealing, dealt.stock.is_changed) = (false, true);
-        let decision = dealt.dealers.get(&(id.attempt, id.stage_index));
-        if decision.is_some_and(|(_, dealers)| !dealers.contains(context.party)) {
-            return;
-        }
-        // The openings of the job go first.
-        let delivery = Delivery::Bulk {
-            class: TrafficClass::Live,
-            priority: self.get_rank().saturating_add(1),
-            tag: Some(self.get_correction_tag(id.stage_index)),
+    ) -> Result<(), AttemptError> {
+        let (base, rank) = (self.find_expected_base(), self.get_rank());
+        let Some(dealt) = &mut self.dealt else {
+            return Ok(());
         };
-        for (receiver, correction) in corrections {
-            if receiver == context.party {
-                self.add_correction(
-                    context,
-                    shared,
-                    receiver,
-                    id.stage_index,
-                    id.demand,
-                    correction,
-                );
-                continue;
-            }
-            shared.statistics.dealt_sent_bytes += correction.len() as u64;
-            let body = Body::Dealt(DealtBody::Correction(id.stage_index, id.demand));
-            self.send_body(
-                context,
-                PartySet::from_iter([receiver]),
-                body,
-                correction,
-                delivery,
-            );
+        let (Some(run), Some(base)) = (&mut self.run, base) else {
+            dealt.stock.clear(context);
+            return Ok(());
+        };
+        let stage_index = base.checkpoint.revealed.len() as u32;
+        if stage_index >= MAX_STAGE_COUNT {
+            return Err(AttemptError::from_evaluation("it has too many stages"));
         }
-    }
-
-    pub(super) fn cancel_corrections(
-        &self,
-        context: &mut Context,
-        receivers: PartySet,
-        stage_index: u32,
-    ) {
-        let sequence = self.get_correction_tag(stage_index).sequence;
-        self.cancel_pieces(context, receivers, sequence..sequence + 1);
-    }
-
-    /// The sequence is above that of every piece.
-    fn get_correction_tag(&self, stage_index: u32) -> SendTag {
-        SendTag {
-            group: self.assignment.plan.to_prefix(),
-            sequence: 1 << 63 | u64::from(self.attempt) << 32 | u64::from(stage_index),
+        let (stock, lacks_base) = (&mut dealt.stock, dealt.epoch.lacks_base);
+        let awaited_forecast = (run.execution.get_stage())
+            .filter(|_| !lacks_base && run.execution.randomness.is_none())
+            .map(Forecast::from_stage);
+        if let Some(forecast) = awaited_forecast {
+            stock.set_forecast(stage_index, forecast);
         }
-    }
-
-    fn build_segment_id(&self, stage_index: u32, demand: Demand) -> SegmentId {
-        SegmentId {
-            plan: self.assignment.plan,
+        let consumer = Consumer {
             attempt: self.attempt,
             stage_index,
-            demand,
-        }
-    }
-
-    /// Deals the earliest segment that a party lacks. Standbys get it too, so that replacing a dead
-    /// or slow member does not depend on that member's dealing.
-    fn start_dealing(&mut self, context: &mut Context) {
-        let parties = context.peers | PartySet::from_iter([context.party]);
-        let Some(dealt) = self.dealt.as_mut().filter(|dealt| !dealt.stock.is_dealing) else {
-            return;
+            rank,
+            // A job without a base has no stage to be admitted for, and keeps its admission.
+            is_admitted: self.is_admitted || (lacks_base && stock.is_admitted()),
+            may_claim: self.assignment.is_final || self.attempt == 0,
+            members: self.committee.get_receivers(),
+            handoff_stages: dealt.handoff.list_needed_stages(),
+            limit_bytes: None,
         };
-        let window_end = if self.is_admitted {
-            dealt.stock.window_end
-        } else {
-            0
+        stock.advance(context, shared, consumer);
+        let is_outdated = |previous_index: u32| {
+            previous_index != stage_index
+                && !(stock.is_forecast_exact(stage_index)
+                    && stock.is_forecast_exact(stage_index + 1))
         };
-        let due = dealt
-            .stock
-            .entries
-            .iter_mut()
-            .find_map(|(&stage_index, entry)| {
-                let repeated = std::mem::take(&mut entry.requesters);
-                let is_open = stage_index < window_end && entry.dealers.is_none();
-                let receivers = repeated
-                    | if is_open {
-                        parties - entry.served
-                    } else {
-                        PartySet::default()
-                    };
-                entry.served = entry.served | receivers;
-                (!receivers.is_empty()).then_some((stage_index, entry.demand, receivers, repeated))
-            });
-        let Some((stage_index, demand, receivers, repeated)) = due else {
-            return;
-        };
-        dealt.stock.is_dealing = true;
-        let (keys, id) = (
-            dealt.keys.clone(),
-            self.build_segment_id(stage_index, demand),
-        );
-        if !(repeated & context.peers).is_empty() {
-            self.cancel_corrections(context, repeated & context.peers, stage_index);
-        }
-        self.spawn_task(context, move || {
-            JobOutput::Dealt(DealtOutput::Corrections(
-                id,
-                id.deal_corrections(&keys, receivers),
-            ))
-        });
-    }
-
-    fn start_extractions(&mut self, context: &mut Context) {
-        let Some(dealt) = &mut self.dealt else { return };
-        let mut extractions = Vec::new();
-        for (&stage_index, entry) in dealt
-            .stock
-            .entries
-            .range_mut(dealt.stock.first_stage_index..)
-        {
-            if let Some(dealers) = entry
-                .dealers
-                .filter(|&dealers| (dealers - entry.held).is_empty())
-                && !std::mem::replace(&mut entry.is_extracted, true)
-            {
-                let corrections = std::mem::take(&mut entry.corrections);
-                extractions.push((
-                    dealt.keys.clone(),
-                    stage_index,
-                    entry.demand,
-                    dealers,
-                    corrections,
-                ));
-            }
-        }
-        for (keys, stage_index, demand, dealers, corrections) in extractions {
-            let id = self.build_segment_id(stage_index, demand);
-            self.spawn_task(context, move || {
-                JobOutput::Dealt(DealtOutput::Segment(
-                    id,
-                    id.extract_segment(&keys, dealers, &corrections),
-                ))
+        let is_computed = run.execution.get_stage().is_some() || stock.is_admitted();
+        if is_computed && dealt.epoch.forecast_index.is_none_or(is_outdated) {
+            dealt.epoch.forecast_index = Some(stage_index);
+            let (assignment, revealed) =
+                (self.assignment.clone(), base.checkpoint.revealed.clone());
+            stock.start_forecast(context, move || {
+                forecast_stages(&assignment.program, &assignment.program_context, revealed)
             });
         }
-    }
-
-    /// Gives the execution the randomness of its stage, once the segment is ready.
-    fn install_segment(&mut self, stage_index: u32) -> Result<(), AttemptError> {
-        if let (Some(dealt), Some(run)) = (&self.dealt, &mut self.run)
-            && run.execution.randomness.is_none()
-            && !dealt.epoch.lacks_base
+        let segment =
+            awaited_forecast.and_then(|forecast| stock.find_segment(stage_index, forecast.demand));
+        dealt.epoch.lacks_segment = awaited_forecast.is_some() && segment.is_none();
+        // A claim names no plan. Only the decided one consumes segments, and a job has only one.
+        if let Some((id, segment)) = segment.filter(|_| self.assignment.is_final)
             && let Some(stage) = run.execution.get_stage()
-            && let Some(entry) = dealt.stock.entries.get(&stage_index)
-            && let Some(segment) = entry.segment.clone()
         {
-            let (layout, base) = (SegmentLayout::new(stage), run.execution.get_base());
-            if layout.demand != entry.demand {
-                return Err(AttemptError::TranscriptMismatch {
-                    layer: base.mark.layer,
-                });
-            }
-            let (plan, masks) = (self.assignment.plan, base.masks.clone());
-            let randomness = JobRandomness::with_dealt_shares(
-                plan,
-                self.attempt,
-                masks,
-                Some((layout, segment)),
-            );
+            let (plan, attempt) = (self.assignment.plan, self.attempt);
+            let shares = Some((SegmentLayout::new(stage), segment));
+            let randomness =
+                JobRandomness::with_dealt_shares(plan, attempt, base.masks.clone(), shares);
             run.execution.randomness = Some(Arc::new(randomness));
+            dealt.epoch.consumed_segment = Some(id);
         }
         Ok(())
+    }
+
+    pub(super) fn run_stock_timers(&mut self, context: &mut Context, shared: &mut Shared) {
+        if let (Some(dealt), Some(run)) = (&mut self.dealt, &self.run) {
+            if dealt.epoch.lacks_segment && run.execution.is_loading() {
+                shared.statistics.randomness_wait_ms += TICK_INTERVAL.as_millis() as u64;
+            }
+            dealt.stock.handle_tick(context, shared);
+        }
+    }
+
+    /// Returns the snapshot before the current stage. While the base of an epoch is undecided, that
+    /// is probably this party's latest snapshot, so dealing overlaps the decision.
+    fn find_expected_base(&self) -> Option<Arc<Snapshot>> {
+        let base = self.run.as_ref()?.execution.get_base();
+        let latest = (self.commit.get_cache().filter(|_| self.lacks_base()))
+            .map(|cache| &cache.snapshot)
+            .filter(|snapshot| {
+                snapshot.mark.attempt / EPOCHS_PER_RETRY == self.attempt / EPOCHS_PER_RETRY
+            });
+        Some(latest.unwrap_or(base).clone())
     }
 }
