@@ -107,10 +107,10 @@ impl Dealing {
     }
 }
 
-/// Overwrites `output` with one party's shares of t+1 vectors that any t dealers know nothing about.
+/// Overwrites `outputs` with one party's shares of t+1 vectors that any t dealers know nothing about.
 ///
-/// `dealings` has the keystream and the correction from each of 2t+1 dealers. Each has a (t+1)th
-/// of the size of `output`, which must be a multiple of 8 bytes. The map is the systematic
+/// `dealings` has the keystream and the correction from each of 2t+1 dealers. Each has the
+/// size of one output, which must be a multiple of 8 bytes. The map is the systematic
 /// generator matrix of a Reed-Solomon code, any t+1 columns of which are invertible.
 ///
 /// With `is_bits`, each 8 sharings of bits count as one element of GF(2^8). Every output is then
@@ -120,11 +120,11 @@ pub fn extract_sharings(
     is_bits: bool,
     stream: u64,
     dealings: &[(&Keystream, Option<&[u8]>)],
-    output: &mut [u8],
+    outputs: &mut [&mut [u8]],
 ) {
-    let output_count = dealings.len().div_ceil(2);
-    let size_bytes = output.len() / output_count;
-    assert_eq!(output.len() % (8 * output_count), 0, "output size");
+    let (output_count, size_bytes) = (outputs.len(), outputs[0].len());
+    assert_eq!(dealings.len(), 2 * output_count - 1, "dealing count");
+    assert_eq!(size_bytes % 8, 0, "output size modulo 8");
     if size_bytes == 0 {
         return;
     }
@@ -146,7 +146,7 @@ pub fn extract_sharings(
             inputs.push(&tile[..range.len()]);
         }
         let mut tiles = Vec::with_capacity(output_count);
-        for (dealing, row) in systematic.iter().zip(output.chunks_exact_mut(size_bytes)) {
+        for (dealing, row) in systematic.iter().zip(outputs.iter_mut()) {
             write_tile(dealing, &mut row[range.clone()]);
             tiles.push(&mut row[range.clone()]);
         }

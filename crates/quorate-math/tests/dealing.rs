@@ -54,7 +54,7 @@ fn deal_and_extract(
             kind == SharingKind::Chosen,
             STREAM,
             &received,
-            &mut shares,
+            &mut shares.chunks_mut(size_bytes).collect::<Vec<_>>(),
         );
         shares
     };
@@ -129,7 +129,13 @@ fn extract_unit(field: Field, is_bits: bool, position: usize, index: usize) -> V
         })
         .collect();
     let mut output = [0; 32];
-    extract_sharings(field, is_bits, STREAM, &dealings, &mut output);
+    extract_sharings(
+        field,
+        is_bits,
+        STREAM,
+        &dealings,
+        &mut output.chunks_mut(8).collect::<Vec<_>>(),
+    );
     field.decode_elements(&output)
 }
 

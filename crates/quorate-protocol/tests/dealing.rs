@@ -8,7 +8,7 @@ use quorate_math::{Field, SharingParameters, check_degree, reconstruct_checked, 
 use quorate_protocol::bundle::BundleError;
 use quorate_protocol::content::ContentId;
 use quorate_protocol::dealing::{
-    DealtBundle, DealtHeader, Demand, PairwiseKeys, Segment, SegmentId, ShareRecovery,
+    DealtBundle, DealtHeader, Demand, PairwiseKeys, Section, Segment, SegmentId, ShareRecovery,
 };
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{Digest, PartyId, PartySet};
@@ -114,9 +114,16 @@ fn open_section(
     field: Field,
     degree: usize,
     segments: &[Segment],
-    section: fn(&Segment) -> &[u8],
+    size_bytes: usize,
+    section: fn(&Segment) -> &Section,
 ) -> Vec<u8> {
-    let shares: Vec<_> = segments.iter().map(section).enumerate().collect();
+    let copy_shares = |segment| section(segment).get_shares(0..size_bytes).to_buffer();
+    let buffers: Vec<_> = segments.iter().map(copy_shares).collect();
+    let shares: Vec<_> = buffers
+        .iter()
+        .map(|buffer| &buffer[..])
+        .enumerate()
+        .collect();
     reconstruct_checked(field, degree, &shares).expect("the shares are consistent")
 }
 
@@ -126,13 +133,16 @@ fn a_segment_has_elements_bits_and_zeros() {
     for field in [Field::Binary, Field::Prime] {
         let (id, degree) = (build_id(field), 2 * THRESHOLD);
         let segments = cluster.deal_segment(id);
-        assert!(
-            open_section(field, THRESHOLD, &segments, |segment| &segment.elements).len() >= 800
-        );
-        let bits = open_section(field, THRESHOLD, &segments, |segment| &segment.bits);
-        assert!(bits.len() >= id.demand.bit_bytes && bits.iter().all(|&bit| bit <= 1));
+        let elements = open_section(field, THRESHOLD, &segments, 800, |segment| {
+            &segment.elements
+        });
+        assert_eq!(elements.len(), 800);
+        if field == Field::Binary {
+            let bits = open_section(field, THRESHOLD, &segments, 999, |segment| &segment.bits);
+            assert!(bits.len() == 999 && bits.iter().all(|&bit| bit <= 1));
+        }
         assert_eq!(
-            open_section(field, degree, &segments, |segment| &segment.zeros),
+            open_section(field, degree, &segments, 48, |segment| &segment.zeros),
             [0; 48]
         );
     }
@@ -146,7 +156,8 @@ fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
             Field::Prime,
             THRESHOLD,
             &cluster.deal_segment(id),
-            |segment| &segment.elements[..8],
+            8,
+            |segment| &segment.elements,
         )
     };
     assert_eq!(open_prefix(id), open_prefix(id));

@@ -4,9 +4,11 @@
 mod input;
 mod keys;
 mod recovery;
+mod section;
 mod segment;
 
 pub use input::{DealtBundle, DealtHeader, DealtPart};
 pub use keys::PairwiseKeys;
 pub use recovery::{RecoveryRequests, ShareRecovery};
+pub use section::{Section, ShareParts};
 pub use segment::{Demand, Segment, SegmentId};

@@ -15,7 +15,7 @@ use quorate_math::{
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::PairwiseKeys;
+use super::{PairwiseKeys, Section};
 use crate::ids::{Digest, PartyId, PartySet};
 
 /// The sections of a segment. The index of a section is the stream of its keystreams.
@@ -79,15 +79,15 @@ pub struct SegmentId {
     pub demand: Demand,
 }
 
-/// One party's shares of a segment. Each buffer has at least the size of the [`Demand`].
+/// One party's shares of a segment. Each section has at least the size of the [`Demand`].
 #[derive(Debug)]
 pub struct Segment {
     /// Shares of uniform elements.
-    pub elements: Buffer,
+    pub elements: Section,
     /// Shares of uniform bits.
-    pub bits: Buffer,
+    pub bits: Section,
     /// Shares of zero.
-    pub zeros: Buffer,
+    pub zeros: Section,
 }
 
 impl SegmentId {
@@ -160,17 +160,20 @@ impl SegmentId {
                     (keystream, range.map(|range| &corrections[&dealer][range]))
                 })
                 .collect();
-            let size_bytes = self.get_dealt_sizes(parameters)[section] * (parameters.threshold + 1);
-            let mut shares = Buffer::new(size_bytes);
+            let row_bytes = self.get_dealt_sizes(parameters)[section];
+            let mut rows: Vec<_> = (0..=parameters.threshold)
+                .map(|_| Buffer::new(row_bytes))
+                .collect();
+            let mut outputs: Vec<_> = rows.iter_mut().map(|row| &mut row[..]).collect();
             let is_bits = SECTION_KINDS[section] == SharingKind::Chosen;
             extract_sharings(
                 self.demand.field,
                 is_bits,
                 section as u64,
                 &dealings,
-                &mut shares,
+                &mut outputs,
             );
-            shares
+            Section { rows }
         });
         Segment {
             elements,

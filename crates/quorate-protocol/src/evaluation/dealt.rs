@@ -5,14 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::machine::Buffer;
 use quorate_circuit::stage::{Encoding, Stage};
 use quorate_math::{Field, LinearHash};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Checkpoint;
 use super::label::{Label, Purpose};
-use crate::dealing::{Demand, Segment};
+use crate::dealing::{Demand, Segment, ShareParts};
 use crate::ids::{Digest, encode_value};
 
 const HASH_BYTES: usize = LinearHash::OUTPUT_SIZE_BYTES;
@@ -115,23 +114,28 @@ impl SegmentLayout {
     /// has it. `segment` must cover this layout's demand.
     pub fn copy_mask(&self, segment: &Segment, label: Label) -> Option<Bytes> {
         let share = match label.opening_index {
-            STATE_MASK_INDEX => &segment.elements[HASH_BYTES..2 * HASH_BYTES],
+            STATE_MASK_INDEX => segment.elements.get_shares(HASH_BYTES..2 * HASH_BYTES),
             index if (index as usize) < self.openings.len() => {
                 self.get_shares(segment, label, Purpose::OpeningMask)
             }
             _ => return None,
         };
-        Some(Bytes::from_owner(Buffer::from(share.to_vec())))
+        Some(Bytes::from_owner(share.to_buffer()))
     }
 
-    fn get_shares<'a>(&self, segment: &'a Segment, label: Label, purpose: Purpose) -> &'a [u8] {
+    fn get_shares<'a>(
+        &self,
+        segment: &'a Segment,
+        label: Label,
+        purpose: Purpose,
+    ) -> ShareParts<'a> {
         let ranges = &self.openings[label.opening_index as usize];
         match purpose {
-            Purpose::OpeningMask if ranges.is_bits => &segment.bits[ranges.mask.clone()],
-            Purpose::OpeningMask => &segment.elements[ranges.mask.clone()],
-            Purpose::OpeningZero => &segment.zeros[ranges.zero.clone()],
-            Purpose::CheckMask => &segment.elements[..HASH_BYTES],
-            Purpose::CheckZero => &segment.zeros[..HASH_BYTES],
+            Purpose::OpeningMask if ranges.is_bits => segment.bits.get_shares(ranges.mask.clone()),
+            Purpose::OpeningMask => segment.elements.get_shares(ranges.mask.clone()),
+            Purpose::OpeningZero => segment.zeros.get_shares(ranges.zero.clone()),
+            Purpose::CheckMask => segment.elements.get_shares(0..HASH_BYTES),
+            Purpose::CheckZero => segment.zeros.get_shares(0..HASH_BYTES),
         }
     }
 }
@@ -144,9 +148,9 @@ pub(super) struct DealtShares {
 
 impl DealtShares {
     /// Panics if `label` belongs neither to the checkpoint nor to the stage.
-    pub fn get_shares(&self, label: Label, purpose: Purpose) -> &[u8] {
+    pub fn get_shares(&self, label: Label, purpose: Purpose) -> ShareParts<'_> {
         match (self.masks.0.get(&label), &self.segment) {
-            (Some(share), _) => share,
+            (Some(share), _) => share[..].into(),
             (None, Some((layout, segment))) => layout.get_shares(segment, label, purpose),
             (None, None) => unreachable!("{label:?} is not held"),
         }

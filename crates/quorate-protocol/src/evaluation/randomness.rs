@@ -11,7 +11,7 @@ use super::dealt::{DealtShares, MaskShares, SegmentLayout};
 use super::input::InputShares;
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
 use super::mask_cache::MaskCache;
-use crate::dealing::Segment;
+use crate::dealing::{Segment, ShareParts};
 use crate::ids::{Digest, encode_value};
 
 /// One party's shares of the randomness of one attempt, addressed by label. The evaluator gets
@@ -127,7 +127,7 @@ impl JobRandomness {
             Sharing::Keys(keys) if is_bits => keys.fill_random_bits(stream, offset, output),
             Sharing::Keys(keys) => keys.fill_random_elements(field, stream, offset, output),
             Sharing::Shares(shares) => {
-                output.copy_from_slice(&shares[offset * field.get_element_size_bytes()..])
+                shares.write_to(offset * field.get_element_size_bytes(), output)
             }
         }
     }
@@ -153,7 +153,7 @@ impl JobRandomness {
     ) {
         match self.find_sharing(label, purpose) {
             Sharing::Keys(keys) => keys.add_zero_shares(field, label.to_stream(purpose), 0, output),
-            Sharing::Shares(shares) => field.add_vector(output, shares),
+            Sharing::Shares(shares) => shares.add_to(field, output),
         }
     }
 
@@ -195,7 +195,7 @@ impl JobRandomness {
 
 enum Sharing<'a> {
     Keys(Cow<'a, PrssKeys>),
-    Shares(&'a [u8]),
+    Shares(ShareParts<'a>),
 }
 
 fn derive_attempt_keys(plan_keys: &PrssKeys, attempt: u32) -> PrssKeys {
