@@ -198,6 +198,8 @@ impl Backend for CleartextBackend<'_> {
 
     fn add_zero_sharing(&mut self, _: OpeningId, _: &mut [u8]) {}
 
+    fn absorb_packed_operand(&mut self, _: usize, _: usize, _: &[u8]) {}
+
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
         if let CheckTerm::Linear(subject) | CheckTerm::Product(subject) = term {
             let residual = self.residuals.entry(subject);

@@ -137,6 +137,19 @@ fn measure_shuffle(criterion: &mut Criterion) {
     measure(criterion, "matrix/9x200x200", 9 * right.len(), || {
         field.add_matrix_products(&mut output[..18_000], &left, &right, shape)
     });
+    measure(
+        criterion,
+        "nibble_matrix/9x200x200",
+        9 * right.len(),
+        || {
+            quorate_math::add_nibble_matrix_products(
+                &mut output[..18_000],
+                &left,
+                &right[..200_000],
+                shape,
+            )
+        },
+    );
     for (row_count, column_count) in [(200, 200), (5000, 8), (8, 5000)] {
         measure(
             criterion,

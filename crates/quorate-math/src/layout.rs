@@ -1,7 +1,6 @@
 //! Rearranging elements, and converting between bits and bytes.
 
 use crate::Field;
-use crate::binary::SUBFIELD_ELEMENTS;
 use crate::kernel::get_kernels;
 
 /// Computes `output[i] = sum_j alpha^j * bits[8 * i + j]` in GF(2^8), with missing bits zero.
@@ -23,25 +22,6 @@ pub fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
 /// `packed.len()` must be `output.len().div_ceil(8)`.
 pub fn unpack_bits(output: &mut [u8], packed: &[u8]) {
     get_kernels().expand_bit_planes(output, [1], [packed], false);
-}
-
-/// Stores `elements` of the subfield GF(16), two to a byte. Other bytes do not survive this.
-///
-/// `output.len()` must be `elements.len().div_ceil(2)`.
-pub fn pack_nibbles(output: &mut [u8], elements: &[u8]) {
-    get_kernels().pack_nibbles(output, elements);
-}
-
-/// Overwrites `output` with the elements that [`pack_nibbles`] stored, from index `start` on.
-pub fn unpack_nibbles(output: &mut [u8], nibbles: &[u8], start: usize) {
-    let (head, tail) = output.split_at_mut(output.len().min(start % 2));
-    if let [element] = head {
-        *element = SUBFIELD_ELEMENTS[usize::from(nibbles[start / 2] >> 4)];
-    }
-    get_kernels().unpack_nibbles(
-        tail,
-        &nibbles[start.div_ceil(2)..][..tail.len().div_ceil(2)],
-    );
 }
 
 /// Transposes each consecutive row-major `row_count` x `column_count` matrix of `input`.

@@ -14,6 +14,7 @@ mod kernel;
 mod keystream;
 mod layout;
 mod linear_hash;
+mod nibbles;
 mod parameters;
 mod permutation;
 mod prime;
@@ -27,11 +28,12 @@ pub use dealing::{Dealing, SharingKind, extract_sharings};
 pub use field::{Field, MatrixShape};
 pub use kernel::{SimdLevel, get_simd_level};
 pub use keystream::Keystream;
-pub use layout::{
-    add_packed_bits, gather_strided, pack_bits, pack_nibbles, transpose_elements, unpack_bits,
-    unpack_nibbles,
-};
+pub use layout::{add_packed_bits, gather_strided, pack_bits, transpose_elements, unpack_bits};
 pub use linear_hash::LinearHash;
+pub use nibbles::{
+    add_nibble_matrix_products, has_nibble_axis, has_nibble_rows, pack_nibbles, unpack_nibbles,
+    write_nibble_axis_sums,
+};
 pub use parameters::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError, SharingParameters};
 pub use permutation::{PermutationShape, add_permuted_rows, write_permutation_share};
 pub use prime::PRIME_MODULUS;

@@ -2,9 +2,9 @@
 
 use zeroize::Zeroize;
 
-use crate::Field;
-use crate::kernel::{Combination, get_kernels};
+use crate::kernel::{Combination, NibbleProduct, get_kernels};
 use crate::keystream::AesKey;
+use crate::{Field, unpack_nibbles};
 
 /// A vector is cut into rows of this size. Weights are per row, and the same for all its lanes.
 const ROW_BYTES: usize = 256;
@@ -88,6 +88,39 @@ impl LinearHash {
             get_kernels().combine(self.field, &mut outputs, combination);
             position += size_bytes;
             remaining = &remaining[size_bytes..];
+        }
+    }
+
+    /// Like [`Self::absorb`] in GF(2^8), for an even `offset` and a vector packed by
+    /// [`crate::pack_nibbles`].
+    pub fn absorb_nibbles(&mut self, stream: u64, offset: usize, nibbles: &[u8]) {
+        assert_eq!(
+            (self.field, offset % 2),
+            (Field::Binary, 0),
+            "field, offset modulo 2"
+        );
+        let head_bytes = ((offset.next_multiple_of(ROW_BYTES) - offset) / 2).min(nibbles.len());
+        let (head, rest) = nibbles.split_at(head_bytes);
+        let (rows, tail) = rest.split_at(rest.len() - rest.len() % (ROW_BYTES / 2));
+        for (start, part) in [(0, head), (nibbles.len() - tail.len(), tail)] {
+            let elements = &mut [0; ROW_BYTES][..2 * part.len()];
+            unpack_nibbles(elements, part, 0);
+            self.absorb(stream, offset + 2 * start, elements);
+        }
+        let accumulator_count = self.accumulators.len() / ROW_BYTES;
+        for (index, right) in rows.chunks(CHUNK_ROW_COUNT * ROW_BYTES / 2).enumerate() {
+            let first_row = offset.div_ceil(ROW_BYTES) + index * CHUNK_ROW_COUNT;
+            let weight_bytes = 2 * right.len() / ROW_BYTES * accumulator_count;
+            let weights = &mut [0; CHUNK_ROW_COUNT * MAX_ROW_WEIGHT_BYTES][..weight_bytes];
+            (self.row_key).add_keystream(stream, first_row * accumulator_count, weights);
+            let product = NibbleProduct {
+                left: weights,
+                row_stride: 1,
+                inner_stride: accumulator_count,
+                right,
+                column_count: ROW_BYTES,
+            };
+            get_kernels().add_nibble_product(&mut self.accumulators, product);
         }
     }
 

@@ -151,10 +151,7 @@ impl Field {
         let row_bytes = inner_count * self.get_element_size_bytes();
         let blocks = input.chunks_exact(axis_count * row_bytes);
         if self == Self::Binary && inner_count == 1 {
-            for (sum, block) in output.iter_mut().zip(blocks) {
-                *sum = block.iter().fold(*sum, |sum, byte| sum ^ byte);
-            }
-            return;
+            return get_kernels().add_row_sums(output, input, axis_count);
         }
         if inner_count == 1 {
             for (sum, block) in output.as_chunks_mut().0.iter_mut().zip(blocks) {

@@ -66,7 +66,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "74694f965aa036090803e99119dfca9d877d493cfe3376a280bafad43d33057a"
+        "b7f67256abd38992e77973dc276986cdf842a82f8dca362839d4b924848d3179"
     );
 }
 
@@ -77,7 +77,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
             "b3a4664bac04c4fc686d7289dab77b5fb4f62ecc27fee45772e27051904d5842",
-            "1225109a5dbe44e446cf58ee7663fb82baa8e11b7cce1911fac826b588b1dfbc"
+            "44adec718bfe3c0e1229e23f245c3ef2490502cd14a5a4dcb1a3f01e44695085"
         ]
     );
 }

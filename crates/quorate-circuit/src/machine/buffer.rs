@@ -58,8 +58,11 @@ impl DerefMut for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         // `memset` behind an optimization barrier: `zeroize` writes one byte per instruction.
-        self.storage.fill(0);
-        std::hint::black_box(&self.storage);
+        // On an empty vector it can take a microcode assist for the dangling pointer.
+        if !self.storage.is_empty() {
+            self.storage.fill(0);
+            std::hint::black_box(&self.storage);
+        }
     }
 }
 

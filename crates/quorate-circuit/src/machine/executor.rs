@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_math::{add_packed_bits, pack_nibbles};
+use quorate_math::{add_packed_bits, has_nibble_axis, pack_nibbles, write_nibble_axis_sums};
 
 use super::buffer::{Buffer, BufferPool, Scratch};
 use super::graph::Kind;
@@ -108,7 +108,7 @@ impl Executor {
         output: &mut [u8],
     ) {
         let graph = &self.schedule.graph;
-        let (mut sums, mut granularity) = (Vec::new(), 2);
+        let (mut sums, mut granularity) = (Vec::new(), 8);
         for instruction in &self.schedule.instructions[self.position + 1..] {
             let &Instruction::Store(sum) = instruction else {
                 break;
@@ -120,25 +120,28 @@ impl Executor {
                 break;
             };
             let multiple = compute_common_multiple(granularity, block_length);
-            if multiple > MAX_SECRET_TILE_LENGTH {
+            let is_packed = matches!(graph.get_value(sum).kind,
+                Kind::SumAxis { count, inner, .. } if has_nibble_axis(count, inner));
+            if multiple > MAX_SECRET_TILE_LENGTH || !is_packed {
                 break;
             }
             granularity = multiple;
-            let mut buffer = self.pool.take_buffer(graph.get_size_bytes(sum), usize::MAX);
-            buffer.fill(0);
+            let buffer = self.pool.take_buffer(graph.get_size_bytes(sum), usize::MAX);
             sums.push((sum, buffer));
         }
         let tile_length = SECRET_TILE_LENGTH.next_multiple_of(granularity);
         for (index, nibbles) in output.chunks_mut(tile_length / 2).enumerate() {
             let start = index * tile_length;
             let end = graph.get_value(id).length.min(start + tile_length);
-            let mut elements = self.scratch.take_tile(end - start);
-            source.write_secret(secret.skip_elements(start), &mut elements);
-            pack_nibbles(nibbles, &elements);
+            if !source.try_write_nibbles(secret.skip_elements(start), nibbles) {
+                let mut elements = self.scratch.take_tile(end - start);
+                source.write_secret(secret.skip_elements(start), &mut elements);
+                pack_nibbles(nibbles, &elements);
+            }
             for (sum, buffer) in &mut sums {
                 if let Kind::SumAxis { count, inner, .. } = graph.get_value(*sum).kind {
                     let sums = &mut buffer[start / count..end / count];
-                    graph.field.add_axis_sums(sums, &elements, count, inner);
+                    write_nibble_axis_sums(sums, nibbles, count, inner);
                 }
             }
         }
@@ -237,10 +240,7 @@ fn evaluate_pass(
                     products
                 });
                 factors.add_product(field, products);
-                for (side, (start, operand)) in factors.operands.iter().enumerate() {
-                    let index = pass.first_operand_index + 2 * index + side;
-                    checker.absorb_term(CheckTerm::Operand(index), *start, operand);
-                }
+                factors.absorb_operands(*checker, pass.first_operand_index + 2 * index);
             }
         }
         if let (Some(checker), Some(products)) = (&mut checker, recomputed) {

@@ -9,6 +9,7 @@ mod buffer;
 mod compaction;
 mod cost;
 mod executor;
+mod factors;
 mod function;
 mod gather;
 mod graph;
@@ -66,6 +67,10 @@ pub trait Backend: SecretSource {
 
     /// Adds `elements` to the check, as the part of `term` that starts at element `offset`.
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]);
+
+    /// Like [`Self::absorb_term`] for [`CheckTerm::Operand`] with `index`, an even `offset`, and
+    /// elements in the form of [`quorate_math::pack_nibbles`].
+    fn absorb_packed_operand(&mut self, index: usize, offset: usize, nibbles: &[u8]);
 }
 
 /// The evaluation of one stage. Each method first does the work that earlier calls left out.

@@ -1,14 +1,12 @@
 //! Evaluates a range of a value from the stored values and the opened results.
 
-use std::ops::{Deref, Range};
+use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_math::{
-    Field, MatrixShape, PermutationShape, add_permuted_rows, pack_bits, pack_nibbles,
-    unpack_nibbles,
-};
+use quorate_math::{Field, MatrixShape, has_nibble_rows, pack_bits, pack_nibbles, unpack_nibbles};
 
 use super::buffer::{Buffer, Scratch, ScratchTile};
+use super::factors::{Factors, ProductShape, Tile};
 use super::gather::copy_listed;
 use super::graph::{Graph, Kind};
 use super::secret::unpack_range;
@@ -67,47 +65,6 @@ fn compute_gcd(left: usize, right: usize) -> usize {
     match right {
         0 => left,
         _ => compute_gcd(right, left % right),
-    }
-}
-
-/// The elements of a range, borrowed if they are stored contiguously.
-pub(super) enum Tile<'a> {
-    Borrowed(&'a [u8]),
-    Computed(ScratchTile<'a>),
-}
-
-impl Deref for Tile<'_> {
-    type Target = [u8];
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Borrowed(elements) => elements,
-            Self::Computed(elements) => elements,
-        }
-    }
-}
-
-/// The operands of a product term over one tile of its result.
-pub(super) struct Factors<'a> {
-    /// Each operand with the index of its first element.
-    pub operands: [(usize, Tile<'a>); 2],
-    shape: ProductShape,
-}
-
-#[derive(Clone, Copy)]
-enum ProductShape {
-    Elements,
-    Matrices(MatrixShape),
-    Permutation(PermutationShape),
-}
-
-impl Factors<'_> {
-    pub fn add_product(&self, field: Field, output: &mut [u8]) {
-        let [(_, left), (_, right)] = &self.operands;
-        match self.shape {
-            ProductShape::Elements => field.add_products(output, left, right),
-            ProductShape::Matrices(shape) => field.add_matrix_products(output, left, right, shape),
-            ProductShape::Permutation(shape) => add_permuted_rows(output, left, right, shape),
-        }
     }
 }
 
@@ -195,13 +152,26 @@ impl<'a> Reader<'a> {
             Term::MatrixProduct(left, right, shape) => {
                 let matrix_length = shape.row_count * shape.column_count;
                 let batch = range.start / matrix_length..range.end / matrix_length;
-                let operands = [(left, shape.row_count), (right, shape.column_count)]
-                    .map(|(id, count)| read(id, scale_range(&batch, count * shape.inner_count)));
+                let [left_range, right_range] = [shape.row_count, shape.column_count]
+                    .map(|count| scale_range(&batch, count * shape.inner_count));
                 let batch_count = batch.len();
-                let shape = ProductShape::Matrices(MatrixShape {
+                let shape = MatrixShape {
                     batch_count,
                     ..shape
-                });
+                };
+                let is_packed = self.graph.get_value(right).is_compact && has_nibble_rows(shape);
+                let (right, shape) = match &self.stored[right.0 as usize] {
+                    Some(nibbles) if is_packed => {
+                        let tile =
+                            Tile::Borrowed(&nibbles[right_range.start / 2..right_range.end / 2]);
+                        (
+                            (right_range.start, tile),
+                            ProductShape::PackedMatrices(shape),
+                        )
+                    }
+                    _ => (read(right, right_range), ProductShape::Matrices(shape)),
+                };
+                let operands = [read(left, left_range), right];
                 Some(Factors { operands, shape })
             }
         }

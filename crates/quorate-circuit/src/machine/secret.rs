@@ -52,6 +52,12 @@ pub trait SecretSource {
 
     /// Overwrites `output` with `secret`. Inputs and variables exist and have the right shape.
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]);
+
+    /// Overwrites `nibbles` with `secret` in the form of [`quorate_math::pack_nibbles`], if the source
+    /// can do so directly. Returns whether it did.
+    fn try_write_nibbles(&mut self, _secret: Secret, _nibbles: &mut [u8]) -> bool {
+        false
+    }
 }
 
 /// A vector in the form in which it travels and is stored.

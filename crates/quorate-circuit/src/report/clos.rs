@@ -6,6 +6,9 @@
 
 use zeroize::Zeroizing;
 
+/// A larger block size is rounded up to an even one, whose matrix rows are multiplied while packed.
+const MAX_ODD_RADIX: usize = 127;
+
 /// The shape of a rearrangeable network.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct ClosNetwork {
@@ -24,7 +27,8 @@ impl ClosNetwork {
                 .rev()
                 .map(|digit| 1 << ((outer_bit_count + digit) / outer_count))
                 .collect();
-            radices.push(row_count.div_ceil(radices.iter().product()));
+            let radix = row_count.div_ceil(radices.iter().product());
+            radices.push(radix + usize::from(radix > MAX_ODD_RADIX) * (radix % 2));
             Self { radices }
         };
         (1..=row_count.max(1).ilog2() as usize)

@@ -57,6 +57,24 @@ impl<'a> Combination<'a> {
     }
 }
 
+/// The operands of a matrix product in GF(2^8) whose right operand is packed by
+/// [`crate::pack_nibbles`].
+#[derive(Clone, Copy)]
+pub(crate) struct NibbleProduct<'a> {
+    /// Element `(r, k)` is byte `r * row_stride + k * inner_stride`.
+    pub(crate) left: &'a [u8],
+    pub(crate) row_stride: usize,
+    pub(crate) inner_stride: usize,
+    /// Row-major.
+    pub(crate) right: &'a [u8],
+    pub(crate) column_count: usize,
+}
+
+impl NibbleProduct<'_> {
+    /// The number of nibbles in the widest vector.
+    pub(crate) const MIN_COLUMN_COUNT: usize = 128;
+}
+
 /// The kernels of a level that this CPU supports.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Kernels(SimdLevel);
@@ -185,6 +203,41 @@ impl Kernels {
     pub(crate) fn unpack_nibbles(self, output: &mut [u8], nibbles: &[u8]) {
         assert_eq!(nibbles.len(), output.len().div_ceil(2), "packed size");
         dispatch!(self, unpack_nibbles(output, nibbles));
+    }
+
+    /// Adds `product` to the row-major matrix `output`. No dimension may be zero.
+    pub(crate) fn add_nibble_product(self, output: &mut [u8], product: NibbleProduct) {
+        let column_count = product.column_count;
+        assert!(column_count.is_multiple_of(2) && column_count >= NibbleProduct::MIN_COLUMN_COUNT);
+        let [row_count, inner_count] = [output.len(), 2 * product.right.len()].map(|length| {
+            assert!(
+                length > 0 && length.is_multiple_of(column_count),
+                "whole rows"
+            );
+            length / column_count
+        });
+        let last_index =
+            (row_count - 1) * product.row_stride + (inner_count - 1) * product.inner_stride;
+        assert!(
+            last_index < product.left.len(),
+            "coefficient {last_index} is missing"
+        );
+        dispatch!(self, add_nibble_product(output, product));
+    }
+
+    /// Sets bit `k` of nibble `i` of `output` to bit `i` of `planes[k]`.
+    pub(crate) fn interleave_planes(self, output: &mut [u8], planes: [&[u8]; 4]) {
+        assert_eq!(
+            planes.map(<[u8]>::len),
+            [output.len().div_ceil(4); 4],
+            "plane sizes"
+        );
+        dispatch!(self, interleave_planes(output, planes));
+    }
+
+    /// XORs all bytes of each row of `rows` into one byte of `output`.
+    pub(crate) fn add_row_sums(self, output: &mut [u8], rows: &[u8], row_bytes: usize) {
+        dispatch!(self, add_row_sums(output, rows, row_bytes));
     }
 
     /// Transposes one row-major byte matrix with at least one row and one column.

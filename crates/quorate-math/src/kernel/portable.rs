@@ -3,7 +3,7 @@
 use aes::Aes128Enc;
 use aes::cipher::{BlockEncrypt, KeyInit};
 
-use super::Combination;
+use super::{Combination, NibbleProduct};
 use crate::keystream::{AesKey, GROUP_BYTES, KeystreamPosition};
 use crate::{Field, binary, prime};
 
@@ -106,6 +106,34 @@ pub(super) fn unpack_nibbles(output: &mut [u8], nibbles: &[u8]) {
         for (element, index) in pair.iter_mut().zip([packed & 0x0f, packed >> 4]) {
             *element = binary::SUBFIELD_ELEMENTS[usize::from(index)];
         }
+    }
+}
+
+pub(super) fn add_nibble_product(output: &mut [u8], product: NibbleProduct) {
+    let mut elements = zeroize::Zeroizing::new(vec![0; 2 * product.right.len()]);
+    unpack_nibbles(&mut elements, product.right);
+    let inputs = Vec::from_iter(elements.chunks(product.column_count));
+    let combination = Combination {
+        output_stride: product.row_stride,
+        input_stride: product.inner_stride,
+        ..Combination::new(product.left, &inputs)
+    };
+    let mut outputs = Vec::from_iter(output.chunks_mut(product.column_count));
+    combine(Field::Binary, &mut outputs, combination);
+}
+
+pub(super) fn interleave_planes(output: &mut [u8], planes: [&[u8]; 4]) {
+    for (index, pair) in output.iter_mut().enumerate() {
+        *pair = planes.iter().rev().fold(0, |pair, plane| {
+            let bits = plane[index / 4] >> (index % 4 * 2);
+            pair << 1 | bits & 1 | (bits & 2) << 3
+        });
+    }
+}
+
+pub(super) fn add_row_sums(output: &mut [u8], rows: &[u8], row_bytes: usize) {
+    for (sum, row) in output.iter_mut().zip(rows.chunks_exact(row_bytes)) {
+        *sum = row.iter().fold(*sum, |sum, byte| sum ^ byte);
     }
 }
 

@@ -214,6 +214,38 @@ fn nibbles_match_and_restore_subfield_elements() {
 }
 
 #[test]
+fn nibble_products_match() {
+    compare_levels(200, |kernels, rng| {
+        let (row_count, inner_count) = (rng.random_range(1..23), rng.random_range(1..20));
+        let column_count = 2 * rng.random_range(64..200);
+        let strides = [[inner_count, 1], [1, row_count]][rng.random_range(0..2)];
+        let product = NibbleProduct {
+            left: &sample_bytes(rng, row_count * inner_count),
+            row_stride: strides[0],
+            inner_stride: strides[1],
+            right: &sample_bytes(rng, inner_count * column_count / 2),
+            column_count,
+        };
+        let mut output = sample_bytes(rng, row_count * column_count);
+        kernels.add_nibble_product(&mut output, product);
+        output
+    });
+}
+
+#[test]
+fn interleaved_planes_and_row_sums_match() {
+    compare_levels(300, |kernels, rng| {
+        let (row_count, row_bytes) = (rng.random_range(0..9), rng.random_range(1..200));
+        let mut nibbles = sample_bytes(rng, row_count * row_bytes);
+        let planes = [(); 4].map(|()| sample_bytes(rng, nibbles.len().div_ceil(4)));
+        kernels.interleave_planes(&mut nibbles, planes.each_ref().map(Vec::as_slice));
+        let mut sums = sample_bytes(rng, row_count);
+        kernels.add_row_sums(&mut sums, &nibbles, row_bytes);
+        [nibbles, sums].concat()
+    });
+}
+
+#[test]
 fn transpositions_match() {
     compare_levels(2000, |kernels, rng| {
         let (row_count, column_count) = (rng.random_range(1..50), rng.random_range(1..50));

@@ -13,11 +13,10 @@ use crate::kernel::{Combination, get_kernels};
 use crate::keystream::{AesKey, CHUNK_BYTES, Chunk, KeystreamBuffer, split_into_chunks};
 use crate::{Field, binary};
 
-/// A basis of GF(16) over GF(2). The subfield's elements come sorted, so those of rank 1, 2, 4
-/// and 8 have different leading bits.
+/// A basis of GF(16) over GF(2), in which the coordinates of an element are its packed nibble.
 const BASIS: [u8; 4] = {
-    let points = binary::EVALUATION_POINTS;
-    [points[0], points[1], points[3], points[7]]
+    let elements = binary::SUBFIELD_ELEMENTS;
+    [elements[1], elements[2], elements[4], elements[8]]
 };
 
 pub(super) struct BinarySum {
@@ -99,6 +98,24 @@ impl BinarySum {
                     planes,
                     is_accumulating,
                 );
+            });
+        }
+    }
+
+    /// Like [`Self::expand_bits`] from bit `8 * offset_bytes` on, with two shares per byte of `output`.
+    pub(super) fn write_nibbles(
+        &self,
+        stream: u64,
+        offset_bytes: usize,
+        addend: Option<&[u8]>,
+        output: &mut [u8],
+    ) {
+        for chunk in
+            split_into_chunks::<CHUNK_BYTES>(stream, offset_bytes, output.len().div_ceil(4))
+        {
+            let range = 4 * chunk.output_range.start..output.len().min(4 * chunk.output_range.end);
+            self.visit_planes(&chunk, addend, |planes| {
+                get_kernels().interleave_planes(&mut output[range], planes);
             });
         }
     }

@@ -166,6 +166,20 @@ impl PrssKeys {
         );
     }
 
+    /// Like [`Self::fill_random_bits`], or [`Self::fill_unmasked_bits`] if there is a `masked`, in the
+    /// form of [`crate::pack_nibbles`]. Panics unless `offset` is a multiple of 8.
+    pub fn fill_bit_nibbles(
+        &self,
+        stream: u64,
+        offset: usize,
+        masked: Option<&[u8]>,
+        output: &mut [u8],
+    ) {
+        assert_eq!(offset % 8, 0, "offset modulo 8");
+        let addend = masked.map(|masked| &masked[offset / 8..]);
+        (self.random.get_binary_sum()).write_nibbles(stream, offset / 8, addend, output);
+    }
+
     /// Overwrites `output` with the share of the permutation that the seed of `subset` determines.
     ///
     /// Panics unless `subset` has t members.

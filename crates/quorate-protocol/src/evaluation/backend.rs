@@ -90,14 +90,16 @@ impl StageBackend {
         self.randomness.get_label(self.get_stage_index(), opening.0)
     }
 
+    fn is_output(&self, id: OpeningId) -> bool {
+        self.stage.outputs.iter().any(|&(_, opening)| opening == id)
+    }
+
     fn write_mask(&mut self, id: OpeningId, offset: usize, output: &mut [u8]) {
         let (field, opening) = (self.stage.field, &self.stage.openings[id.0 as usize]);
         let (label, is_bits) = (self.get_label(id), opening.encoding != Encoding::Elements);
         self.randomness
             .write_mask(label, Purpose::OpeningMask, field, is_bits, offset, output);
-        if !self.randomness.is_dealt()
-            && self.stage.outputs.iter().any(|&(_, opening)| opening == id)
-        {
+        if !self.randomness.is_dealt() && self.is_output(id) {
             let length = opening.get_mask_length();
             let size_bytes = length * field.get_element_size_bytes();
             if offset == 0 {
@@ -150,6 +152,19 @@ impl SecretSource for StageBackend {
             }
         }
     }
+
+    fn try_write_nibbles(&mut self, secret: Secret, nibbles: &mut [u8]) -> bool {
+        match secret {
+            Secret::Input { source, offset } => {
+                self.inputs[&source].try_write_nibbles(offset, nibbles)
+            }
+            // The mask of an output is cached with one share per byte.
+            Secret::Mask { id, offset } if !self.is_output(id) => {
+                (self.randomness).try_write_mask_nibbles(self.get_label(id), offset, nibbles)
+            }
+            _ => false,
+        }
+    }
 }
 
 impl Backend for StageBackend {
@@ -165,6 +180,10 @@ impl Backend for StageBackend {
         let (label, field) = (self.get_label(opening), self.stage.field);
         self.randomness
             .add_zero_sharing(label, Purpose::OpeningZero, field, shares);
+    }
+
+    fn absorb_packed_operand(&mut self, index: usize, offset: usize, nibbles: &[u8]) {
+        self.check.absorb_packed_operand(index, offset, nibbles);
     }
 
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {

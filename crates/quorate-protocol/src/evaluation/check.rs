@@ -110,9 +110,13 @@ impl CheckAccumulator {
         let (hash, stream) = match term {
             CheckTerm::Linear(subject) => (&mut self.linear, get_weight_stream(subject)),
             CheckTerm::Product(subject) => (&mut self.products, get_weight_stream(subject)),
-            CheckTerm::Operand(index) => (&mut self.operands, 3 << 62 | index as u64),
+            CheckTerm::Operand(index) => (&mut self.operands, get_operand_stream(index)),
         };
         hash.absorb(stream, offset, elements);
+    }
+
+    pub fn absorb_packed_operand(&mut self, index: usize, offset: usize, nibbles: &[u8]) {
+        (self.operands).absorb_nibbles(get_operand_stream(index), offset, nibbles);
     }
 
     /// Adds the identity `r * r + r = 0` in GF(2^8) for the mask of `opening`.
@@ -136,6 +140,10 @@ impl CheckAccumulator {
         randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut identity);
         CheckShare { degree, identity }
     }
+}
+
+fn get_operand_stream(index: usize) -> u64 {
+    3 << 62 | index as u64
 }
 
 fn get_weight_stream(subject: Subject) -> u64 {

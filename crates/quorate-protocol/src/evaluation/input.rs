@@ -50,6 +50,18 @@ impl InputShares {
         &self.masked
     }
 
+    /// Like [`Self::write_shares`] with two shares per byte, if they are PRSS shares of bits from a
+    /// whole byte on. Returns whether they are.
+    pub(super) fn try_write_nibbles(&self, offset: usize, nibbles: &mut [u8]) -> bool {
+        match &self.mask {
+            Some((keys, stream)) if self.masked.is_packed && offset.is_multiple_of(8) => {
+                keys.fill_bit_nibbles(*stream, offset, Some(&self.masked.data), nibbles);
+                true
+            }
+            _ => false,
+        }
+    }
+
     /// Overwrites `output` with the shares from element `offset` on, one element per bit.
     ///
     /// Panics if the range exceeds the part.

@@ -132,6 +132,21 @@ impl JobRandomness {
         }
     }
 
+    /// Like [`Self::write_mask`] for the bits of an opening's mask, with two shares per byte, if they
+    /// come from PRSS. Returns whether they do.
+    pub(super) fn try_write_mask_nibbles(
+        &self,
+        label: Label,
+        offset: usize,
+        nibbles: &mut [u8],
+    ) -> bool {
+        let Sharing::Keys(keys) = self.find_sharing(label, Purpose::OpeningMask) else {
+            return false;
+        };
+        keys.fill_bit_nibbles(label.to_stream(Purpose::OpeningMask), offset, None, nibbles);
+        true
+    }
+
     /// Overwrites `output` with the share of the plan's permutation that is hidden from `subset`.
     ///
     /// It must not depend on the attempt. The banks' permutations do not, and the comparison results

@@ -124,6 +124,22 @@ impl<const HAS_VAES: bool> Simd for Avx2<HAS_VAES> {
             }
             product
         }
+        fn split_nibbles(self, nibbles: __m256i) -> [__m256i; 2] {
+            let mask = _mm256_set1_epi8(0x0f);
+            [self.and(nibbles, mask), self.and(_mm256_srli_epi16::<4>(nibbles), mask)]
+        }
+        fn scale_nibbles(self, factor: u8, elements: __m256i) -> __m256i {
+            let products = &super::subfield::PRODUCTS[0][usize::from(factor)];
+            _mm256_shuffle_epi8(self.broadcast_block(products), elements)
+        }
+        fn interleave_bytes(self, vectors: [__m256i; 2]) -> [__m256i; 2] {
+            let low = _mm256_unpacklo_epi8(vectors[0], vectors[1]);
+            let high = _mm256_unpackhi_epi8(vectors[0], vectors[1]);
+            [
+                _mm256_permute2x128_si256::<0x20>(low, high),
+                _mm256_permute2x128_si256::<0x31>(low, high),
+            ]
+        }
         fn extract_low_bytes(self, value: __m256i) -> u64 {
             let pairs = _mm256_shuffle_epi8(value, _mm256_set1_epi16(0x0800));
             let high = _mm256_extracti128_si256::<1>(pairs);

@@ -70,6 +70,25 @@ impl Simd for Avx512 {
         fn multiply_bytes(self, left: __m512i, right: __m512i) -> __m512i {
             _mm512_gf2p8mul_epi8(left, right)
         }
+        fn split_nibbles(self, nibbles: __m512i) -> [__m512i; 2] {
+            let table = self.broadcast_block(&crate::binary::SUBFIELD_ELEMENTS);
+            let mask = _mm512_set1_epi8(0x0f);
+            [
+                _mm512_shuffle_epi8(table, self.and(nibbles, mask)),
+                _mm512_shuffle_epi8(table, self.and(_mm512_srli_epi16::<4>(nibbles), mask)),
+            ]
+        }
+        fn scale_nibbles(self, factor: u8, elements: __m512i) -> __m512i {
+            _mm512_gf2p8mul_epi8(self.prepare_byte_factor(factor), elements)
+        }
+        fn interleave_bytes(self, vectors: [__m512i; 2]) -> [__m512i; 2] {
+            let low = _mm512_unpacklo_epi8(vectors[0], vectors[1]);
+            let high = _mm512_unpackhi_epi8(vectors[0], vectors[1]);
+            [
+                _mm512_permutex2var_epi64(low, _mm512_setr_epi64(0, 1, 8, 9, 2, 3, 10, 11), high),
+                _mm512_permutex2var_epi64(low, _mm512_setr_epi64(4, 5, 12, 13, 6, 7, 14, 15), high),
+            ]
+        }
         fn extract_low_bytes(self, value: __m512i) -> u64 {
             _mm_cvtsi128_si64(_mm512_cvtepi64_epi8(value)) as u64
         }

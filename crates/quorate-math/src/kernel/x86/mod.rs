@@ -14,6 +14,7 @@ mod karatsuba;
 mod keystream;
 mod layout;
 mod linear;
+mod nibbles;
 mod simd;
 mod subfield;
 
@@ -29,7 +30,7 @@ macro_rules! define_kernels {
             use super::simd::Simd;
             use super::*;
             use crate::Field;
-            use crate::kernel::Combination;
+            use crate::kernel::{Combination, NibbleProduct};
             use crate::keystream::{AesKey, KeystreamPosition};
 
             #[target_feature(enable = $features)]
@@ -105,7 +106,14 @@ macro_rules! define_kernels {
                 layout::expand_bit_planes(<$simd>::new(), output, weights, planes, is_accumulating);
             }
 
+            #[target_feature(enable = $features)]
+            pub(crate) unsafe fn add_nibble_product(output: &mut [u8], product: NibbleProduct) {
+                // SAFETY: the caller has checked the operand sizes.
+                unsafe { nibbles::add_nibble_product(<$simd>::new(), output, product) }
+            }
+
             pub(crate) use super::layout::transpose_bytes;
+            pub(crate) use super::nibbles::{add_row_sums, interleave_planes};
             pub(crate) use super::subfield::{pack_nibbles, unpack_nibbles};
 
             #[target_feature(enable = $features)]

@@ -39,6 +39,12 @@ pub(super) trait Simd: Copy {
     fn scale_bytes(self, factor: Self::ByteFactor, value: Self::Vector) -> Self::Vector;
     /// Multiplies byte by byte in GF(2^8).
     fn multiply_bytes(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
+    /// Returns the even and the odd elements of packed nibbles, prepared for [`Self::scale_nibbles`].
+    fn split_nibbles(self, nibbles: Self::Vector) -> [Self::Vector; 2];
+    /// Multiplies one result of [`Self::split_nibbles`] by `factor` in GF(2^8).
+    fn scale_nibbles(self, factor: u8, elements: Self::Vector) -> Self::Vector;
+    /// Returns the bytes of both vectors in turn.
+    fn interleave_bytes(self, vectors: [Self::Vector; 2]) -> [Self::Vector; 2];
     /// Returns the low byte of each 64-bit word, in order.
     fn extract_low_bytes(self, value: Self::Vector) -> u64;
     /// Keeps byte `i` of `value` if bit `i` of `mask` is set, and clears it otherwise.

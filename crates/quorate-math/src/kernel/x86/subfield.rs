@@ -7,10 +7,11 @@
 
 use std::arch::x86_64::*;
 
+use super::nibbles::exchange_bits;
 use crate::binary::{self, SUBFIELD_ELEMENTS, get_subfield_index};
 use crate::kernel::{Combination, portable};
 
-const VECTOR_BYTES: usize = 32;
+pub(super) const VECTOR_BYTES: usize = 32;
 /// The indices of this many inputs are converted at a time, and stay in the L1 cache.
 const CHUNK_INPUT_COUNT: usize = 64;
 /// A block of 3 outputs by 4 vectors fills 12 of the 16 registers.
@@ -34,7 +35,7 @@ const POWERS_AND_EXPONENTS: [Table; 2] = {
 };
 
 /// For each factor, its products with the 16 subfield elements, then those with the 16 residues.
-static PRODUCTS: [[Table; 256]; 2] = {
+pub(super) static PRODUCTS: [[Table; 256]; 2] = {
     let mut products = [[[0; 16]; 256]; 2];
     let mut entry = 0;
     while entry < 256 * 16 {
@@ -70,12 +71,12 @@ fn split_elements(value: __m256i) -> [__m256i; 2] {
 }
 
 #[inline(always)]
-fn load_vector(bytes: &[u8], offset: usize) -> __m256i {
+pub(super) fn load_vector(bytes: &[u8], offset: usize) -> __m256i {
     bytemuck::pod_read_unaligned(&bytes[offset..offset + VECTOR_BYTES])
 }
 
 #[inline(always)]
-fn store_vector(bytes: &mut [u8], offset: usize, value: __m256i) {
+pub(super) fn store_vector(bytes: &mut [u8], offset: usize, value: __m256i) {
     bytes[offset..offset + VECTOR_BYTES].copy_from_slice(bytemuck::bytes_of(&value));
 }
 
@@ -238,10 +239,8 @@ pub(super) fn write_plane_sums(output: &mut [u8], weights: &[u8], planes: &[&[u8
     for (index, block) in blocks.iter_mut().enumerate() {
         let mut rows = [0, 1, 2, 3].map(|plane| load_vector(planes[plane], index * VECTOR_BYTES));
         // Afterwards byte `b` of row `j` holds elements `8 * b + j` and `8 * b + j + 4`.
-        exchange_bits::<1>(&mut rows, 0, 0x55);
-        exchange_bits::<1>(&mut rows, 2, 0x55);
-        exchange_bits::<2>(&mut rows, 0, 0x33);
-        exchange_bits::<2>(&mut rows, 1, 0x33);
+        exchange_bits::<1>(&mut rows, [[0, 1], [2, 3]], 0x55);
+        exchange_bits::<2>(&mut rows, [[0, 2], [1, 3]], 0x33);
         let pairs = [
             _mm256_unpacklo_epi8(rows[0], rows[1]),
             _mm256_unpacklo_epi8(rows[2], rows[3]),
@@ -267,17 +266,6 @@ pub(super) fn write_plane_sums(output: &mut [u8], weights: &[u8], planes: &[&[u8
         }
     }
     blocks.as_flattened().len()
-}
-
-/// Swaps the bits `mask << DISTANCE` of row `first` with the bits `mask` of row `first + DISTANCE`.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn exchange_bits<const DISTANCE: i32>(rows: &mut [__m256i; 4], first: usize, mask: i8) {
-    let second = first + DISTANCE as usize;
-    let difference = _mm256_xor_si256(_mm256_srli_epi16::<DISTANCE>(rows[first]), rows[second]);
-    let difference = _mm256_and_si256(difference, _mm256_set1_epi8(mask));
-    rows[first] = _mm256_xor_si256(rows[first], _mm256_slli_epi16::<DISTANCE>(difference));
-    rows[second] = _mm256_xor_si256(rows[second], difference);
 }
 
 #[target_feature(enable = "avx2")]

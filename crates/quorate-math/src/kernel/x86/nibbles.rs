@@ -1,0 +1,158 @@
+//! Kernels on vectors of the subfield GF(16) that are stored two elements to a byte.
+
+use std::arch::x86_64::*;
+
+use super::simd::Simd;
+use super::subfield::{VECTOR_BYTES, load_vector, store_vector};
+use crate::kernel::{NibbleProduct, portable};
+
+/// Adds `product` to `output` in blocks of rows by one vector of nibbles, whose sums stay in
+/// registers. A row of the right operand must fill a vector.
+///
+/// # Safety
+///
+/// The operands have the sizes that `product` describes.
+#[inline(always)]
+pub(super) unsafe fn add_nibble_product<S: Simd>(
+    simd: S,
+    output: &mut [u8],
+    product: NibbleProduct,
+) {
+    let max_row_count = if S::BYTES == 64 { 10 } else { 5 };
+    let row_count = output.len() / product.column_count;
+    let block_row_count = row_count.div_ceil(row_count.div_ceil(max_row_count));
+    let blocks = output.chunks_mut(block_row_count * product.column_count);
+    for (index, rows) in blocks.enumerate() {
+        let product = NibbleProduct {
+            left: &product.left[index * block_row_count * product.row_stride..],
+            ..product
+        };
+        // SAFETY: the constant is the number of `rows`, and `product` has their coefficients.
+        unsafe {
+            match rows.len() / product.column_count {
+                1 => add_rows::<S, 1>(simd, rows, product),
+                2 => add_rows::<S, 2>(simd, rows, product),
+                3 => add_rows::<S, 3>(simd, rows, product),
+                4 => add_rows::<S, 4>(simd, rows, product),
+                6 if S::BYTES == 64 => add_rows::<S, 6>(simd, rows, product),
+                7 if S::BYTES == 64 => add_rows::<S, 7>(simd, rows, product),
+                8 if S::BYTES == 64 => add_rows::<S, 8>(simd, rows, product),
+                9 if S::BYTES == 64 => add_rows::<S, 9>(simd, rows, product),
+                10 if S::BYTES == 64 => add_rows::<S, 10>(simd, rows, product),
+                _ => add_rows::<S, 5>(simd, rows, product),
+            }
+        }
+    }
+}
+
+/// # Safety
+///
+/// `product.left` has a coefficient for each of `ROWS` rows and each row of `product.right`.
+#[inline(always)]
+unsafe fn add_rows<S: Simd, const ROWS: usize>(simd: S, output: &mut [u8], product: NibbleProduct) {
+    let row_bytes = product.column_count / 2;
+    for start in (0..row_bytes).step_by(S::BYTES) {
+        // The last vector is moved back to end with the row, and its overlap is discarded.
+        let offset = start.min(row_bytes - S::BYTES);
+        let mut sums = [[simd.broadcast_word(0); 2]; ROWS];
+        for (inner, nibbles) in product.right.chunks_exact(row_bytes).enumerate() {
+            let nibbles = &nibbles[offset..];
+            // The caller's next matrix usually follows in memory. A prefetch never faults.
+            // SAFETY: SSE is part of x86-64.
+            unsafe {
+                _mm_prefetch::<_MM_HINT_T1>(
+                    nibbles.as_ptr().wrapping_add(product.right.len()).cast(),
+                );
+            }
+            let operands = simd.split_nibbles(simd.load(nibbles));
+            for row in 0..ROWS {
+                let index = row * product.row_stride + inner * product.inner_stride;
+                // SAFETY: guaranteed by the caller.
+                let factor = unsafe { *product.left.get_unchecked(index) };
+                for half in 0..2 {
+                    let term = simd.scale_nibbles(factor, operands[half]);
+                    sums[row][half] = simd.xor(sums[row][half], term);
+                }
+            }
+        }
+        for row in 0..ROWS {
+            let output = &mut output[row * product.column_count + 2 * offset..];
+            let elements = simd.interleave_bytes(sums[row]);
+            for half in 0..2 {
+                let overlap_bytes = (2 * (start - offset)).saturating_sub(half * S::BYTES);
+                let mask = u64::MAX.unbounded_shl(overlap_bytes as u32);
+                let term = simd.select_bytes(mask, elements[half]);
+                let output = &mut output[half * S::BYTES..];
+                simd.store(output, simd.xor(simd.load(output), term));
+            }
+        }
+    }
+}
+
+/// Sets bit `k` of nibble `i` to bit `i` of `planes[k]`, in blocks of 256 nibbles.
+#[target_feature(enable = "avx2")]
+pub(crate) fn interleave_planes(output: &mut [u8], planes: [&[u8]; 4]) {
+    let (blocks, tail) = output.as_chunks_mut::<{ 4 * VECTOR_BYTES }>();
+    for (index, block) in blocks.iter_mut().enumerate() {
+        let mut rows = planes.map(|plane| load_vector(plane, index * VECTOR_BYTES));
+        exchange_bits::<1>(&mut rows, [[0, 1], [2, 3]], 0x55);
+        exchange_bits::<2>(&mut rows, [[0, 2], [1, 3]], 0x33);
+        exchange_bits::<4>(&mut rows, [[0, 1], [2, 3]], 0x0f);
+        // Byte `b` of rows 0, 2, 1 and 3 now holds bytes `4 * b..4 * b + 4` of the output.
+        let pairs = [
+            _mm256_unpacklo_epi8(rows[0], rows[2]),
+            _mm256_unpacklo_epi8(rows[1], rows[3]),
+            _mm256_unpackhi_epi8(rows[0], rows[2]),
+            _mm256_unpackhi_epi8(rows[1], rows[3]),
+        ];
+        for half in 0..2 {
+            let first = _mm256_unpacklo_epi16(pairs[2 * half], pairs[2 * half + 1]);
+            let second = _mm256_unpackhi_epi16(pairs[2 * half], pairs[2 * half + 1]);
+            let low_lanes = _mm256_permute2x128_si256::<0x20>(first, second);
+            let high_lanes = _mm256_permute2x128_si256::<0x31>(first, second);
+            store_vector(block, half * VECTOR_BYTES, low_lanes);
+            store_vector(block, (half + 2) * VECTOR_BYTES, high_lanes);
+        }
+    }
+    let start = blocks.len() * VECTOR_BYTES;
+    portable::interleave_planes(tail, planes.map(|plane| &plane[start..]));
+}
+
+/// In each pair of rows, swaps the bits `mask << DISTANCE` of the first with the bits `mask` of the second.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn exchange_bits<const DISTANCE: i32>(
+    rows: &mut [__m256i; 4],
+    pairs: [[usize; 2]; 2],
+    mask: i8,
+) {
+    for [first, second] in pairs {
+        let difference = _mm256_xor_si256(_mm256_srli_epi16::<DISTANCE>(rows[first]), rows[second]);
+        let difference = _mm256_and_si256(difference, _mm256_set1_epi8(mask));
+        rows[first] = _mm256_xor_si256(rows[first], _mm256_slli_epi16::<DISTANCE>(difference));
+        rows[second] = _mm256_xor_si256(rows[second], difference);
+    }
+}
+
+/// XORs all bytes of each row of `rows` into one byte of `output`.
+#[target_feature(enable = "avx2")]
+pub(crate) fn add_row_sums(output: &mut [u8], rows: &[u8], row_bytes: usize) {
+    if row_bytes < VECTOR_BYTES {
+        return portable::add_row_sums(output, rows, row_bytes);
+    }
+    let tail_start = VECTOR_BYTES - row_bytes % VECTOR_BYTES;
+    let tail_mask: [u8; VECTOR_BYTES] =
+        std::array::from_fn(|index| 0xff * u8::from(index >= tail_start));
+    for (sum, row) in output.iter_mut().zip(rows.chunks_exact(row_bytes)) {
+        let tail = load_vector(row, row_bytes - VECTOR_BYTES);
+        let mut lanes = _mm256_and_si256(tail, bytemuck::cast(tail_mask));
+        for vector in row.chunks_exact(VECTOR_BYTES) {
+            lanes = _mm256_xor_si256(lanes, load_vector(vector, 0));
+        }
+        let words: [u64; 4] = bytemuck::cast(lanes);
+        let word = words[0] ^ words[1] ^ words[2] ^ words[3];
+        *sum ^= [32, 16, 8]
+            .iter()
+            .fold(word, |word, shift| word ^ word >> shift) as u8;
+    }
+}
