@@ -35,15 +35,18 @@ impl Avx2<true> {
     }
 }
 
-/// Applies an AES round whose key is the same in both halves of `$key`.
+/// Applies an AES round to both halves of `$state`.
 macro_rules! run_round {
-    ($wide:ident, $narrow:ident, $state:expr, $key:expr) => {
+    ($wide:ident, $narrow:ident, $state:expr, $key:expr, $get_high_key:expr) => {
         if HAS_VAES {
             $wide($state, $key)
         } else {
-            let key = _mm256_castsi256_si128($key);
-            let low = $narrow(_mm256_castsi256_si128($state), key);
-            _mm256_set_m128i($narrow(_mm256_extracti128_si256::<1>($state), key), low)
+            let low = $narrow(_mm256_castsi256_si128($state), _mm256_castsi256_si128($key));
+            let high_key = $get_high_key($key);
+            _mm256_set_m128i(
+                $narrow(_mm256_extracti128_si256::<1>($state), high_key),
+                low,
+            )
         }
     };
 }
@@ -154,10 +157,10 @@ impl<const HAS_VAES: bool> Simd for Avx2<HAS_VAES> {
             self.and(_mm256_cmpeq_epi8(self.and(spread, bits), bits), value)
         }
         fn run_aes_round(self, state: __m256i, key: __m256i) -> __m256i {
-            run_round!(_mm256_aesenc_epi128, _mm_aesenc_si128, state, key)
+            run_round!(_mm256_aesenc_epi128, _mm_aesenc_si128, state, key, _mm256_castsi256_si128)
         }
         fn run_last_aes_round(self, state: __m256i, key: __m256i) -> __m256i {
-            run_round!(_mm256_aesenclast_epi128, _mm_aesenclast_si128, state, key)
+            run_round!(_mm256_aesenclast_epi128, _mm_aesenclast_si128, state, key, _mm256_extracti128_si256::<1>)
         }
     }
 }

@@ -120,6 +120,18 @@ impl<'a, S: Simd> Generator<'a, S> {
     /// Returns vectors `STATE_COUNT * step..STATE_COUNT * (step + 1)` of the chunk.
     #[inline(always)]
     fn generate(&self, step: usize) -> [S::Vector; STATE_COUNT] {
+        let mut states = self.run_nine_rounds(step);
+        for index in 0..STATE_COUNT {
+            states[index] = self
+                .simd
+                .run_last_aes_round(states[index], self.round_keys[10]);
+        }
+        states
+    }
+
+    /// Like [`Self::generate`], without the last round.
+    #[inline(always)]
+    fn run_nine_rounds(&self, step: usize) -> [S::Vector; STATE_COUNT] {
         let simd = self.simd;
         let offset = step * STATE_COUNT * S::BYTES;
         let group_state = &self.group_states.0[offset / GROUP_BYTES % MAX_GROUP_COUNT];
@@ -132,9 +144,6 @@ impl<'a, S: Simd> Generator<'a, S> {
             for index in 0..STATE_COUNT {
                 states[index] = simd.run_aes_round(states[index], self.round_keys[round]);
             }
-        }
-        for index in 0..STATE_COUNT {
-            states[index] = simd.run_last_aes_round(states[index], self.round_keys[10]);
         }
         states
     }
@@ -151,22 +160,30 @@ pub(super) fn add_keystreams<S: Simd>(
     let counters = build_counters(position);
     let counters = counters.get_prefix(sums.len());
     let mut group_states = GroupBlocks::default();
+    // The last round ends with the XOR of its key. Each key but the last passes the sum instead, and
+    // the last key adds all of their round keys.
+    let mut deferred_key = simd.broadcast_word(0);
     for (key_index, key) in keys.iter().enumerate() {
-        let generator = Generator::new(simd, key, counters, &mut group_states);
-        let mut plane = if key_index + 1 == keys.len() {
-            plane.take()
-        } else {
-            None
-        };
-        for (step, sums) in sums.chunks_exact_mut(STATE_COUNT * S::BYTES).enumerate() {
+        let mut generator = Generator::new(simd, key, counters, &mut group_states);
+        deferred_key = simd.xor(deferred_key, generator.round_keys[10]);
+        let steps = sums.chunks_exact_mut(STATE_COUNT * S::BYTES).enumerate();
+        if key_index + 1 < keys.len() {
+            for (step, sums) in steps {
+                let states = generator.run_nine_rounds(step);
+                for index in 0..STATE_COUNT {
+                    let sum = &mut sums[index * S::BYTES..];
+                    simd.store(sum, simd.run_last_aes_round(states[index], simd.load(sum)));
+                }
+            }
+            continue;
+        }
+        generator.round_keys[10] = deferred_key;
+        for (step, sums) in steps {
             let mut values = generator.generate(step);
             xor_vectors(simd, sums, &mut values);
             if let Some(plane) = &mut plane {
-                xor_vectors(
-                    simd,
-                    &mut plane[step * sums.len()..][..sums.len()],
-                    &mut values,
-                );
+                let plane = &mut plane[step * sums.len()..][..sums.len()];
+                xor_vectors(simd, plane, &mut values);
             }
         }
     }

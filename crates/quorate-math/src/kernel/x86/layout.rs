@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::simd::Simd;
+use super::subfield::{VECTOR_BYTES, load_vector, store_vector};
 use crate::kernel::portable;
 
 /// Folds each 8 bytes in three steps: `x[j] += alpha^d * x[j + d]` for d = 1, 2, 4.
@@ -25,6 +26,40 @@ pub(super) fn add_packed_bits<S: Simd>(simd: S, output: &mut [u8], bits: &[u8]) 
         sums.copy_from_slice(&packed.to_le_bytes()[..S::BYTES / 8]);
     }
     portable::add_packed_bits(&mut output[whole_bytes / 8..], &bits[whole_bytes..]);
+}
+
+/// Like [`add_packed_bits`] for whole blocks of 256 bits, by a transposition and Horner's rule, which
+/// needs no multiplication. Returns the number of bytes added to.
+#[target_feature(enable = "avx2")]
+pub(super) fn add_packed_blocks(output: &mut [u8], bits: &[u8]) -> usize {
+    let (blocks, _) = bits.as_chunks::<{ 8 * VECTOR_BYTES }>();
+    let pair_order = _mm256_broadcastsi128_si256(_mm_setr_epi8(
+        0, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15,
+    ));
+    for (sums, block) in output.chunks_exact_mut(VECTOR_BYTES).zip(blocks) {
+        // Word `j` of each lane holds bit `j` of two bytes, and the high lanes the last 16 bytes.
+        let mut rows = [_mm256_setzero_si256(); 8];
+        for row in 0..8 {
+            let [low, high] = [0, 8].map(|first| load_up_to_16(&block[16 * (first + row)..]));
+            rows[row] = _mm256_shuffle_epi8(_mm256_set_m128i(high, low), pair_order);
+        }
+        for _ in 0..3 {
+            let previous = rows;
+            for row in 0..4 {
+                rows[2 * row] = _mm256_unpacklo_epi16(previous[row], previous[row + 4]);
+                rows[2 * row + 1] = _mm256_unpackhi_epi16(previous[row], previous[row + 4]);
+            }
+        }
+        let mut packed = rows[7];
+        for row in (0..7).rev() {
+            let is_overflowing = _mm256_cmpgt_epi8(_mm256_setzero_si256(), packed);
+            let reduction = _mm256_and_si256(is_overflowing, _mm256_set1_epi8(0x1b));
+            let sum = _mm256_xor_si256(_mm256_add_epi8(packed, packed), rows[row]);
+            packed = _mm256_xor_si256(sum, reduction);
+        }
+        store_vector(sums, 0, _mm256_xor_si256(load_vector(sums, 0), packed));
+    }
+    blocks.len() * VECTOR_BYTES
 }
 
 #[inline(always)]

@@ -85,7 +85,11 @@ macro_rules! define_kernels {
 
             #[target_feature(enable = $features)]
             pub(crate) fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
-                layout::add_packed_bits(<$simd>::new(), output, bits);
+                let start = match <$simd>::HAS_BYTE_PRODUCTS {
+                    true => 0,
+                    false => layout::add_packed_blocks(output, bits),
+                };
+                layout::add_packed_bits(<$simd>::new(), &mut output[start..], &bits[8 * start..]);
             }
 
             #[target_feature(enable = $features)]

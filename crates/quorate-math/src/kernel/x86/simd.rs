@@ -50,6 +50,7 @@ pub(super) trait Simd: Copy {
     /// Keeps byte `i` of `value` if bit `i` of `mask` is set, and clears it otherwise.
     fn select_bytes(self, mask: u64, value: Self::Vector) -> Self::Vector;
 
+    /// `key` is the same in all blocks.
     fn run_aes_round(self, state: Self::Vector, key: Self::Vector) -> Self::Vector;
     fn run_last_aes_round(self, state: Self::Vector, key: Self::Vector) -> Self::Vector;
 }
