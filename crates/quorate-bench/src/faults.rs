@@ -8,10 +8,12 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
+use crate::rolling_restart::restart_in_turn;
+use crate::usage::Usage;
+
 const SLOW_LINK_MBIT: f64 = 10.0;
 const KILL_DELAY: Duration = Duration::from_secs(2);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
-const ROLLING_INTERVAL: Duration = Duration::from_millis(500);
 const FREEZE_DURATION: Duration = Duration::from_secs(2);
 const FREEZE_STEP: Duration = Duration::from_millis(100);
 const FREEZE_PROBABILITY: f64 = 0.01;
@@ -60,15 +62,16 @@ pub fn draw_outages(
 
 impl Faults {
     /// Injects the faults until `is_finished`, and then thaws the frozen parties. It blocks.
+    /// Returns the last metrics of the processes that a rolling restart has killed.
     pub fn inject_faults(
         self,
         cluster: &LocalCluster,
         slack: usize,
         is_finished: &dyn Fn() -> bool,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Usage> {
         match self {
-            Self::None => return Ok(()),
-            Self::RollingRestart => restart_in_turn(cluster, is_finished)?,
+            Self::None => return Ok(Usage::default()),
+            Self::RollingRestart => return restart_in_turn(cluster, is_finished),
             Self::Outages(delay, outages) => {
                 if !delay.is_zero() {
                     std::thread::sleep(delay);
@@ -86,7 +89,7 @@ impl Faults {
         for party in cluster.find_running_parties(cluster.get_parties())?.iter() {
             cluster.thaw_party(party)?;
         }
-        Ok(())
+        Ok(Usage::default())
     }
 }
 
@@ -101,22 +104,6 @@ pub fn start_outages(cluster: &LocalCluster, outages: &[(PartyId, Outage)]) -> a
         }
     }
     Ok(cluster.kill_parties(killed_parties)?)
-}
-
-fn restart_in_turn(cluster: &LocalCluster, is_finished: &dyn Fn() -> bool) -> anyhow::Result<()> {
-    for party in cluster.get_parties().iter() {
-        std::thread::sleep(ROLLING_INTERVAL);
-        anyhow::ensure!(
-            !is_finished(),
-            "the jobs finished before {party} was restarted; use more --jobs"
-        );
-        cluster.kill_party(party)?;
-        cluster.start_party(party)?;
-        while !is_ready(cluster, party) && !is_finished() {
-            std::thread::sleep(FREEZE_STEP);
-        }
-    }
-    Ok(())
 }
 
 fn change_party_links(

@@ -12,6 +12,7 @@ mod measurement;
 mod options;
 mod programs;
 mod resume;
+mod rolling_restart;
 mod round;
 mod scenarios;
 mod testbed;

@@ -12,6 +12,7 @@ use crate::faults::Faults;
 use crate::floors;
 use crate::jobs::{BenchJob, CALL_TIMEOUT, FinishedJob};
 use crate::measurement::{Measurement, compute_mean, find_maximum};
+use crate::rolling_restart::check_discards;
 use crate::testbed::Testbed;
 use crate::usage::{CPU_SECONDS, FILE_DESCRIPTOR_COUNT, PEAK_MEMORY_BYTES, Usage};
 use crate::workload::Workload;
@@ -86,6 +87,7 @@ pub async fn measure_round(
     observed_parties: PartySet,
 ) -> anyhow::Result<Measurement> {
     let before = Usage::sample_parties(&testbed.cluster, observed_parties);
+    let is_rolling_restart = matches!(faults, Faults::RollingRestart);
     let is_finished = Arc::new(AtomicBool::new(false));
     let injection = tokio::task::spawn_blocking({
         let (cluster, slack, is_finished) = (
@@ -97,13 +99,19 @@ pub async fn measure_round(
     });
     let results = results.await;
     is_finished.store(true, Ordering::Relaxed);
-    injection.await??;
+    let mut processes = injection.await??;
     let results = results?;
     let after = Usage::sample_parties(&testbed.cluster, observed_parties);
 
     let mut measurement = measure_jobs(jobs, &results);
     measure_usage(&mut measurement, &before, &after, jobs.len());
     measure_floors(&mut measurement, testbed, jobs, &before, &after).await?;
+    let party_count = after.iter_metrics().count();
+    processes.add_processes(after);
+    measure_dealing(&mut measurement, &processes, party_count * jobs.len());
+    if is_rolling_restart {
+        check_discards(&mut measurement, &processes)?;
+    }
     Ok(measurement)
 }
 
@@ -209,19 +217,21 @@ pub fn measure_usage(
     );
     let peak_memory_bytes: f64 = after.get_values(PEAK_MEMORY_BYTES).iter().sum();
     measurement.add_to_maximum("summed_peak_memory_mb", [peak_memory_bytes / MEGA]);
-    for (name, metric, unit) in DEALT_FIGURES {
-        if after
-            .get_values("quorate_dealt_sent_bytes")
-            .iter()
-            .any(|&value| value > 0.0)
-        {
-            measurement.add_to_mean(name, scale(after.get_values(metric), unit * job_count));
-        }
-    }
     measurement.add_to_maximum(
         "file_descriptor_count",
         after.get_values(FILE_DESCRIPTOR_COUNT),
     );
+}
+
+/// Records the figures of dealt randomness, if `processes` have dealt. Their sums are divided by
+/// `divisor`, the number of parties times the number of jobs.
+pub fn measure_dealing(measurement: &mut Measurement, processes: &Usage, divisor: usize) {
+    let sum_values = |metric| processes.get_values(metric).iter().sum::<f64>();
+    if sum_values("quorate_dealt_sent_bytes") > 0.0 {
+        for (name, metric, unit) in DEALT_FIGURES {
+            measurement.add_to_mean(name, [sum_values(metric) / unit / divisor as f64]);
+        }
+    }
 }
 
 async fn measure_floors(

@@ -14,7 +14,7 @@ use crate::measurement::{Measurement, Summary};
 use crate::options::{Options, Scenario};
 use crate::programs::ProgramWorkload;
 use crate::resume;
-use crate::round::{PreparedJobs, measure_jobs, measure_round, measure_usage};
+use crate::round::{PreparedJobs, measure_dealing, measure_jobs, measure_round, measure_usage};
 use crate::testbed::Testbed;
 use crate::usage::Usage;
 use crate::workload::{ReportWorkload, Workload};
@@ -45,6 +45,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Summary> {
                 | Scenario::FourDown
                 | Scenario::HandoffStorm
                 | Scenario::LateBank
+                | Scenario::RollingRestart
         );
     let (mut measurement, mut reference) = (Measurement::default(), Measurement::default());
     for index in 0..round_count {
@@ -257,12 +258,9 @@ impl Round<'_> {
             "max_small_job_seconds",
             small_jobs.map(|(_, seconds)| seconds),
         );
-        measure_usage(
-            &mut measurement,
-            &before,
-            &Usage::sample_parties(&testbed.cluster, parties),
-            job_count,
-        );
+        let after = Usage::sample_parties(&testbed.cluster, parties);
+        measure_usage(&mut measurement, &before, &after, job_count);
+        measure_dealing(&mut measurement, &after, parties.len() * job_count);
         Ok(measurement)
     }
 

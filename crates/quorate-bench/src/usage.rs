@@ -29,6 +29,16 @@ impl Usage {
         }))
     }
 
+    /// Adds the processes of `other`, whose samples replace earlier ones.
+    pub fn add_processes(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    /// Returns the metrics of each process.
+    pub fn iter_metrics(&self) -> impl Iterator<Item = &Metrics> {
+        self.0.values()
+    }
+
     /// Returns the value of `name` for each process.
     pub fn get_values(&self, name: &str) -> Vec<f64> {
         self.0

@@ -153,7 +153,7 @@ pub enum EventKind {
         /// Their attempt.
         attempt: u32,
     },
-    /// A party's statistics have shown a fault of dealing at least once since the last such event.
+    /// A party's statistics have shown a fault of dealing.
     DealingFaultSeen {
         /// The case.
         fault: DealingFault,

@@ -218,3 +218,24 @@ fn a_job_without_a_no_fault_time_may_outlast_the_timeout_only_while_it_advances(
     );
     assert_eq!(check_progress(&[(110, 1), (131, 2)], 132), violation);
 }
+
+#[test]
+fn a_segment_has_one_plan_and_one_attempt() {
+    let check_consumers = |consumers: [(u8, u32); 2]| {
+        let events = consumers.map(|(plan, attempt)| {
+            let (segment, plan) = ("segment".to_owned(), Digest([plan; 32]));
+            (
+                2,
+                EventKind::SegmentConsumed {
+                    segment,
+                    plan,
+                    attempt,
+                },
+            )
+        });
+        check_events(events.into_iter().chain([build_result(3, 4, 4)]))
+    };
+    assert_eq!(check_consumers([(1, 0), (1, 0)]), []);
+    assert_eq!(check_consumers([(1, 0), (2, 0)]), [Property::UniqueMask]);
+    assert_eq!(check_consumers([(1, 0), (1, 1)]), [Property::UniqueMask]);
+}

@@ -219,6 +219,68 @@ fn a_dealer_restored_from_backup_repeats_its_dealings_exactly() {
     }
 }
 
+fn get_stock_bytes(simulation: &Simulation) -> u64 {
+    find_maximum(simulation, |statistics| {
+        statistics.randomness_stock_bytes as u64
+    })
+}
+
+#[test]
+fn a_job_that_was_dealt_before_due_never_waits_although_a_bank_is_absent() -> TestResult {
+    let mut simulation = start_cluster(build_config(PARTY_COUNT), 8)?;
+    simulation.start_job(build_open_job(Duration::from_secs(6)));
+    simulation.run_for(Duration::from_secs(4));
+    assert!(get_stock_bytes(&simulation) > 0);
+    expect_results(&mut simulation)?;
+    assert_eq!(
+        find_maximum(&simulation, |statistics| statistics.randomness_wait_ms),
+        0
+    );
+    assert_eq!(get_stock_bytes(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn open_jobs_share_half_the_budget_and_a_cancelled_one_frees_its_stock() -> TestResult {
+    let mut config = build_config(PARTY_COUNT);
+    config.engine.memory_budget_bytes = 200 << 10;
+    let mut simulation = start_cluster(config, 9)?;
+    for index in 0..10 {
+        simulation.start_job(JobScript {
+            id: format!("job-{index}"),
+            cancel_delay: Some(Duration::from_secs(6)),
+            ..build_open_job(Duration::from_secs(20))
+        });
+    }
+    simulation.run_for(Duration::from_secs(5));
+    assert!((1..=100 << 10).contains(&get_stock_bytes(&simulation)));
+    simulation.finish_run()?;
+    assert_eq!(get_stock_bytes(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn an_epoch_change_discards_only_the_claimed_segments() -> TestResult {
+    let (mut simulation, outage) = commit_with_bare_quorum(2)?;
+    simulation.run_for(Duration::from_millis(500));
+    simulation.start_fault(FaultKind::PowerLoss, select_parties(2..4));
+    simulation.end_fault(outage);
+    let history = expect_results(&mut simulation)?;
+    assert_eq!(count_epoch_changes(&simulation), 1);
+    assert_eq!(
+        find_maximum(&simulation, |statistics| statistics
+            .randomness_discard_count),
+        1
+    );
+    let has_consumed = |generation: &str| {
+        history.events.iter().any(|event| {
+            matches!(&event.kind, EventKind::SegmentConsumed { segment, attempt: 1, .. } if segment.contains(generation))
+        })
+    };
+    assert!(has_consumed("generation: 0") && has_consumed("generation: 1"));
+    Ok(())
+}
+
 #[test]
 fn parties_without_state_join_from_t_plus_one_holders() -> TestResult {
     let (mut simulation, outage) = commit_with_bare_quorum(1)?;
@@ -350,5 +412,10 @@ fn thirty_jobs_finish_through_a_rolling_restart_without_an_epoch_change() -> Tes
     }
     expect_results(&mut simulation)?;
     assert_eq!(count_epoch_changes(&simulation), 0);
+    assert_eq!(
+        find_maximum(&simulation, |statistics| statistics
+            .randomness_discard_count),
+        0
+    );
     Ok(())
 }

@@ -1,18 +1,36 @@
 //! Random scenarios. `quorate-sim run` covers many more seeds.
 
+use quorate_sim::history::{DealingFault, EventKind};
 use quorate_sim::{FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, Scenario};
 use rayon::prelude::*;
 
+fn run_seed(seed: u64) -> Vec<EventKind> {
+    match Scenario::from_seed(seed).run_simulation() {
+        Ok(history) => history.events.into_iter().map(|event| event.kind).collect(),
+        Err(error) => panic!("seed {seed}: {error}"),
+    }
+}
+
 #[test]
-fn the_first_seeds_keep_every_promise() {
-    (0..100)
+fn the_first_seeds_keep_every_promise_and_reach_the_faults_of_dealers() {
+    let seeds = (0..100)
         .into_par_iter()
-        .chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 60)
-        .for_each(|seed| {
-            if let Err(error) = Scenario::from_seed(seed).run_simulation() {
-                panic!("seed {seed}: {error}");
-            }
-        });
+        .chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 60);
+    let events: Vec<_> = (seeds.flat_map_iter(run_seed))
+        .filter(|kind| matches!(kind, EventKind::DealingFaultSeen { .. }))
+        .collect();
+    for fault in [
+        DealingFault::IncompleteDealing,
+        DealingFault::RestoredDealer,
+    ] {
+        for is_before_due in [false, true] {
+            let event = EventKind::DealingFaultSeen {
+                fault,
+                is_before_due,
+            };
+            assert!(events.contains(&event), "no seed has {event:?}");
+        }
+    }
 }
 
 #[test]
@@ -20,17 +38,13 @@ fn random_programs_keep_every_promise() {
     (FIRST_PROGRAM_SEED..FIRST_PROGRAM_SEED + 30)
         .into_par_iter()
         .flat_map(|seed| [seed, FIRST_DEALT_SEED + seed])
-        .for_each(|seed| {
-            if let Err(error) = Scenario::from_seed(seed).run_simulation() {
-                panic!("seed {seed}: {error}");
-            }
-        });
+        .for_each(|seed| drop(run_seed(seed)));
 }
 
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {
-        let run_seed = || Scenario::from_seed(seed).run_simulation().ok();
-        assert_eq!(run_seed(), run_seed());
+        let run_scenario = || Scenario::from_seed(seed).run_simulation().ok();
+        assert_eq!(run_scenario(), run_scenario());
     }
 }

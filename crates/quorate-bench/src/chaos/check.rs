@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quorate_protocol::ids::PartyId;
 use quorate_sim::checker::{Property, check_history, measure_job_times};
-use quorate_sim::history::{EventKind, History, InputSeed, SubmitOutcome};
+use quorate_sim::history::{DealingFault, EventKind, History, InputSeed, SubmitOutcome};
 
 use super::programs::{FIRST_PROGRAM_CLASS, ShapeOracle};
 use super::recording::Recording;
@@ -53,6 +53,20 @@ pub fn check_recording(mut recording: Recording) -> Measurement {
         ),
     ] {
         measurement.add_to_maximum(name, value);
+    }
+    let mut dealing_counts = BTreeMap::new();
+    for event in &history.events {
+        if let EventKind::DealingFaultSeen { fault, .. } = event.kind {
+            *dealing_counts.entry(fault).or_insert(0.0) += 1.0;
+        }
+    }
+    for (fault, count) in dealing_counts {
+        let name = match fault {
+            DealingFault::IncompleteDealing => "incomplete_dealing_count",
+            DealingFault::RestoredDealer => "restored_dealing_count",
+            DealingFault::InterruptedEpoch => "interrupted_epoch_count",
+        };
+        measurement.add_to_maximum(name, [count]);
     }
     measurement.add_to_maximum(
         "max_no_fault_seconds",

@@ -5,7 +5,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use quorate_protocol::ids::{MemberId, PartyId, PartySet};
 use quorate_sim::history::FaultKind::{self, *};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -26,6 +26,12 @@ const MAX_START_GAP: Duration = Duration::from_millis(400);
 /// The longest deadline, the 30 s of P4, and the time of a job.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(75);
 
+/// How often the episode for dealt randomness runs at most, until it has reached every case.
+const MAX_DEALER_EPISODE_COUNT: usize = 8;
+/// Long enough for segments to be claimed without the parties that are down.
+const DEALER_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(10);
+
 const OUTAGE_KINDS: &[FaultKind] = &[Kill, Kill, Freeze, Freeze, Partition, OneWayCut];
 const DEGRADATION_KINDS: &[FaultKind] = &[LinkCut, SlowLink, SlowLink, FullDisk];
 const DAMAGE_KINDS: &[FaultKind] = &[LostDisk, RestoredDisk, CorruptedDisk];
@@ -44,6 +50,8 @@ enum Episode {
     BelowQuorum,
     /// One quorum works alone, all parties are killed, and the most different quorum restarts.
     TotalRestart,
+    /// Dealers fail while the parties that lack their dealings return, and again in the new epoch.
+    DealerFailures,
 }
 
 /// Each episode, and whether it damages disks.
@@ -66,7 +74,7 @@ pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
     let random = &mut run.create_random(0);
     sleep((duration / 5).min(MAX_NO_FAULT_DURATION));
     wait_for_jobs(run, run.jobs.get_started_count(), CALL_TIMEOUT)?;
-    let mut damaged_job_count = 0;
+    let mut damaged_job_count = run_dealer_episodes(run)?;
     let mut pending_episodes = Vec::new();
     loop {
         if pending_episodes.is_empty() {
@@ -89,6 +97,7 @@ pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
         (run.recorder).print_progress(&format!("{job_count} jobs started; {name}"));
         let mut script = Script::new(run, has_damage, random);
         script.run_episode(episode).context(name)?;
+        run.sample_dealing(run.testbed.cluster.get_parties());
         if has_damage {
             damaged_job_count = run.jobs.get_started_count();
         }
@@ -97,6 +106,30 @@ pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
         }
         sleep(draw_duration(RECOVERY_TIME * 2, random));
     }
+}
+
+/// With dealt randomness, fails dealers until the metrics show every case. Returns the number of
+/// jobs that may have seen damaged disks.
+fn run_dealer_episodes(run: &Run) -> anyhow::Result<u64> {
+    let mut damaged_job_count = 0;
+    if !run.is_dealt() || run.testbed.get_slack() == 0 {
+        return Ok(damaged_job_count);
+    }
+    let random = &mut run.create_random(u64::MAX);
+    for _ in 0..MAX_DEALER_EPISODE_COUNT {
+        wait_for_jobs(run, damaged_job_count, PROGRESS_TIMEOUT)?;
+        run.recorder.print_progress("DealerFailures");
+        let mut script = Script::new(run, false, random);
+        (script.run_episode(Episode::DealerFailures)).context("DealerFailures")?;
+        damaged_job_count = run.jobs.get_started_count();
+        sleep(RECOVERY_TIME);
+        run.sample_dealing(run.testbed.cluster.get_parties());
+        if run.dealing.list_missing_cases().is_empty() {
+            return Ok(damaged_job_count);
+        }
+    }
+    let names = run.dealing.list_missing_cases();
+    bail!("{names:?} are still zero after {MAX_DEALER_EPISODE_COUNT} episodes of dealer failures")
 }
 
 fn wait_for_jobs(run: &Run, job_count: u64, timeout: Duration) -> anyhow::Result<()> {
@@ -182,6 +215,7 @@ impl<'a> Script<'a> {
                 faults
             }
             Episode::TotalRestart => self.restart_cluster()?,
+            Episode::DealerFailures => self.fail_dealers()?,
         };
         run.end_faults(faults)?;
         run.wait_until_ready(self.select_parties(0..party_count))
@@ -204,6 +238,39 @@ impl<'a> Script<'a> {
         run.end_faults(restarted)?;
         self.wait_for_current_jobs();
         Ok(remaining)
+    }
+
+    /// Returns the faults that have not ended.
+    fn fail_dealers(&mut self) -> anyhow::Result<Vec<ActiveFault>> {
+        let (run, slack, party_count) = (self.run, self.slack, self.parties.len());
+        let [first, second, third] =
+            [0, 1, 2].map(|index| self.select_parties(index * slack..(index + 1) * slack));
+        let first_faults = run.kill_parties(first)?;
+        sleep(DEALER_OUTAGE_DURATION);
+        let second_faults = run.kill_parties(second)?;
+        let witness = self.select_parties(party_count - 1..party_count);
+        run.sample_dealing(witness);
+        let epoch_count = run.dealing.count_epoch_changes();
+        run.end_faults(first_faults)?;
+        let started_at = Instant::now();
+        wait_until("an epoch starts", 2 * EPOCH_TIMEOUT, || {
+            run.sample_dealing(witness);
+            Ok(run.dealing.count_epoch_changes() > epoch_count
+                || started_at.elapsed() > EPOCH_TIMEOUT)
+        })?;
+        // The claims of the new epoch take a few hops, and the kill must fall after some of them.
+        sleep(draw_duration(2 * MAX_START_GAP, &mut self.random));
+        let third_faults = run.kill_parties(third)?;
+        run.end_faults(second_faults)?;
+        self.wait_for_current_jobs();
+        run.sample_dealing(first | second);
+        run.end_faults(third_faults)?;
+        run.wait_until_ready(self.select_parties(0..party_count))?;
+        Ok(vec![run.start_fault(
+            RestoredDisk,
+            self.parties[party_count - 1],
+            &mut self.random,
+        )?])
     }
 
     /// Divides the parties into `slack` groups, each of which has one fault at a time.

@@ -136,6 +136,15 @@ impl Run {
             (faults.into_iter()).partition(|fault| is_damaging(fault.kind));
         others.iter().for_each(|fault| self.record_end(fault));
         for fault in &damaging {
+            for party in fault
+                .parties
+                .iter()
+                .filter(|_| fault.kind == FaultKind::RestoredDisk)
+            {
+                if let Some(process_id) = cluster.find_process_id(party)? {
+                    self.dealing.record_restored_process(process_id);
+                }
+            }
             self.wait_until_ready(fault.parties)?;
             self.record_end(fault);
         }

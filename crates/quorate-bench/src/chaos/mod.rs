@@ -1,6 +1,7 @@
 //! Random faults under continuous load, with the clients' history checked against the promises.
 
 mod check;
+mod dealing;
 mod disks;
 mod episodes;
 mod injector;
@@ -26,6 +27,7 @@ use tokio_util::task::TaskTracker;
 use crate::measurement::Summary;
 use crate::options::Options;
 use crate::testbed::Testbed;
+use dealing::DealingCounts;
 use injector::Injector;
 use load::JobTable;
 pub use options::ChaosOptions;
@@ -42,6 +44,7 @@ struct Run {
     testbed: Testbed,
     recorder: Recorder,
     injector: Injector,
+    dealing: DealingCounts,
     jobs: JobTable,
     /// Client calls, which may outlive their job.
     tasks: TaskTracker,
@@ -84,6 +87,7 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
     let run = Arc::new(Run {
         recorder: Recorder::new(testbed.cluster.get_roster().get_parameters()),
         injector: Injector::default(),
+        dealing: DealingCounts::default(),
         jobs: JobTable::default(),
         tasks: TaskTracker::new(),
         is_stopping: AtomicBool::new(false),

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::dealing::SegmentId;
 use crate::engine::shared::Shared;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::time::Timestamp;
 
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(12);
 
@@ -49,6 +50,9 @@ impl Stock {
             && entry.held.insert(dealer)
         {
             entry.corrections.insert(dealer, correction);
+            if dealer != context.party {
+                entry.received_at = context.now;
+            }
             (self.active_at, self.is_changed) = (context.now, true);
         }
     }
@@ -58,6 +62,29 @@ impl Stock {
         let is_claimed = id.job == self.job && self.claims.find_dealers(id).is_some();
         if is_claimed || self.is_usable(id) {
             self.is_changed |= self.insert_entry(id).requesters.insert(receiver);
+        }
+    }
+
+    /// Like [`Self::queue_correction`], unless the correction is still to come or may be in flight.
+    pub(super) fn queue_old_correction(
+        &mut self,
+        now: Timestamp,
+        shared: &Shared,
+        receiver: PartyId,
+        id: SegmentId,
+    ) {
+        let is_old = match self
+            .entries
+            .get(&id)
+            .filter(|entry| !entry.served.is_empty())
+        {
+            Some(entry) => {
+                (entry.dealt_at).is_some_and(|time| now - time >= get_request_timeout(shared))
+            }
+            None => self.claims.find_dealers(id).is_some(),
+        };
+        if is_old {
+            self.queue_correction(receiver, id);
         }
     }
 
@@ -114,6 +141,9 @@ impl Stock {
         if !is_dealer {
             return;
         }
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.dealt_at.get_or_insert(context.now);
+        }
         // The openings of the job go first.
         let delivery = Delivery::Bulk {
             class: TrafficClass::Live,
@@ -154,7 +184,7 @@ impl Stock {
     }
 
     /// Asks for the corrections of the needed segments when none has arrived for a while, and at
-    /// once for those of a segment that was dealt without this party.
+    /// once for those that were dealt before this party could keep them.
     pub(super) fn request_corrections(&mut self, context: &mut Context, shared: &mut Shared) {
         let now = context.now;
         let is_extracting = |entry: &Entry| entry.is_extracted && entry.segment.is_none();
@@ -179,21 +209,24 @@ impl Stock {
                 && !entry.has_received()
                 && entry.selection.request_count == 0;
             let selection = &mut entry.selection;
+            let is_new = selection.waiting_since.is_none();
             let waiting_since = *selection.waiting_since.get_or_insert(now);
-            let timeout = shared.health.get_timeout(800, 6) * (1 << selection.request_count.min(4));
+            let timeout = get_request_timeout(shared) * (1 << selection.request_count.min(4));
             if is_missed
                 || now - self.active_at.max(waiting_since) >= timeout.min(MAX_REQUEST_INTERVAL)
             {
                 selection.waiting_since = Some(now);
                 selection.request_count += 1;
-                requests.push((id, missing & context.responsive_peers));
+                requests.push((StockBody::RequestCorrection(id), missing));
+            } else if is_new && now - entry.received_at >= timeout {
+                requests.push((StockBody::RequestOldCorrection(id), missing));
             }
             if missing.contains(context.party) && !entry.served.contains(context.party) {
                 self.is_changed |= entry.requesters.insert(context.party);
             }
         }
-        for (id, receivers) in requests {
-            self.send_control(context, receivers, StockBody::RequestCorrection(id));
+        for (request, dealers) in requests {
+            self.send_control(context, dealers & context.responsive_peers, request);
         }
     }
 
@@ -219,6 +252,11 @@ impl Stock {
             sequences,
         });
     }
+}
+
+/// Returns how long a correction is normally in flight at most.
+fn get_request_timeout(shared: &Shared) -> Duration {
+    shared.health.get_timeout(800, 6)
 }
 
 /// Returns the sequence number in the tag of the corrections of `id`, which is below 2^63.

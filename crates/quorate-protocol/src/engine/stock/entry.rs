@@ -9,6 +9,7 @@ use super::dealers::Selection;
 use crate::context::Context;
 use crate::dealing::{PairwiseKeys, Segment, SegmentId};
 use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
 
 pub struct Entry {
     /// The dealers in the segment's claim.
@@ -16,6 +17,10 @@ pub struct Entry {
     /// The dealers whose corrections have arrived or are not needed.
     pub(super) held: PartySet,
     pub(super) corrections: BTreeMap<PartyId, Bytes>,
+    /// When the last correction of a peer arrived.
+    pub(super) received_at: Timestamp,
+    /// When this party first sent corrections.
+    pub(super) dealt_at: Option<Timestamp>,
     /// The receivers that this party has dealt to since it started.
     pub(super) served: PartySet,
     /// The receivers that lack this party's correction.
@@ -37,6 +42,8 @@ impl Entry {
             dealers,
             held: parties.iter().filter(is_seeded).collect(),
             corrections: BTreeMap::new(),
+            received_at: Timestamp::default(),
+            dealt_at: None,
             served: PartySet::default(),
             requesters: PartySet::default(),
             is_extracted: false,

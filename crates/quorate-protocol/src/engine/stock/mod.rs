@@ -50,6 +50,8 @@ pub enum StockBody {
     Holdings(Vec<(SegmentId, PartySet)>),
     /// Asks for the receiver's correction for this segment.
     RequestCorrection(SegmentId),
+    /// Asks for that correction only if the receiver dealt it too long ago for it to be in flight.
+    RequestOldCorrection(SegmentId),
 }
 
 /// The output of a task.
@@ -183,7 +185,8 @@ impl Stock {
             return;
         }
         let is_due_now = self.consumer.limit_bytes.is_some() && consumer.limit_bytes.is_none();
-        if is_due_now || consumer.attempt != self.consumer.attempt {
+        let is_admitted_now = consumer.is_admitted && !self.consumer.is_admitted;
+        if is_due_now || is_admitted_now || consumer.attempt != self.consumer.attempt {
             (self.entries.values_mut()).for_each(|entry| entry.selection.restart_timers());
         }
         self.consumer = consumer;
@@ -216,6 +219,9 @@ impl Stock {
             StockBody::Correction(id) => self.add_correction(context, shared, sender, id, payload),
             StockBody::Holdings(holdings) => self.record_holdings(context.now, sender, holdings),
             StockBody::RequestCorrection(id) => self.queue_correction(sender, id),
+            StockBody::RequestOldCorrection(id) => {
+                self.queue_old_correction(context.now, shared, sender, id)
+            }
         }
     }
 
