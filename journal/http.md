@@ -58,5 +58,4 @@ overlap within the noise of the machine. At 1,000,000 rows a submission took 2.1
 server downloads the counterparty list while it parses the upload, and does not wait for slower parties
 before an exit. These two causes were not measured separately.
 
-No cache of job descriptions was added. It would save most of a fetch at 1,000,000 rows, for a list of
-up to 160 MiB per cached job.
+The client later got a [cache of one list](command-times.md).

@@ -1,10 +1,13 @@
 //! A bank's exposures, netted per counterparty.
 
+use std::borrow::Cow;
 use std::fmt;
+use std::hash::BuildHasher;
 use std::path::Path;
 
 use foldhash::HashSet;
 use indexmap::IndexMap;
+use indexmap::map::RawEntryApiV1;
 use zeroize::Zeroizing;
 
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalMark, MarkEvidence, scan_amount};
@@ -13,6 +16,9 @@ use crate::counterparties::{
 };
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::table::{Cell, Column, MAX_ROW_COUNT, parse_file, read_table};
+
+/// The number of IDs whose lookups overlap.
+const LOOKUP_BATCH_SIZE: usize = 256;
 
 const AMOUNT_COLUMN: Column = Column {
     name: "exposure",
@@ -112,12 +118,16 @@ impl Exposures {
             .iter_counterparties()
             .map(|counterparty| normalize_id(counterparty.id));
         let mut known_count = 0;
-        let amounts = ids.clone().map(|id| {
-            let net = self.net_exposures.get(&*id);
-            known_count += usize::from(net.is_some());
-            net.map_or(0, |net| *net.hundredths as i64)
-        });
-        let amounts = amounts.collect();
+        let mut amounts = Vec::with_capacity(list.len());
+        let mut remaining_ids = ids.clone();
+        while amounts.len() < list.len() {
+            let batch = Vec::from_iter(remaining_ids.by_ref().take(LOOKUP_BATCH_SIZE));
+            for net in self.find_exposures(&batch) {
+                known_count += usize::from(net.is_some());
+                // `finish_rows` checked the range.
+                amounts.push(net.map_or(0, |net| *net.hundredths as i64));
+            }
+        }
         if known_count < self.net_exposures.len() {
             let known_ids: HashSet<_> = ids.collect();
             if let Some((id, net)) = self
@@ -132,6 +142,22 @@ impl Exposures {
             }
         }
         Ok(amounts)
+    }
+
+    /// Looks up normalized `ids`. A lookup has three dependent cache misses: the table, the entry
+    /// and the key. One short loop per step lets the misses of different IDs overlap.
+    fn find_exposures(&self, ids: &[Cow<'_, str>]) -> impl Iterator<Item = Option<&NetExposure>> {
+        let map = &self.net_exposures;
+        let hashes = Vec::from_iter(ids.iter().map(|id| map.hasher().hash_one(&**id)));
+        let find_candidate = |&hash: &u64| map.raw_entry_v1().index_from_hash(hash, |_| true);
+        let indices = Vec::from_iter(hashes.iter().map(find_candidate));
+        let get_entry =
+            |index: &Option<usize>| map.get_index((*index)?).map(|(key, net)| (&**key, net));
+        let entries = Vec::from_iter(indices.iter().map(get_entry));
+        ids.iter().zip(entries).map(|(id, entry)| match entry? {
+            (key, net) if key == id => Some(net),
+            _ => map.get(&**id),
+        })
     }
 }
 

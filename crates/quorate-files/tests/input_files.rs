@@ -253,3 +253,19 @@ fn mutated_files_never_panic() {
         }
     }
 }
+
+#[test]
+fn each_counterparty_of_a_long_list_gets_its_own_amount() {
+    let ids: String = (0..20_001).map(|index| format!("C{index}\n")).collect();
+    let list = format!("counterparty_id\n{ids}");
+    let list = CounterpartyList::parse_bytes("list.csv", list.as_bytes()).unwrap();
+    let has_row = |index: &i64| index % 3 != 0;
+    let rows = (0..20_001).rev().filter(has_row);
+    let rows = rows.map(|index| (format!("c{index}"), index.to_string()));
+    let exposures = Exposures::from_rows("rows", rows).unwrap();
+    let expected = (0..20_001).map(|index| if has_row(&index) { 100 * index } else { 0 });
+    assert_eq!(
+        exposures.compute_net_amounts(&list).unwrap(),
+        Vec::from_iter(expected)
+    );
+}
