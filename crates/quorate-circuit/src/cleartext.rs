@@ -11,8 +11,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::machine::{
-    Backend, BitShares, CheckTerm, Machine, Secret, SecretSource, StageError, Subject, WireVector,
-    evaluate_view,
+    Backend, BitInput, BitShares, CheckTerm, Machine, Secret, SecretSource, StageError, Subject,
+    WireVector, evaluate_view,
 };
 use crate::stage::{Encoding, InputId, OpeningId, Release, Stage, Step, VariableId};
 use crate::{InputKind, Program, ProgramContext, ProgramError};
@@ -194,6 +194,10 @@ impl SecretSource for CleartextBackend<'_> {
 impl Backend for CleartextBackend<'_> {
     fn get_bit_shares(&self) -> BitShares {
         BitShares::Subfield
+    }
+
+    fn get_bit_input(&self, id: InputId) -> Arc<dyn BitInput> {
+        Arc::new(self.evaluator.inputs[&id].clone())
     }
 
     fn add_zero_sharing(&mut self, _: OpeningId, _: &mut [u8]) {}

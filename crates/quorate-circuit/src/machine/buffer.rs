@@ -137,6 +137,15 @@ pub(super) struct ScratchTile<'a> {
     scratch: &'a Scratch,
 }
 
+impl ScratchTile<'_> {
+    pub fn remove_prefix(&mut self, size_bytes: usize) {
+        if size_bytes > 0 {
+            self.buffer.copy_within(size_bytes.., 0);
+            self.buffer.size_bytes -= size_bytes;
+        }
+    }
+}
+
 impl Deref for ScratchTile<'_> {
     type Target = [u8];
     fn deref(&self) -> &[u8] {

@@ -76,9 +76,9 @@ impl Stage {
         sources.collect()
     }
 
-    /// Returns the size of the input parts up to the last element that the stage reads. They hold
+    /// Returns the size of each input part up to the last element that the stage reads. A part holds
     /// one bit per [`BitShares::Subfield`] bit, from which its share is expanded.
-    pub fn get_input_size_bytes(&self, bit_shares: BitShares) -> usize {
+    fn get_input_sizes_bytes(&self, bit_shares: BitShares) -> BTreeMap<InputId, usize> {
         let mut lengths = BTreeMap::new();
         for node in &self.nodes {
             if let Operation::Input { source, offset } = node.operation {
@@ -86,11 +86,14 @@ impl Stage {
                 *length = offset.saturating_add(node.length).max(*length);
             }
         }
-        let length = lengths.into_values().fold(0, usize::saturating_add);
-        match (self.field, bit_shares) {
+        let to_bytes = |length: usize| match (self.field, bit_shares) {
             (Field::Binary, BitShares::Subfield) => length / 8,
             (field, _) => length.saturating_mul(field.get_element_size_bytes()),
-        }
+        };
+        lengths
+            .into_iter()
+            .map(|(id, length)| (id, to_bytes(length)))
+            .collect()
     }
 
     /// Returns the peak memory of one party's evaluation, or zero for a malformed stage.
@@ -98,32 +101,54 @@ impl Stage {
     /// It covers stored values, opened results, outgoing shares and the cached masks of variables,
     /// but neither the input bundles nor the previous checkpoint.
     pub fn estimate_memory_bytes(&self, bit_shares: BitShares) -> usize {
-        self.estimate_remaining_memory_bytes(bit_shares)
-            .first()
-            .copied()
-            .unwrap_or_default()
+        let estimates = self.estimate_rounds_bytes(bit_shares, &BTreeMap::new());
+        estimates.into_iter().max().unwrap_or_default()
     }
 
-    /// Returns, for each round, the peak memory from the start of that round on.
+    /// Returns, for each round, the peak memory from the start of that round on, including the input
+    /// parts that remain to be read.
     pub fn estimate_remaining_memory_bytes(&self, bit_shares: BitShares) -> Vec<usize> {
+        let input_sizes_bytes = self.get_input_sizes_bytes(bit_shares);
+        let mut estimates = self.estimate_rounds_bytes(bit_shares, &input_sizes_bytes);
+        for round in (1..estimates.len()).rev() {
+            estimates[round - 1] = estimates[round - 1].max(estimates[round]);
+        }
+        estimates
+    }
+
+    /// Returns the peak memory of each round, and of the work after the last one.
+    fn estimate_rounds_bytes(
+        &self,
+        bit_shares: BitShares,
+        input_sizes_bytes: &BTreeMap<InputId, usize>,
+    ) -> Vec<usize> {
         if self.validate().is_err() {
             return Vec::new();
         }
         let schedule = Schedule::from_stage(self, bit_shares);
         let peaks = schedule.compute_remaining_peaks_bytes();
+        let last_reads = schedule.find_last_reads();
         let fixed_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len())
-            + self.count_kept_elements() * self.field.get_element_size_bytes()
             + self.get_permutation_scratch_bytes()
             + SCRATCH_BYTES;
         let (mut opened_bytes, mut start, mut estimates) = (0, 0, Vec::new());
         for (round, ends) in schedule.rounds.iter().enumerate() {
             let size_bytes = self.get_round_size_bytes(round);
             opened_bytes += size_bytes;
-            estimates.push(fixed_bytes + peaks[start] + opened_bytes + size_bytes);
+            let kept_bytes = self.count_kept_elements(round) * self.field.get_element_size_bytes();
+            let input_bytes = (input_sizes_bytes.iter())
+                .filter(|(id, _)| {
+                    last_reads
+                        .get(id)
+                        .is_some_and(|&position| position >= start)
+                })
+                .fold(0, |sum: usize, (_, &size_bytes)| {
+                    sum.saturating_add(size_bytes)
+                });
+            let evaluation_bytes =
+                fixed_bytes + kept_bytes + peaks[start] + opened_bytes + size_bytes;
+            estimates.push(input_bytes.saturating_add(evaluation_bytes));
             start = ends.sent.min(peaks.len() - 1);
-        }
-        for round in (1..estimates.len()).rev() {
-            estimates[round - 1] = estimates[round - 1].max(estimates[round]);
         }
         estimates
     }
@@ -138,12 +163,15 @@ impl Stage {
         3 * lengths.max().unwrap_or(0)
     }
 
-    /// Counts the elements of the output variables and of the retained variables that are read.
-    fn count_kept_elements(&self) -> usize {
+    /// Counts the elements of the output variables up to `round`, and of the retained variables that
+    /// are read.
+    fn count_kept_elements(&self, round: usize) -> usize {
         let outputs = self
             .outputs
             .iter()
-            .map(|(_, id)| self.openings[id.0 as usize].get_mask_length());
+            .map(|(_, id)| &self.openings[id.0 as usize])
+            .filter(|opening| opening.round <= round)
+            .map(Opening::get_mask_length);
         let retained = self.nodes.iter().map(|node| match node.operation {
             Operation::Variable(id) if self.retained.contains(&id) => node.length,
             _ => 0,

@@ -3,19 +3,19 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_math::{add_packed_bits, has_nibble_axis, pack_nibbles, write_nibble_axis_sums};
+use quorate_math::{add_packed_bits, pack_nibbles};
 
 use super::buffer::{Buffer, BufferPool, Scratch};
 use super::graph::Kind;
 use super::pass::Pass;
-use super::reader::{Reader, compute_common_multiple, split_tiles};
+use super::reader::{Reader, split_tiles};
 use super::schedule::{Instruction, Schedule};
+use super::stream::Stream;
 use super::{Backend, CheckTerm, Secret, SecretSource, Subject};
 use crate::stage::{Encoding, NodeId, OpeningId, Stage};
 
 /// The bits that one call of the keystream kernel yields.
 const SECRET_TILE_LENGTH: usize = 64 << 10;
-const MAX_SECRET_TILE_LENGTH: usize = 4 * SECRET_TILE_LENGTH;
 
 pub(super) struct Executor {
     pub schedule: Schedule,
@@ -27,6 +27,7 @@ pub(super) struct Executor {
     pub position: usize,
     remaining_peaks_bytes: Vec<usize>,
     stored: Vec<Option<Buffer>>,
+    streams: BTreeMap<NodeId, Stream>,
     pool: BufferPool,
     scratch: Scratch,
 }
@@ -39,6 +40,7 @@ impl Executor {
             position: 0,
             remaining_peaks_bytes: schedule.compute_remaining_peaks_bytes(),
             stored: vec![None; schedule.graph.values.len()],
+            streams: BTreeMap::new(),
             pool: BufferPool::default(),
             scratch: Scratch::default(),
             schedule,
@@ -48,14 +50,16 @@ impl Executor {
     /// Runs the instructions of `stage` before index `end`, without the shares of opened rounds.
     pub fn run_stage(&mut self, stage: &Stage, end: usize, backend: &mut impl Backend) {
         while self.position < end {
-            match self.schedule.instructions[self.position] {
+            let instruction = self.schedule.instructions[self.position];
+            match instruction {
                 Instruction::Begin(id) => self.begin_opening(stage, id, backend),
+                Instruction::Store(id) if self.try_open_stream(id, backend) => {}
                 Instruction::Evaluate {
                     pass,
                     is_sent,
                     is_checked,
                 } => self.run_pass(stage, pass, is_sent, is_checked, backend),
-                instruction => self.run_local(instruction, backend),
+                _ => self.run_local(instruction, backend),
             }
             self.position += 1;
         }
@@ -77,20 +81,21 @@ impl Executor {
         let limit_bytes = self.remaining_peaks_bytes[self.position];
         let graph = &self.schedule.graph;
         match instruction {
-            // A block sum that was computed with its input.
-            Instruction::Store(id) if self.stored[id.0 as usize].is_some() => {}
             Instruction::Store(id) => {
+                let value = graph.get_value(id);
                 let mut buffer = self.pool.take_buffer(graph.get_size_bytes(id), limit_bytes);
-                match graph.get_value(id).kind {
-                    Kind::Secret(secret) if graph.get_value(id).is_compact => {
-                        self.write_compact_secret(id, secret, source, &mut buffer);
+                match (&value.kind, self.take_streamed_sum(id)) {
+                    (_, Some(sum)) => buffer.copy_from_slice(&sum),
+                    (&Kind::Secret(secret), _) if value.is_compact => {
+                        self.write_compact_secret(secret, value.length, source, &mut buffer);
                     }
-                    Kind::Secret(secret) => source.write_secret(secret, &mut buffer),
+                    (&Kind::Secret(secret), _) => source.write_secret(secret, &mut buffer),
                     _ => self.get_reader().write_value(id, &mut buffer),
                 }
                 self.stored[id.0 as usize] = Some(buffer);
             }
             Instruction::Free(id) => {
+                self.streams.remove(&id);
                 if let Some(buffer) = self.stored[id.0 as usize].take() {
                     self.pool.return_buffer(buffer, limit_bytes);
                 }
@@ -99,54 +104,44 @@ impl Executor {
         }
     }
 
-    /// Writes the value `id` tile by tile, and stores those of its block sums that come next.
+    /// Prepares the value `id` if it is streamed. Returns whether it is.
+    fn try_open_stream(&mut self, id: NodeId, backend: &impl Backend) -> bool {
+        let graph = &self.schedule.graph;
+        let value = graph.get_value(id);
+        let (Kind::Secret(Secret::Input { source, offset }), Some(_)) =
+            (&value.kind, value.streamed_matrix_length)
+        else {
+            return false;
+        };
+        let stream = Stream::new(graph, id, backend.get_bit_input(*source), *offset);
+        self.streams.insert(id, stream);
+        true
+    }
+
+    /// Returns the value `id`, if it is a sum that the expansion of a streamed input has computed.
+    fn take_streamed_sum(&self, id: NodeId) -> Option<Buffer> {
+        match self.schedule.graph.get_value(id).kind {
+            Kind::SumAxis { source, .. } => self.streams.get(&source)?.take_sum(id),
+            _ => None,
+        }
+    }
+
     fn write_compact_secret(
-        &mut self,
-        id: NodeId,
+        &self,
         secret: Secret,
+        length: usize,
         source: &mut impl SecretSource,
         output: &mut [u8],
     ) {
-        let graph = &self.schedule.graph;
-        let (mut sums, mut granularity) = (Vec::new(), 8);
-        for instruction in &self.schedule.instructions[self.position + 1..] {
-            let &Instruction::Store(sum) = instruction else {
-                break;
-            };
-            let Some((_, block_length)) = graph
-                .get_summed_input(sum)
-                .filter(|&(input, _)| input == id)
-            else {
-                break;
-            };
-            let multiple = compute_common_multiple(granularity, block_length);
-            let is_packed = matches!(graph.get_value(sum).kind,
-                Kind::SumAxis { count, inner, .. } if has_nibble_axis(count, inner));
-            if multiple > MAX_SECRET_TILE_LENGTH || !is_packed {
-                break;
-            }
-            granularity = multiple;
-            let buffer = self.pool.take_buffer(graph.get_size_bytes(sum), usize::MAX);
-            sums.push((sum, buffer));
-        }
-        let tile_length = SECRET_TILE_LENGTH.next_multiple_of(granularity);
-        for (index, nibbles) in output.chunks_mut(tile_length / 2).enumerate() {
-            let start = index * tile_length;
-            let end = graph.get_value(id).length.min(start + tile_length);
+        for (index, nibbles) in output.chunks_mut(SECRET_TILE_LENGTH / 2).enumerate() {
+            let start = index * SECRET_TILE_LENGTH;
             if !source.try_write_nibbles(secret.skip_elements(start), nibbles) {
-                let mut elements = self.scratch.take_tile(end - start);
+                let mut elements = self
+                    .scratch
+                    .take_tile(SECRET_TILE_LENGTH.min(length - start));
                 source.write_secret(secret.skip_elements(start), &mut elements);
                 pack_nibbles(nibbles, &elements);
             }
-            for (sum, buffer) in &mut sums {
-                if let Kind::SumAxis { count, inner, .. } = graph.get_value(*sum).kind {
-                    let sums = &mut buffer[start / count..end / count];
-                    write_nibble_axis_sums(sums, nibbles, count, inner);
-                }
-            }
-        }
-        for (sum, buffer) in sums {
-            self.stored[sum.0 as usize] = Some(buffer);
         }
     }
 
@@ -154,6 +149,7 @@ impl Executor {
         Reader {
             graph: &self.schedule.graph,
             stored: &self.stored,
+            streams: &self.streams,
             opened: &self.opened,
             scratch: &self.scratch,
         }
@@ -218,8 +214,7 @@ fn evaluate_pass(
     mut checker: Option<&mut impl Backend>,
 ) {
     let field = reader.graph.field;
-    let terms = pass.linear_terms.iter().chain(&pass.secret_products);
-    for range in split_tiles(field, pass.length, terms) {
+    for range in split_tiles(field, pass.length, pass.iter_terms()) {
         let mut sum = reader.take_tile(range.len());
         reader.write_sum(&pass.linear_terms, range.start, &mut sum);
         let mut recomputed = None;

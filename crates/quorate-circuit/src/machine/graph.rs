@@ -12,7 +12,8 @@ use crate::stage::{
     Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term,
 };
 
-const MAX_SUMMED_BLOCK_LENGTH: usize = 128 << 10;
+/// A tile has whole bytes of bits, which takes at most this many matrices.
+const MAX_TILE_MATRIX_COUNT: usize = 8;
 
 /// Values in topological order. A [`NodeId`] inside the graph is an index into `values`.
 pub(super) struct Graph {
@@ -39,6 +40,8 @@ pub(super) struct Value {
     pub is_secret: bool,
     /// Whether its buffer, if it has one, holds two elements per byte.
     pub is_compact: bool,
+    /// The length of one matrix, if the value is an input that `stream` expands tile by tile.
+    pub streamed_matrix_length: Option<usize>,
     /// The number of rounds that must have been opened.
     pub ready_round: usize,
 }
@@ -127,30 +130,16 @@ impl Graph {
         &self.values[id.0 as usize]
     }
 
-    /// Returns the size of the buffer of the value `id`.
+    /// Returns the size of the buffer of the value `id`, or of its tile if it is streamed.
     pub fn get_size_bytes(&self, id: NodeId) -> usize {
         let value = self.get_value(id);
+        if let Some(matrix_length) = value.streamed_matrix_length {
+            return value.length.min(MAX_TILE_MATRIX_COUNT * matrix_length) / 2;
+        }
         match value.is_compact {
             true => value.length.div_ceil(2),
             false => value.length * self.field.get_element_size_bytes(),
         }
-    }
-
-    /// If `id` sums an input within blocks that fit the cache, returns the input and the block length.
-    pub fn get_summed_input(&self, id: NodeId) -> Option<(NodeId, usize)> {
-        let Kind::SumAxis {
-            source,
-            count,
-            inner,
-        } = self.get_value(id).kind
-        else {
-            return None;
-        };
-        let is_input = matches!(
-            self.get_value(source).kind,
-            Kind::Secret(Secret::Input { .. })
-        );
-        (is_input && count * inner <= MAX_SUMMED_BLOCK_LENGTH).then_some((source, count * inner))
     }
 
     /// Returns the byte range of `opening` within the wire form of its round.
@@ -210,6 +199,7 @@ impl Graph {
             kind,
             is_secret,
             is_compact: false,
+            streamed_matrix_length: None,
             ready_round,
         });
         NodeId(self.values.len() as u32 - 1)

@@ -18,6 +18,7 @@ mod placement;
 mod reader;
 mod schedule;
 mod secret;
+mod stream;
 mod validation;
 
 use std::collections::BTreeSet;
@@ -30,7 +31,7 @@ pub use compaction::BitShares;
 use executor::Executor;
 use schedule::Schedule;
 use secret::validate_secrets;
-pub use secret::{Secret, SecretSource, WireVector};
+pub use secret::{BitInput, Secret, SecretSource, WireVector};
 pub use validation::{Defect, StageError};
 
 use crate::stage::{Encoding, InputId, OpeningId, Release, Stage, VariableId};
@@ -61,6 +62,9 @@ pub enum CheckTerm {
 pub trait Backend: SecretSource {
     /// Returns where the binary inputs and the masks of bits lie.
     fn get_bit_shares(&self) -> BitShares;
+
+    /// Returns the input part `id`, which exists. It is called only for [`BitShares::Subfield`] bits.
+    fn get_bit_input(&self, id: InputId) -> Arc<dyn BitInput>;
 
     /// Adds a degree-2t sharing of zero to `shares`, the wire form of `opening`.
     fn add_zero_sharing(&mut self, opening: OpeningId, shares: &mut [u8]);
@@ -106,8 +110,9 @@ impl Machine {
 
     /// Returns the input parts that the remaining work reads.
     pub fn get_remaining_inputs(&self) -> BTreeSet<InputId> {
-        let executor = &self.executor;
-        executor.schedule.get_remaining_inputs(executor.position)
+        let last_reads = self.executor.schedule.find_last_reads().into_iter();
+        let remaining = last_reads.filter(|&(_, position)| position >= self.executor.position);
+        remaining.map(|(id, _)| id).collect()
     }
 
     /// Returns the wire form of the current round, or nothing after the last round.

@@ -30,6 +30,10 @@ pub(super) enum Timing {
 }
 
 impl Pass {
+    pub fn iter_terms(&self) -> impl Iterator<Item = &Term> {
+        self.linear_terms.iter().chain(&self.secret_products)
+    }
+
     pub fn get_operands(&self) -> Vec<NodeId> {
         let mut operands = get_term_operands(&self.linear_terms);
         operands.extend(get_term_operands(&self.secret_products));

@@ -1,5 +1,6 @@
 //! Evaluates a range of a value from the stored values and the opened results.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use super::factors::{Factors, ProductShape, Tile};
 use super::gather::copy_listed;
 use super::graph::{Graph, Kind};
 use super::secret::unpack_range;
+use super::stream::Stream;
 use crate::stage::{NodeId, Term};
 
 /// Several tiles of this size fit in the L1 data cache together.
@@ -57,7 +59,7 @@ fn split_range(
 }
 
 /// Returns the least common multiple of two positive numbers, saturated.
-pub(super) fn compute_common_multiple(left: usize, right: usize) -> usize {
+fn compute_common_multiple(left: usize, right: usize) -> usize {
     (left / compute_gcd(left, right)).saturating_mul(right)
 }
 
@@ -73,6 +75,7 @@ pub(super) struct Reader<'a> {
     pub graph: &'a Graph,
     /// Per value, its buffer while it is stored.
     pub stored: &'a [Option<Buffer>],
+    pub streams: &'a BTreeMap<NodeId, Stream>,
     /// The result of each opened round.
     pub opened: &'a [Bytes],
     pub scratch: &'a Scratch,
@@ -159,17 +162,14 @@ impl<'a> Reader<'a> {
                     batch_count,
                     ..shape
                 };
-                let is_packed = self.graph.get_value(right).is_compact && has_nibble_rows(shape);
-                let (right, shape) = match &self.stored[right.0 as usize] {
-                    Some(nibbles) if is_packed => {
-                        let tile =
-                            Tile::Borrowed(&nibbles[right_range.start / 2..right_range.end / 2]);
-                        (
-                            (right_range.start, tile),
-                            ProductShape::PackedMatrices(shape),
-                        )
-                    }
-                    _ => (read(right, right_range), ProductShape::Matrices(shape)),
+                let nibbles =
+                    has_nibble_rows(shape).then(|| self.read_nibbles(right, right_range.clone()));
+                let (right, shape) = match nibbles.flatten() {
+                    Some(tile) => (
+                        (right_range.start, tile),
+                        ProductShape::PackedMatrices(shape),
+                    ),
+                    None => (read(right, right_range), ProductShape::Matrices(shape)),
                 };
                 let operands = [read(left, left_range), right];
                 Some(Factors { operands, shape })
@@ -197,6 +197,16 @@ impl<'a> Reader<'a> {
         let mut tile = self.take_tile(range.len());
         self.write_range(id, range.start, &mut tile);
         Tile::Computed(tile)
+    }
+
+    /// Returns `range` of the value, which has even bounds, if it is held two elements to a byte.
+    fn read_nibbles(self, id: NodeId, range: Range<usize>) -> Option<Tile<'a>> {
+        if let Some(stream) = self.streams.get(&id) {
+            return Some(Tile::Computed(stream.expand_range(self.scratch, range)));
+        }
+        let nibbles = self.stored[id.0 as usize].as_ref()?;
+        let is_compact = self.graph.get_value(id).is_compact;
+        is_compact.then(|| Tile::Borrowed(&nibbles[range.start / 2..range.end / 2]))
     }
 
     /// Returns `range` of the value if it is contiguous in memory.
@@ -247,6 +257,10 @@ impl<'a> Reader<'a> {
             return unpack_nibbles(output, nibbles, start);
         }
         match self.graph.get_value(id).kind {
+            Kind::Secret(_) => {
+                let nibbles = self.streams[&id].expand_range(self.scratch, range);
+                unpack_nibbles(output, &nibbles, start % 2);
+            }
             Kind::Constant(scalar) => {
                 output.fill(0);
                 self.graph.field.add_scalar(output, scalar);

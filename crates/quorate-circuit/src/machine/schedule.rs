@@ -1,11 +1,12 @@
 //! Orders the work of a stage: each value as late as possible, and freed after its last use.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::compaction::{BitShares, mark_compact_values};
 use super::graph::{Graph, Kind};
 use super::pass::{Pass, Timing, build_passes};
 use super::placement::{Usage, place_values};
+use super::stream::{has_streamed_operand, mark_streamed_inputs};
 use super::{Secret, Subject};
 use crate::stage::{InputId, NodeId, OpeningId, Release, Stage};
 
@@ -48,12 +49,14 @@ impl Schedule {
     pub fn from_stage(stage: &Stage, bit_shares: BitShares) -> Self {
         let mut graph = Graph::new(stage.field, &stage.nodes, &stage.openings);
         let passes = build_passes(&mut graph, stage);
-        let mut scheduler = Scheduler::new(&graph, &passes, None);
-        let rounds = scheduler.schedule_rounds(stage);
-        let (instructions, usages) = (scheduler.instructions, scheduler.usages);
+        let usages = place_values(&graph, &passes, None);
         if bit_shares == BitShares::Subfield {
             mark_compact_values(&mut graph, stage, &usages);
+            mark_streamed_inputs(&mut graph, &passes, &usages);
         }
+        let mut scheduler = Scheduler::new(&graph, &passes, usages);
+        let rounds = scheduler.schedule_rounds(stage);
+        let instructions = scheduler.instructions;
         Self {
             graph,
             passes,
@@ -66,7 +69,7 @@ impl Schedule {
     pub fn from_release(release: &Release, view: NodeId) -> (Self, NodeId) {
         let graph = Graph::new(release.field, &release.nodes, &[]);
         let result = graph.resolve_node(view);
-        let mut scheduler = Scheduler::new(&graph, &[], Some(result));
+        let mut scheduler = Scheduler::new(&graph, &[], place_values(&graph, &[], Some(result)));
         scheduler.store_values(vec![result], 0);
         let instructions = scheduler.instructions;
         let schedule = Self {
@@ -78,17 +81,29 @@ impl Schedule {
         (schedule, result)
     }
 
-    /// Returns the input parts that the instructions from index `position` on read.
-    pub fn get_remaining_inputs(&self, position: usize) -> BTreeSet<InputId> {
-        let instructions = self.instructions[position..].iter();
-        let inputs = instructions.filter_map(|instruction| match instruction {
-            Instruction::Store(id) => match self.graph.get_value(*id).kind {
-                Kind::Secret(Secret::Input { source, .. }) => Some(source),
-                _ => None,
-            },
-            _ => None,
-        });
-        inputs.collect()
+    /// Returns the index of the last instruction that needs each input part.
+    pub fn find_last_reads(&self) -> BTreeMap<InputId, usize> {
+        let reads = self
+            .instructions
+            .iter()
+            .zip(0..)
+            .filter_map(|(&instruction, position)| {
+                let value = match instruction {
+                    Instruction::Store(id) | Instruction::Free(id) => self.graph.get_value(id),
+                    Instruction::Begin(_) | Instruction::Evaluate { .. } => return None,
+                };
+                let is_read = matches!(instruction, Instruction::Store(_))
+                    || value.streamed_matrix_length.is_some();
+                match value.kind {
+                    Kind::Secret(Secret::Input { source, .. }) if is_read => {
+                        Some((source, position))
+                    }
+                    _ => None,
+                }
+            });
+        let mut last_reads = BTreeMap::new();
+        last_reads.extend(reads);
+        last_reads
     }
 
     /// Returns, per instruction, the largest total size of the stored values from there on.
@@ -125,25 +140,15 @@ struct Scheduler<'a> {
     usages: Vec<Usage>,
     /// Per value, one more than the opened round count of the last traversal that reached it.
     visit_marks: Vec<usize>,
-    /// Per input, the values for which [`Graph::get_summed_input`] returns it.
-    block_sums: BTreeMap<NodeId, Vec<NodeId>>,
     instructions: Vec<Instruction>,
 }
 
 impl<'a> Scheduler<'a> {
-    fn new(graph: &'a Graph, passes: &'a [Pass], result: Option<NodeId>) -> Self {
-        let usages = place_values(graph, passes, result);
-        let mut block_sums = BTreeMap::<_, Vec<_>>::new();
-        for (id, usage) in (0..).map(NodeId).zip(&usages) {
-            if let Some((input, _)) = graph.get_summed_input(id).filter(|_| usage.is_stored) {
-                block_sums.entry(input).or_default().push(id);
-            }
-        }
+    fn new(graph: &'a Graph, passes: &'a [Pass], usages: Vec<Usage>) -> Self {
         Self {
             graph,
             passes,
             usages,
-            block_sums,
             visit_marks: vec![0; graph.values.len()],
             instructions: Vec::new(),
         }
@@ -164,12 +169,16 @@ impl<'a> Scheduler<'a> {
                 self.store_values(self.passes[pass].get_operands(), previous_round);
             }
             let prepared = self.instructions.len();
+            let mut unchecked = Vec::new();
             for &pass in &passes.critical {
-                self.evaluate_pass(pass, round, true, false);
+                // A later check would expand a streamed operand again.
+                let is_checked = has_streamed_operand(self.graph, &self.passes[pass]);
+                self.evaluate_pass(pass, round, true, is_checked);
+                unchecked.extend((!is_checked).then_some(pass));
             }
             let sent = self.instructions.len();
             rounds.push(RoundEnds { prepared, sent });
-            for &pass in passes.critical.iter().chain(&passes.check_only) {
+            for &pass in unchecked.iter().chain(&passes.check_only) {
                 self.evaluate_pass(pass, round, false, true);
             }
         }
@@ -225,14 +234,9 @@ impl<'a> Scheduler<'a> {
         while let Some((id, are_operands_done)) = stack.pop() {
             let (index, value) = (id.0 as usize, self.graph.get_value(id));
             if are_operands_done {
-                let is_block_sum = self.graph.get_summed_input(id).is_some();
-                if self.usages[index].is_stored
-                    && value.ready_round <= opened_count
-                    && !is_block_sum
-                {
+                if self.usages[index].is_stored && value.ready_round <= opened_count {
                     self.instructions.push(Instruction::Store(id));
                     self.release_values(value.kind.get_operands());
-                    self.store_block_sums(id);
                 }
             } else if self.visit_marks[index] <= opened_count.min(value.ready_round) {
                 self.visit_marks[index] = opened_count + 1;
@@ -240,15 +244,6 @@ impl<'a> Scheduler<'a> {
                 let operands = value.kind.get_operands().into_iter().rev();
                 stack.extend(operands.map(|operand| (operand, false)));
             }
-        }
-    }
-
-    /// Stores the sums over small blocks of the input `id`, which has just been stored. The executor
-    /// computes them while the blocks are in the cache.
-    fn store_block_sums(&mut self, id: NodeId) {
-        for sum in self.block_sums.remove(&id).unwrap_or_default() {
-            self.instructions.push(Instruction::Store(sum));
-            self.release_values(vec![id]);
         }
     }
 

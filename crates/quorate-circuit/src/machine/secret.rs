@@ -1,10 +1,10 @@
 //! The secret vectors that enter a stage from outside.
 
 use bytes::Bytes;
-use quorate_math::{Field, Subset, unpack_bits};
+use quorate_math::{Field, Subset, pack_nibbles, unpack_bits};
 use serde::{Deserialize, Serialize};
 
-use super::{Defect, StageError};
+use super::{Buffer, Defect, StageError};
 use crate::InputKind;
 use crate::stage::{InputId, Node, OpeningId, Operation, VariableId};
 
@@ -54,9 +54,24 @@ pub trait SecretSource {
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]);
 
     /// Overwrites `nibbles` with `secret` in the form of [`quorate_math::pack_nibbles`], if the source
-    /// can do so directly. Returns whether it did.
+    /// can do so directly. Returns whether it did. It is called only for shares in GF(16).
     fn try_write_nibbles(&mut self, _secret: Secret, _nibbles: &mut [u8]) -> bool {
         false
+    }
+}
+
+/// An input part of bits, whose shares lie in GF(16).
+pub trait BitInput: Send + Sync {
+    /// Overwrites `nibbles` with the shares from element `offset` on, a multiple of 8, in the form of
+    /// [`pack_nibbles`].
+    fn write_nibbles(&self, offset: usize, nibbles: &mut [u8]);
+}
+
+impl BitInput for WireVector {
+    fn write_nibbles(&self, offset: usize, nibbles: &mut [u8]) {
+        let mut elements = Buffer::new((2 * nibbles.len()).min(self.length - offset));
+        self.write_elements(offset, &mut elements);
+        pack_nibbles(nibbles, &elements);
     }
 }
 

@@ -102,10 +102,6 @@ impl StageCosts {
         let mut memory_bytes = stage.estimate_remaining_memory_bytes(bit_shares);
         // A malformed stage has no estimate. It is admitted, and its evaluator reports the cause.
         memory_bytes.resize(rounds.len() + 1, 0);
-        let input_bytes = stage.get_input_size_bytes(bit_shares);
-        memory_bytes
-            .iter_mut()
-            .for_each(|bytes| *bytes += input_bytes);
         Self {
             size_bytes: rounds.map(|round| stage.get_round_size_bytes(round)).sum(),
             memory_bytes,

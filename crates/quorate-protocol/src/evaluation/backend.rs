@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quorate_circuit::machine::{
-    Backend, BitShares, Buffer, CheckTerm, Secret, SecretSource, WireVector,
+    Backend, BitInput, BitShares, Buffer, CheckTerm, Secret, SecretSource, WireVector,
 };
 use quorate_circuit::stage::{Encoding, InputId, OpeningId, Stage, VariableId};
 
@@ -155,8 +155,9 @@ impl SecretSource for StageBackend {
 
     fn try_write_nibbles(&mut self, secret: Secret, nibbles: &mut [u8]) -> bool {
         match secret {
-            Secret::Input { source, offset } => {
-                self.inputs[&source].try_write_nibbles(offset, nibbles)
+            Secret::Input { source, offset } if offset.is_multiple_of(8) => {
+                self.inputs[&source].write_nibbles(offset, nibbles);
+                true
             }
             // The mask of an output is cached with one share per byte.
             Secret::Mask { id, offset } if !self.is_output(id) => {
@@ -174,6 +175,10 @@ impl Backend for StageBackend {
             true => BitShares::Bytes,
             false => BitShares::Subfield,
         }
+    }
+
+    fn get_bit_input(&self, id: InputId) -> Arc<dyn BitInput> {
+        Arc::<InputShares>::clone(&self.inputs[&id])
     }
 
     fn add_zero_sharing(&mut self, opening: OpeningId, shares: &mut [u8]) {

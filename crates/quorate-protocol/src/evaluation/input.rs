@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::InputKind;
-use quorate_circuit::machine::WireVector;
+use quorate_circuit::machine::{BitInput, WireVector};
 use quorate_math::{PrssDealer, PrssKeys};
 
 /// Shares of an input part, expanded on demand.
@@ -50,18 +50,6 @@ impl InputShares {
         &self.masked
     }
 
-    /// Like [`Self::write_shares`] with two shares per byte, if they are PRSS shares of bits from a
-    /// whole byte on. Returns whether they are.
-    pub(super) fn try_write_nibbles(&self, offset: usize, nibbles: &mut [u8]) -> bool {
-        match &self.mask {
-            Some((keys, stream)) if self.masked.is_packed && offset.is_multiple_of(8) => {
-                keys.fill_bit_nibbles(*stream, offset, Some(&self.masked.data), nibbles);
-                true
-            }
-            _ => false,
-        }
-    }
-
     /// Overwrites `output` with the shares from element `offset` on, one element per bit.
     ///
     /// Panics if the range exceeds the part.
@@ -75,6 +63,17 @@ impl InputShares {
         } else {
             masked.write_elements(offset, output);
             keys.add_random_elements(masked.field, *stream, offset, output);
+        }
+    }
+}
+
+impl BitInput for InputShares {
+    fn write_nibbles(&self, offset: usize, nibbles: &mut [u8]) {
+        match &self.mask {
+            Some((keys, stream)) => {
+                keys.fill_bit_nibbles(*stream, offset, Some(&self.masked.data), nibbles)
+            }
+            None => self.masked.write_nibbles(offset, nibbles),
         }
     }
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_circuit::InputKind;
 use quorate_circuit::stage::{Encoding, Node, NodeId, OpeningId, Operation, Stage, Term};
-use quorate_math::{Field, Subset, check_degree, reconstruct_vector};
+use quorate_math::{Field, MatrixShape, Subset, check_degree, reconstruct_vector};
 use quorate_protocol::evaluation::{CheckError, CheckShare, Checkpoint, verify_check};
 use quorate_protocol::ids::{Digest, encode_value};
 use rand::seq::IndexedRandom;
@@ -250,6 +251,38 @@ fn corrupted_permutation_or_permuted_operand_is_caught() {
                 assert!(result.is_err(), "n={party_count}: {corruption:?}");
             }
         }
+    }
+}
+
+/// Matrices of this size are expanded, multiplied and hashed with two shares per byte.
+#[test]
+fn corrupted_share_of_a_packed_matrix_is_caught() {
+    let shape = MatrixShape {
+        batch_count: 9,
+        row_count: 8,
+        inner_count: 131,
+        column_count: 130,
+    };
+    let [left_length, right_length, length] = [8 * 131, 131 * 130, 8 * 130].map(|size| 9 * size);
+    let mut builder = StageBuilder::new(Field::Binary);
+    let right = builder.add_input(0, right_length);
+    let left = builder.add_input(right_length, left_length);
+    let terms = [Term::MatrixProduct(left, right, shape)];
+    builder.add_opening(0, length, &terms, Encoding::Elements, true);
+    let mut fixture = Fixture::new(Field::Binary, 7, 2);
+    fixture.stages[0] = Arc::new(builder.0);
+    let rng = ChaCha8Rng::seed_from_u64(5);
+    let input =
+        Field::Binary.sample_vector((left_length + right_length).div_ceil(8), &mut rng.clone());
+    (fixture.cluster).share_input(INPUT, InputKind::Bits, &input, &mut rng.clone());
+    assert_eq!(run_first_stage(&fixture, &NoHooks).result, Ok(()));
+    for index in (0..right_length).step_by(5_003).chain([right_length - 1]) {
+        let (mut cluster, mut corrupted) = (fixture.cluster.clone(), input.clone());
+        corrupted[index / 8] ^= 1 << (index % 8);
+        cluster.share_input(INPUT, InputKind::Bits, &corrupted, &mut rng.clone());
+        fixture.cluster.parties[1].inputs = cluster.parties[1].inputs.clone();
+        let result = run_first_stage(&fixture, &NoHooks).result;
+        assert_eq!(result, Err(CheckError::Degree), "element {index}");
     }
 }
 

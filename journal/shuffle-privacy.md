@@ -1,0 +1,70 @@
+# Which coalition must not know which permutation
+
+## Problem
+
+The shuffle applied the permutations of t+1 banks, each hidden from every coalition that excludes its
+bank. At 11 parties that was 12 layers, 91 million matrix elements and 1.0 GB of AES per party, and more
+than half of a job's compute time. But a coalition needs only one permutation that it does not know, and
+most coalitions had four.
+
+## What must hold
+
+Every revealed bit is a function of the ranks of the shuffled rows and of the drawn rows. It is independent
+of the amounts if, for each coalition T of t parties, the shuffle contains one uniform permutation that is
+independent of T's view. A smaller coalition is part of such a T. A bank's client is assumed to collude only
+if its party does.
+
+## The last bank is replaced by a PRSS key
+
+Let P be the parties of t permuting banks. Every T other than P excludes one of them. P itself lacks exactly
+one PRSS key, its own, and a permutation derived from that key serves it. All other parties know this
+permutation, which harms nobody, because no other coalition relies on it.
+
+With `f` the polynomial of degree t that is 0 on P and 1 at 0, party i sends its share of
+`f(i) * x[source[j]] + r + Z`. That is an ordinary product of two sharings, opened with the ordinary masks
+by any 2t+1 parties. It needs no matrices and no network, so it is one layer instead of three.
+
+- **The check.** A party's share of the permutation is `f(i)` times the bytes of `1, source[0], ..`, a
+  sharing of degree t. The product reads its indices from that share, and check A hashes it and the
+  unpermuted `x` afterwards, like any operands. B recomputes the product.
+  `corrupted_permutation_or_permuted_operand_is_caught` corrupts each element while only t+1 of the
+  2t+1 parties know the permutation.
+- **Attempts.** The key is derived per plan, not per attempt. The banks' permutations are the same in every
+  attempt. If the first permutation changed, a coalition that knows it would see the ranks under two orders
+  that differ by a known permutation, and their relation depends on the amounts.
+  `the_permutation_depends_on_the_plan_and_not_on_the_attempt` pins this.
+- **The sample** is drawn after this layer, with the digits of the same t banks. P knows the indices, but not
+  which rows lie there: all that it sees is a function of ranks that are already uniformly permuted.
+
+Dealt randomness has no such key, and keeps t+1 banks.
+
+## Later banks serve fewer coalitions
+
+Order the permuting banks, and let each T rely on the first one that it excludes. The second bank then serves
+only the coalitions that contain the first, and the third those that contain both. A bank masks its input
+before it knows which banks will be fresh, so the rule is fixed by index:
+
+| bank | usable if | its mask has the keys of the T that | keys at n=11 | mean per party |
+| --- | --- | --- | --- | --- |
+| 0, and 3 and up | it is fresh | exclude it | 120 | 87 |
+| 1 | banks 0 and 1 are fresh | exclude it and contain party 0 | 36 | 26 |
+| 2 | banks 0 to 2 are fresh | exclude it and contain parties 0 and 1 | 8 | 6 |
+
+A plan takes the first t usable banks. If T excludes one of them, take the first, b. If b is 1 or 2, the banks
+before it are in the plan's list too and so in T, and b's mask has T's key. A plan has t+2 fresh banks and at
+most two are unusable, so t remain. That is why no third bank is treated so.
+`every_coalition_lacks_a_permutation_for_every_set_of_fresh_banks` tries every coalition against every set of
+fresh banks, and finds the keys of each mask by changing one seed at a time.
+
+The price: a coalition that does not rely on bank 1 or 2 can compute that bank's permutation and digits.
+They are random, and serve one plan. If bank 0 is absent, all three masks have 120 keys.
+
+## Rejected on paper
+
+| option | why |
+| --- | --- |
+| PRSS permutations for the third bank too | one layer per coalition: 8 layers instead of 3 |
+| a second permutation in each input, for the case that earlier banks are absent | 2.9 MB more per input; the rule above needs none |
+| fewer keys for the masks of the shuffle's openings | the multiset of the keys must stay hidden from every coalition in every layer |
+
+The gains are in [cpu.md](cpu.md#evaluation).
