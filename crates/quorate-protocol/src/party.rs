@@ -155,8 +155,7 @@ impl Party {
     fn run_timers(&mut self, now: Timestamp) -> bool {
         let changes = self.router.update_routes(now);
         self.directory.links.direct_peers = self.router.get_heard_parties(now);
-        self.engine
-            .set_relayed_peers(self.router.get_relayed_peers());
+        self.engine.set_relaying(self.router.get_relaying(now));
         for peer in changes.rerouted_peers.iter() {
             self.reset_link(now, peer);
         }

@@ -4,6 +4,7 @@
 //! that the receiver does not get directly. The result is a directed graph, in which a message
 //! follows a shortest path. Routes affect only progress, never safety.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -51,6 +52,17 @@ pub struct Router {
     last_event_at: Timestamp,
 }
 
+/// Where messages need a relay.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Relaying {
+    /// The peers whose messages cost the bandwidth of a relay too.
+    pub relayed_peers: PartySet,
+    /// The responsive peers whose messages do not arrive directly.
+    pub unheard_peers: PartySet,
+    /// If `relayed_peers` is not empty, a large set of parties that all hear each other directly.
+    pub clique: PartySet,
+}
+
 /// The outcome of [`Router::update_routes`].
 #[derive(Default)]
 pub struct RouteChanges {
@@ -84,12 +96,46 @@ impl Router {
         self.peers.get(target.to_index())?.relay
     }
 
-    /// Returns the peers that messages reach through a relay.
-    pub fn get_relayed_peers(&self) -> PartySet {
-        self.responsive_peers
-            .iter()
+    /// Returns where messages need a relay.
+    pub fn get_relaying(&self, now: Timestamp) -> Relaying {
+        let relayed_peers: PartySet = (self.responsive_peers.iter())
             .filter(|&peer| self.get_relay(peer).is_some())
-            .collect()
+            .collect();
+        Relaying {
+            relayed_peers,
+            unheard_peers: self.responsive_peers - self.get_heard_parties(now),
+            clique: if relayed_peers.is_empty() {
+                PartySet::default()
+            } else {
+                self.find_clique(now)
+            },
+        }
+    }
+
+    /// Selects parties greedily, in descending order of their number of two-way links.
+    fn find_clique(&self, now: Timestamp) -> PartySet {
+        let parties = PartySet::with_all(self.peers.len());
+        let heard_sets: Vec<PartySet> = (parties.iter())
+            .map(|party| match self.get_report(now, party) {
+                _ if party == self.party => self.get_heard_parties(now),
+                Some(report) => report.heard_parties & parties,
+                None => PartySet::default(),
+            })
+            .collect();
+        let find_neighbors = |party: PartyId| -> (PartyId, PartySet) {
+            let heard_parties = heard_sets[party.to_index()].iter();
+            let is_mutual = |other: &PartyId| heard_sets[other.to_index()].contains(party);
+            (party, heard_parties.filter(is_mutual).collect())
+        };
+        let mut candidates: Vec<_> = parties.iter().map(find_neighbors).collect();
+        candidates.sort_by_key(|(_, neighbors)| Reverse(neighbors.len()));
+        let mut clique = PartySet::default();
+        for (party, neighbors) in candidates {
+            if (clique - neighbors).is_empty() {
+                clique.insert(party);
+            }
+        }
+        clique
     }
 
     /// Records the time of an event. A freeze of this process does not count as silence of a peer.
@@ -284,6 +330,33 @@ mod tests {
         let (routers, _) = run_routers(|sender, receiver| sender.abs_diff(receiver) == 1);
         assert_eq!(routers[3].get_relay(PartyId(0)), Some(PartyId(2)));
         assert_eq!(routers[2].get_relay(PartyId(0)), Some(PartyId(1)));
+    }
+
+    #[test]
+    fn clique_omits_the_party_with_missing_links() {
+        let (routers, now) = run_routers(|sender, receiver| receiver != 1 || sender == 2);
+        let relaying = routers[0].get_relaying(now);
+        assert_eq!(relaying.relayed_peers, PartySet::from_iter([PartyId(1)]));
+        assert_eq!(relaying.clique, PartySet::with_all(4).without(PartyId(1)));
+    }
+
+    #[test]
+    fn heartbeats_go_early_only_with_another_message() {
+        let mut router = Router::new(PartyId(0), 4, START);
+        let mut count_receivers = |elapsed_ms, is_sending| {
+            let now = START + Duration::from_millis(elapsed_ms);
+            router.poll_heartbeat_receivers(now, is_sending).len()
+        };
+        let polls = [
+            (0, false),
+            (40, true),
+            (60, false),
+            (60, true),
+            (140, false),
+            (160, false),
+        ];
+        let counts = polls.map(|(elapsed_ms, is_sending)| count_receivers(elapsed_ms, is_sending));
+        assert_eq!(counts, [3, 0, 0, 3, 0, 3]);
     }
 
     #[test]

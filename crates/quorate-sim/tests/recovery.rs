@@ -238,6 +238,44 @@ fn a_bare_quorum_makes_progress_around_cut_links() -> TestResult {
     expect_results(&mut simulation)
 }
 
+/// Returns the bytes that one job makes the parties forward, with the links among parties 0 to 3 cut.
+fn measure_forwarded_bytes(killed_parties: PartySet) -> TestResult<u64> {
+    let mut simulation = start_cluster(build_config(), 5)?;
+    let shape = ReportShape {
+        counterparty_count: 2000,
+        top_count: 10,
+    };
+    simulation.start_fault(FaultKind::LinkCut, select_parties(0..4));
+    simulation.run_for(Duration::from_secs(2));
+    // The uploads of these banks cross no cut link.
+    let banks = select_parties(4..11);
+    simulation.start_job(JobScript::new("job", shape, banks.iter()));
+    wait_for_submissions(&mut simulation, banks.len())?;
+    simulation.start_fault(FaultKind::Kill, killed_parties);
+    let sum_forwarded_bytes = |simulation: &Simulation| -> u64 {
+        (select_parties(0..7).iter())
+            .filter_map(|party| Some(simulation.get_statistics(party)?.forwarded_bytes))
+            .sum()
+    };
+    let initial_bytes = sum_forwarded_bytes(&simulation);
+    // The job is due at its deadline.
+    simulation.run_until("the job ends", TIMEOUT * 2, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    let forwarded_bytes = sum_forwarded_bytes(&simulation) - initial_bytes;
+    expect_results(&mut simulation)?;
+    Ok(forwarded_bytes)
+}
+
+#[test]
+fn pieces_are_relayed_only_if_no_quorum_has_direct_links() -> TestResult {
+    let with_direct_quorum = measure_forwarded_bytes(PartySet::default())?;
+    let without_direct_quorum = measure_forwarded_bytes(select_parties(7..11))?;
+    println!("{with_direct_quorum} and {without_direct_quorum} bytes were forwarded");
+    assert!(with_direct_quorum * 10 < without_direct_quorum);
+    Ok(())
+}
+
 #[test]
 fn corruption_at_three_parties_of_a_bare_quorum_never_gives_a_wrong_result() -> TestResult {
     let mut stopped_attempt_count = 0;

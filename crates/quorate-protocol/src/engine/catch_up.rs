@@ -38,6 +38,8 @@ pub struct CatchUpBudget {
     timeout: Duration,
     /// The smoothed time that each party took to answer.
     response_times: Vec<Duration>,
+    /// The parties whose answers need a relay. They are asked only if no other source exists.
+    pub indirect_sources: PartySet,
 }
 
 impl CatchUpBudget {
@@ -49,6 +51,7 @@ impl CatchUpBudget {
             window_bytes: max_window_bytes,
             timeout: MIN_TIMEOUT,
             response_times: vec![Duration::from_millis(200); party_count],
+            indirect_sources: PartySet::default(),
         }
     }
 
@@ -78,7 +81,8 @@ impl CatchUpBudget {
         }
         let source = sources.iter().min_by_key(|source| {
             let queue_length = loads_bytes[source.to_index()] + self.window_bytes / 8;
-            self.response_times[source.to_index()].as_micros() * queue_length as u128
+            let cost = self.response_times[source.to_index()].as_micros() * queue_length as u128;
+            (self.indirect_sources.contains(*source), cost)
         })?;
         let size_bytes = size_bytes.max(MIN_REQUEST_BYTES);
         self.requests.insert(

@@ -52,6 +52,11 @@ impl PeerHealth {
         self.thawed_at = now;
     }
 
+    /// Returns whether pieces that peers dropped during a freeze of this process may be missing.
+    pub fn is_thawing(&self, now: Timestamp) -> bool {
+        now - self.thawed_at < self.get_timeout(100, 2)
+    }
+
     /// Returns a timeout of `base_ms` plus `hop_count` typical hops.
     pub fn get_timeout(&self, base_ms: u64, hop_count: u32) -> Duration {
         Duration::from_millis(base_ms) + self.hop_time * hop_count

@@ -50,6 +50,7 @@ use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::roster::Roster;
+use crate::routing::Relaying;
 use crate::storage::{BlobName, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
 
@@ -103,6 +104,7 @@ impl Engine {
                 mask_recovery: RecoveryRequests::new(parameters, 4 * config.catch_up_window_bytes),
                 statistics: EngineStatistics::default(),
                 execution_count: 0,
+                relaying: Relaying::default(),
                 config,
                 roster,
                 identity,
@@ -235,13 +237,10 @@ impl Engine {
         self.dispatch_message(context, sender, message);
     }
 
-    /// Sets the peers whose messages cost the bandwidth of a relay too.
-    pub fn set_relayed_peers(&mut self, peers: PartySet) {
-        for plan in &self.active_jobs {
-            if let Some(job) = self.jobs.get_mut(plan) {
-                job.relayed_peers = peers;
-            }
-        }
+    /// Sets where messages need a relay.
+    pub fn set_relaying(&mut self, relaying: Relaying) {
+        self.shared.relaying = relaying;
+        self.shared.catch_up.indirect_sources = relaying.unheard_peers;
     }
 
     /// Handles that this process was frozen until now.
@@ -256,8 +255,8 @@ impl Engine {
         let plans = self.get_active_plans();
         self.send_progress(context, PartySet::from_iter([peer]), &plans);
         for plan in plans {
-            self.update_job(context, plan, |job, context, _| {
-                job.handle_link_reset(context, peer)
+            self.update_job(context, plan, |job, context, shared| {
+                job.handle_link_reset(context, shared, peer)
             });
         }
     }

@@ -10,10 +10,12 @@ use super::catch_up::CatchUpBudget;
 use super::health::PeerHealth;
 use super::job::MaskChunk;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
+use crate::context::Context;
 use crate::dealing::RecoveryRequests;
 use crate::identity::Identity;
 use crate::ids::Digest;
 use crate::roster::Roster;
+use crate::routing::Relaying;
 
 /// What a job needs from the engine.
 pub struct Shared {
@@ -26,6 +28,7 @@ pub struct Shared {
     pub health: PeerHealth,
     pub catch_up: CatchUpBudget,
     pub mask_recovery: RecoveryRequests<(Digest, MaskChunk)>,
+    pub relaying: Relaying,
     pub statistics: EngineStatistics,
     /// Number of executions ever started, which makes their IDs unique.
     pub execution_count: u64,
@@ -33,13 +36,21 @@ pub struct Shared {
 
 impl Shared {
     /// Returns the size above which a layer of `program` is sent in the coded form.
-    pub fn get_direct_limit_bytes(&self, program: &Program) -> usize {
+    ///
+    /// A cluster that has lost nearly all its slack waits for its slowest links in every hop and
+    /// sends to fewer peers, so it does not spend hops to save traffic.
+    pub fn get_direct_limit_bytes(&self, context: &Context, program: &Program) -> usize {
         let quorum_size = self.parameters.get_quorum_size();
-        let saving_per_quorum = (self.committee_size - 1) * (quorum_size - 2);
+        let sender_count =
+            (context.responsive_peers.len() + 1).clamp(quorum_size, self.committee_size);
+        let is_degraded = sender_count < self.committee_size && sender_count <= quorum_size + 1;
+        let saving_per_quorum = (sender_count - 1) * (quorum_size - 2);
         let share_bytes = self.config.hop_bytes / self.statistics.admitted_job_count.max(1);
         let threshold_bytes = match program {
-            Program::Report(_) => self.config.coding_threshold_bytes.min(share_bytes),
-            Program::Custom(_) => share_bytes,
+            Program::Report(_) if !is_degraded => {
+                self.config.coding_threshold_bytes.min(share_bytes)
+            }
+            _ => share_bytes,
         };
         threshold_bytes.saturating_mul(quorum_size) / saving_per_quorum
     }

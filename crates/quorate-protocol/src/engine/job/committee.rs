@@ -198,7 +198,12 @@ impl Job {
         let new_receivers = (members | recruits).without(context.party) - self.committee.receivers;
         if !new_receivers.is_empty() {
             self.committee.receivers = self.committee.receivers | new_receivers;
-            self.resend_pieces(context, new_receivers, 0..u32::MAX);
+            self.resend_pieces(
+                context,
+                shared,
+                new_receivers & self.get_piece_receivers(shared),
+                0..u32::MAX,
+            );
         }
     }
 

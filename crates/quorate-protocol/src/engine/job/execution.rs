@@ -332,7 +332,7 @@ impl Job {
         let task = RoundTask {
             assignment: self.assignment.clone(),
             parameters: shared.parameters,
-            direct_limit_bytes: shared.get_direct_limit_bytes(&self.assignment.program),
+            direct_limit_bytes: shared.get_direct_limit_bytes(context, &self.assignment.program),
             values: layers
                 .map_while(|layer| run.layers.get_value(layer))
                 .collect(),

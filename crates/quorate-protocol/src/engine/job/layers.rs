@@ -26,6 +26,8 @@ pub struct Layers {
     opened_count: u32,
     /// The last layer for which this party sent its shares, and when.
     last_sent: Option<(u32, Timestamp)>,
+    /// Whether pieces go to the members that only a relay reaches.
+    pub is_relayed: bool,
 }
 
 impl Layers {
@@ -35,6 +37,7 @@ impl Layers {
             first_layer,
             opened_count: first_layer,
             last_sent: None,
+            is_relayed: false,
         }
     }
 
@@ -167,7 +170,8 @@ impl Job {
         if kind == PieceKind::Symbol && self.run.is_some() {
             self.send_piece(
                 context,
-                self.committee.get_receivers(),
+                shared,
+                self.get_piece_receivers(shared),
                 header,
                 kind,
                 payload.clone(),
@@ -184,9 +188,16 @@ impl Job {
         header: LayerHeader,
         shares: OwnShares,
     ) -> Result<(), AttemptError> {
+        tracing::debug!(plan = ?self.assignment.plan, layer = header.layer, "shares sent");
         let (kind, payload) = shares.get_piece(context.party);
         self.add_piece(context, shared, context.party, header, kind, payload)?;
-        self.send_own_shares(context, self.committee.get_receivers(), header, &shares);
+        self.send_own_shares(
+            context,
+            shared,
+            self.get_piece_receivers(shared),
+            header,
+            &shares,
+        );
         if let Some(run) = &mut self.run
             && let Some(opening) = run.layers.openings.get_mut(&header.layer)
         {
@@ -201,6 +212,7 @@ impl Job {
     pub(super) fn resend_pieces(
         &self,
         context: &mut Context,
+        shared: &Shared,
         receivers: PartySet,
         layers: Range<u32>,
     ) {
@@ -215,11 +227,12 @@ impl Job {
                 );
             }
             if let Some(shares) = &opening.own_shares {
-                self.send_own_shares(context, receivers, opening.header, shares);
+                self.send_own_shares(context, shared, receivers, opening.header, shares);
             }
             if let Some(symbol) = symbol {
                 self.send_piece(
                     context,
+                    shared,
                     receivers,
                     opening.header,
                     PieceKind::Symbol,
@@ -227,6 +240,18 @@ impl Job {
                 );
             }
         }
+    }
+
+    /// Answers a blocked party, also through a relay.
+    pub(super) fn serve_pieces(
+        &self,
+        context: &mut Context,
+        shared: &Shared,
+        receiver: PartyId,
+        layer: u32,
+    ) {
+        let receivers = PartySet::from_iter([receiver]);
+        self.resend_pieces(context, shared, receivers, layer..layer.saturating_add(1));
     }
 
     pub(super) fn serve_value(
@@ -314,6 +339,7 @@ impl Job {
     fn send_own_shares(
         &self,
         context: &mut Context,
+        shared: &Shared,
         receivers: PartySet,
         header: LayerHeader,
         shares: &OwnShares,
@@ -321,6 +347,7 @@ impl Job {
         if let OwnShares::Direct(payload) = shares {
             return self.send_piece(
                 context,
+                shared,
                 receivers,
                 header,
                 PieceKind::Shares,
@@ -331,6 +358,7 @@ impl Job {
             let (kind, payload) = shares.get_piece(receiver);
             self.send_piece(
                 context,
+                shared,
                 PartySet::from_iter([receiver]),
                 header,
                 kind,
@@ -342,6 +370,7 @@ impl Job {
     fn send_piece(
         &self,
         context: &mut Context,
+        shared: &Shared,
         receivers: PartySet,
         header: LayerHeader,
         kind: PieceKind,
@@ -352,7 +381,7 @@ impl Job {
         let finished_peers = self.find_peers(receivers, |peer| {
             is_current(peer) && peer.layer > header.layer
         });
-        let lagging_peers = self.find_peers(self.relayed_peers, |peer| {
+        let lagging_peers = self.find_peers(shared.relaying.relayed_peers, |peer| {
             is_current(peer) && peer.layer + 2 < header.layer
         });
         let receivers = receivers - finished_peers - lagging_peers;

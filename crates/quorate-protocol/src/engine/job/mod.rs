@@ -7,6 +7,7 @@ mod dealt;
 mod execution;
 mod layers;
 mod preparation;
+mod receivers;
 mod recovery;
 
 use std::sync::Arc;
@@ -48,8 +49,6 @@ pub struct Job {
     pub is_admitted: bool,
     /// The progress that the peers were last told.
     pub announced: Option<Progress>,
-    /// The peers that messages reach through a relay.
-    pub relayed_peers: PartySet,
     /// For a preparation, the due job that waits for it.
     pub dependent: Option<Digest>,
     layer_rank_us: u64,
@@ -89,7 +88,6 @@ impl Job {
         let mut job = Self {
             is_admitted: false,
             announced: None,
-            relayed_peers: PartySet::default(),
             dependent: None,
             layer_rank_us: u64::from(layer_rank_ms) * 1000,
             attempt: 0,
@@ -235,13 +233,7 @@ impl Job {
             }
             Body::Check(claim, vote) => self.add_vote(shared, sender, claim, vote),
             Body::Certificate(certificate) => return self.add_certificate(shared, certificate),
-            Body::RequestPieces(layer) => {
-                return self.resend_pieces(
-                    context,
-                    PartySet::from_iter([sender]),
-                    layer..layer.saturating_add(1),
-                );
-            }
+            Body::RequestPieces(layer) => return self.serve_pieces(context, shared, sender, layer),
             Body::RequestValue(layer) => return self.serve_value(context, shared, sender, layer),
             Body::RequestCertificate(layer) => {
                 return self.serve_certificate(context, sender, layer);
@@ -307,6 +299,7 @@ impl Job {
         is_first: bool,
     ) {
         self.update_committee(context, shared, healthy_parties, is_first);
+        self.update_relayed_receivers(context, shared, healthy_parties);
         self.detect_slow_disk(context, shared);
         self.run_dealt_timers(context, shared, is_first);
         self.request_missing_data(context, shared);

@@ -23,6 +23,9 @@ const MAX_REQUESTED_LAYER_COUNT: usize = 64;
 #[derive(Default)]
 pub struct Recovery {
     gap_until: Timestamp,
+    /// The peers whose pieces may have been lost in a reconnect, and until when that matters.
+    reset_peers: PartySet,
+    reset_until: Timestamp,
     /// Runs while a peer has the value that this party needs next.
     lag: Wait,
     /// Runs while no peer has it.
@@ -34,6 +37,19 @@ impl Recovery {
     /// Records that the pieces of recent layers were not sent to this party or were lost.
     pub fn expect_gap(&mut self, now: Timestamp) {
         self.gap_until = now + GAP_DURATION;
+    }
+
+    fn record_link_reset(&mut self, now: Timestamp, peer: PartyId) {
+        self.reset_peers = self.get_reset_peers(now) | PartySet::from_iter([peer]);
+        self.reset_until = now + GAP_DURATION;
+    }
+
+    fn get_reset_peers(&self, now: Timestamp) -> PartySet {
+        if now < self.reset_until {
+            self.reset_peers
+        } else {
+            PartySet::default()
+        }
     }
 }
 
@@ -70,16 +86,17 @@ impl Wait {
 
 impl Job {
     /// Repeats what `peer` may have lost, and prepares for what this party may have lost.
-    pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
+    pub fn handle_link_reset(&mut self, context: &mut Context, shared: &Shared, peer: PartyId) {
         self.request_lost_corrections(context, peer);
         let Some(run) = &mut self.run else { return };
-        run.recovery.expect_gap(context.now);
+        run.recovery.record_link_reset(context.now, peer);
         if let Some(layer) = run.checks.get_pending_layer() {
             self.serve_certificate(context, peer, layer);
         }
         self.resend_pieces(
             context,
-            self.committee.get_receivers() & PartySet::from_iter([peer]),
+            shared,
+            self.get_piece_receivers(shared) & PartySet::from_iter([peer]),
             0..u32::MAX,
         );
     }
@@ -164,6 +181,11 @@ impl Job {
 
     fn request_values(&mut self, context: &mut Context, shared: &mut Shared, first_layer: u32) {
         let front_layer = self.get_front_layer(context.responsive_peers);
+        let reset_peers = (self.run.as_ref())
+            .map(|run| run.recovery.get_reset_peers(context.now))
+            .unwrap_or_default();
+        // After a reconnect, a peer repeats its pieces of only the layers that it has not opened.
+        let lost_layer = self.get_front_layer(reset_peers & context.responsive_peers);
         let Some(run) = &mut self.run else { return };
         let next_layer = run.layers.get_opened_count();
         let lag_count = front_layer - next_layer;
@@ -187,14 +209,15 @@ impl Job {
         }
 
         // The pieces of the layer just behind the front are usually in flight. Senders drop older ones.
-        let has_gap = context.now < run.recovery.gap_until || run.layers.has_gap() || lag_count > 2;
-        let is_overdue = lag_duration > shared.health.get_timeout(300, 3);
-        let end_layer = if is_overdue || context.now < run.recovery.gap_until {
+        let has_gap = run.layers.has_gap() || lag_count > 2;
+        let is_gap_expected =
+            context.now < run.recovery.gap_until || shared.health.is_thawing(context.now);
+        let end_layer = if is_gap_expected || lag_duration > shared.health.get_timeout(300, 3) {
             front_layer
         } else if has_gap || lag_duration > shared.health.get_timeout(100, 1) {
-            front_layer.saturating_sub(1)
+            lost_layer.max(front_layer.saturating_sub(1))
         } else {
-            return;
+            lost_layer
         };
         let missing_layers: Vec<_> = (next_layer.max(first_layer)..end_layer)
             .filter(|&layer| run.layers.get_value(layer).is_none())
