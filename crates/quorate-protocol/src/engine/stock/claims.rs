@@ -83,7 +83,15 @@ impl Stock {
         generation: u32,
         claim: Claim,
     ) {
-        self.claims.0.insert((stage_index, generation), claim);
+        if self
+            .claims
+            .0
+            .insert((stage_index, generation), claim)
+            .is_some()
+        {
+            return;
+        }
+        tracing::debug!(job = ?self.job, stage_index, generation, claim.attempt, "segment claimed");
         self.is_changed = true;
         let id = self.build_segment_id(stage_index, generation, claim.demand);
         let Some(entry) = self.entries.get_mut(&id) else {

@@ -11,8 +11,9 @@ use crate::evaluation::SegmentLayout;
 
 /// The most stages that are forecast at a time.
 const MAX_FORECAST_COUNT: usize = 64;
-/// A stage that depends on an unknown reveal is dealt at this multiple of its typical size.
-const ESTIMATE_MARGIN_FACTOR: usize = 2;
+/// The bounds of the multiple of its typical size at which a stage is dealt before it is known.
+const MIN_MARGIN_FACTOR: usize = 2;
+const MAX_MARGIN_FACTOR: usize = 32;
 
 /// The expected shape of one stage.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,34 +36,54 @@ impl Forecast {
 }
 
 /// Returns the forecasts, by stage index, of the stages after those with the outputs `revealed`.
-/// The stages after the next reveal are estimated from a typical run, so their forecasts do not
-/// change until they are exact.
+/// They are exact up to the next reveal.
 pub fn forecast_stages(
     program: &Program,
     context: &ProgramContext,
     mut revealed: Vec<Bytes>,
 ) -> Vec<(u32, Forecast)> {
-    let (mut forecasts, mut typical_reveals) = (Vec::new(), None);
+    let mut forecasts = Vec::new();
     while forecasts.len() < MAX_FORECAST_COUNT
         && let Ok(Step::Stage(stage)) = program.build_step(context, &revealed)
     {
-        let (stage_index, mut forecast) = (revealed.len(), Forecast::from_stage(&stage));
-        if typical_reveals.is_some() {
-            forecast.demand = forecast.demand.scale(ESTIMATE_MARGIN_FACTOR);
-            forecast.is_exact = false;
+        forecasts.push((revealed.len() as u32, Forecast::from_stage(&stage)));
+        if stage.openings.iter().any(|opening| opening.is_revealed) {
+            forecasts.extend(estimate_stages(program, context, revealed.len()));
+            break;
         }
-        forecasts.push((stage_index as u32, forecast));
-        if !stage.openings.iter().any(|opening| opening.is_revealed) {
-            revealed.push(Bytes::new());
-            continue;
-        }
-        let reveals = typical_reveals.get_or_insert_with(|| program.estimate_reveals(context));
-        match reveals.get(..=stage_index) {
-            Some(reveals) => revealed = reveals.to_vec(),
-            None => break,
-        }
+        revealed.push(Bytes::new());
     }
     forecasts
+}
+
+/// Returns the forecasts of the stages after `stage_index` in a typical run, with a margin. They do
+/// not depend on actual reveals, so a segment is not dealt again until its forecast is exact.
+fn estimate_stages(
+    program: &Program,
+    context: &ProgramContext,
+    stage_index: usize,
+) -> Vec<(u32, Forecast)> {
+    let reveals = program.estimate_reveals(context);
+    let forecast_stage = |index: usize| match program.build_step(context, &reveals[..index]) {
+        Ok(Step::Stage(stage)) => Some(Forecast::from_stage(&stage)),
+        _ => None,
+    };
+    let typical: Vec<_> = (stage_index..=reveals.len())
+        .map_while(forecast_stage)
+        .collect();
+    let add_margin = |pair: &[Forecast]| {
+        // A small stage varies most, and rarely has more than half the bits of the one before it.
+        let factor = (pair[0].demand.bit_bytes / 2).checked_div(pair[1].demand.bit_bytes);
+        let factor = (factor.unwrap_or(0)).clamp(MIN_MARGIN_FACTOR, MAX_MARGIN_FACTOR);
+        Forecast {
+            demand: pair[1].demand.scale(factor),
+            is_exact: false,
+            ..pair[1]
+        }
+    };
+    (stage_index as u32 + 1..)
+        .zip(typical.windows(2).map(add_margin))
+        .collect()
 }
 
 impl Stock {

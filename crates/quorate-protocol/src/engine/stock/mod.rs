@@ -33,11 +33,12 @@ use crate::ids::{Digest, PartyId, PartySet};
 use crate::time::Timestamp;
 
 /// Segments after the current stage's are dealt while together they stay below this size. A
-/// larger next segment is dealt too, unless a large current one is still being collected.
+/// further one is dealt if it is the next or the job is open, unless a large one before it is still
+/// being collected.
 const LOOKAHEAD_BYTES: usize = 48 << 20;
 /// A segment is claimed when the stages between the current one and its own have fewer layers
 /// than this, which is about the duration of a claim.
-const CLAIM_LAYER_COUNT: usize = 4;
+const CLAIM_LAYER_COUNT: usize = 5;
 /// The corrections of all n dealers take up to this multiple of the segment's size.
 const UNCLAIMED_SIZE_FACTOR: usize = 2;
 
@@ -316,7 +317,8 @@ impl Stock {
                 lookahead_bytes += size_bytes;
                 layer_count += forecast.layer_count;
             }
-            if (lookahead_bytes > LOOKAHEAD_BYTES && !(distance == 1 && is_previous_small))
+            let may_exceed = distance == 1 || self.consumer.limit_bytes.is_some();
+            if (lookahead_bytes > LOOKAHEAD_BYTES && !(may_exceed && is_previous_small))
                 || (self.consumer.limit_bytes)
                     .is_some_and(|limit_bytes| self.reserved_bytes + size_bytes > limit_bytes)
             {

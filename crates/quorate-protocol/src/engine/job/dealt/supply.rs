@@ -113,6 +113,7 @@ impl Job {
             let randomness =
                 JobRandomness::with_dealt_shares(plan, attempt, base.masks.clone(), shares);
             run.execution.randomness = Some(Arc::new(randomness));
+            tracing::debug!(?plan, stage_index, id.generation, "segment consumed");
             dealt.epoch.consumed_segment = Some(id);
         }
         Ok(())
