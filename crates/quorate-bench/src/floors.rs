@@ -5,6 +5,8 @@ use quorate_protocol::ids::MemberId;
 
 /// After the last layer: one hop for its check, and one to the recipient.
 const FINAL_HOP_COUNT: usize = 2;
+/// The hops that a job runs while the commit of its last input returns to the bank.
+const EARLY_HOP_COUNT: usize = 3;
 /// The number of hops over which the steady rate is averaged.
 const AVERAGED_HOP_COUNT: usize = 200;
 
@@ -45,9 +47,9 @@ pub fn compute_quorum_hop_seconds(cluster: &LocalCluster) -> anyhow::Result<f64>
     Ok(find_quorum_time(times) / AVERAGED_HOP_COUNT as f64)
 }
 
-/// Returns the time of a job of `layer_count` layers if each took one hop and nothing else.
-pub fn compute_hop_floor_seconds(layer_count: f64, hop_seconds: f64) -> f64 {
-    (layer_count + FINAL_HOP_COUNT as f64) * hop_seconds
+/// Returns the job time if the `hop_count` hops of a job's layers were its only cost.
+pub fn compute_hop_floor_seconds(hop_count: f64, hop_seconds: f64) -> f64 {
+    (hop_count + FINAL_HOP_COUNT as f64 - EARLY_HOP_COUNT as f64) * hop_seconds
 }
 
 /// Returns what a party sends to open `opened_bytes` in the coded form, without any overhead.

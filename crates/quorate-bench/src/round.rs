@@ -11,7 +11,7 @@ use crate::clients::Clients;
 use crate::faults::Faults;
 use crate::floors;
 use crate::jobs::{BenchJob, CALL_TIMEOUT, FinishedJob};
-use crate::measurement::{Measurement, compute_mean, find_maximum};
+use crate::measurement::{Measurement, find_maximum};
 use crate::rolling_restart::check_discards;
 use crate::testbed::Testbed;
 use crate::usage::{CPU_SECONDS, FILE_DESCRIPTOR_COUNT, PEAK_MEMORY_BYTES, Usage};
@@ -254,10 +254,12 @@ async fn measure_floors(
         statuses.iter().map(|status| status.handoff_count as f64),
     );
     measurement.add_to_mean("quorum_hop_seconds", [hop_seconds]);
+    let hop_count = find_maximum(&after.get_increases(before, "quorate_hop_count")) / jobs.len() as f64;
+    measurement.add_to_mean("hop_count", [hop_count]);
     measurement.add_to_mean(
         "floor_hops_seconds",
         [floors::compute_hop_floor_seconds(
-            compute_mean(&layer_counts),
+            hop_count,
             hop_seconds,
         )],
     );

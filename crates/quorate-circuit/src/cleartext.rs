@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_math::{LinearHash, PrssSeed, write_permutation_share};
-use rand::SeedableRng;
+use rand::{RngCore, SeedableRng};
 use rand::rngs::StdRng;
 
 use crate::machine::{
@@ -71,6 +71,11 @@ impl CleartextEvaluator {
     /// Returns the public output of each stage that has run.
     pub fn get_revealed(&self) -> &[Bytes] {
         &self.revealed
+    }
+
+    /// Ends a preparation. Its variables are those that the first stage of the remainder reads.
+    pub fn start_remainder(&mut self) {
+        self.revealed.clear();
     }
 
     /// Runs the next stage.
@@ -143,6 +148,7 @@ impl SecretSource for &CleartextEvaluator {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
             Secret::Variable(id) => self.variables[&id].write_elements(0, output),
             Secret::Permutation(_) => write_permutation_share(&PrssSeed::default(), 1, output),
+            Secret::PreparedMask(index) => StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output),
             Secret::Mask { .. } => unreachable!("a release has no openings"),
         }
     }

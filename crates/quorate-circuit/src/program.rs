@@ -1,11 +1,11 @@
 //! Programs: what a job computes, as a deterministic sequence of stages.
 
 use bytes::Bytes;
-use quorate_math::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT};
+use quorate_math::{SharingParameters, MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::custom::CustomProgram;
-use crate::report::{self, ReportParameters, TopKAlgorithm};
+use crate::report::{self, ReportParameters};
 use crate::stage::{Stage, Step};
 
 /// What a job computes.
@@ -36,17 +36,16 @@ pub struct ProgramContext {
     pub phase: Phase,
 }
 
-/// A part of a program. Only a program with a [`Program::get_preparation_size_bytes`] has parts.
+/// A part of a program. Only one with a [`Program::estimate_preparation_bytes`] has parts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// The whole program.
     Whole,
-    /// The work that the included banks' inputs allow before the other inputs arrive. Its result
-    /// is one variable of bits, and has no view.
+    /// The work that the included banks' inputs allow before one more input arrives. Its result has
+    /// no view.
     Preparation,
-    /// The rest, after the preparation with these included banks. The first stage reads the result
-    /// of the preparation as [`InputId::PREPARED`](crate::stage::InputId::PREPARED), and the later
-    /// stages are those of the whole program.
+    /// The rest, after the preparation with these included banks, which must be the fresh banks.
+    /// The first stage starts with the variables of the preparation's result.
     Remainder(Vec<usize>),
 }
 
@@ -189,11 +188,11 @@ impl Program {
         }
     }
 
-    /// Returns the most bytes in the result of the program's preparation, if it has one.
-    pub fn get_preparation_size_bytes(&self) -> Option<usize> {
+    /// Returns about the size of the result of the program's preparation, if it has one.
+    pub fn estimate_preparation_bytes(&self, cluster: SharingParameters) -> Option<usize> {
         match self {
-            Self::Report(parameters) if parameters.algorithm == TopKAlgorithm::Shuffle => {
-                Some(size_of::<u64>() * parameters.counterparty_count)
+            Self::Report(parameters) if !cluster.is_dealt => {
+                parameters.estimate_preparation_bytes(cluster.threshold, cluster.party_count)
             }
             Self::Report(_) | Self::Custom(_) => None,
         }

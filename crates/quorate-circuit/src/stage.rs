@@ -83,6 +83,9 @@ pub enum Operation {
     /// A uniform permutation that is hidden from this t-subset only, as the second operand of
     /// [`Term::Permuted`]. It depends on nothing but the plan and the subset, and needs PRSS.
     Permutation(Subset),
+    /// Secret uniform elements that a preparation and the plans that read it derive alike from
+    /// this index. Only a decided plan may open a value that they mask, and it needs PRSS.
+    PreparedMask(u32),
     /// The secret random mask of an opening, available in every round.
     Mask(OpeningId),
     /// The public result of an opening, available after its round.
@@ -139,14 +142,6 @@ pub struct InputId {
     pub bank: usize,
     /// Index of the part in the bank's input layout.
     pub part: usize,
-}
-
-impl InputId {
-    /// The result of the job's preparation, which no bank supplies.
-    pub const PREPARED: Self = Self {
-        bank: usize::MAX,
-        part: 0,
-    };
 }
 
 /// The source indices of a [`Operation::Gather`].

@@ -87,9 +87,8 @@ impl EventLoop {
     fn handle_tick(&mut self) {
         let started_at = Instant::now();
         self.party.handle_tick(self.clock.read_time());
-        // A job needs about as much memory to run as its inputs have on disk.
         self.memory_reserve
-            .set_size(self.party.get_collected_bytes());
+            .set_size(self.party.estimate_upcoming_bytes());
         self.perform_actions();
         self.busy_time += started_at.elapsed();
     }

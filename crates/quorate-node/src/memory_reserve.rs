@@ -13,12 +13,11 @@ const BLOCK_SIZE_BYTES: usize = 16 << 20;
 pub(crate) struct MemoryReserve {
     sender: Sender<usize>,
     block_count: usize,
-    max_size_bytes: usize,
 }
 
 impl MemoryReserve {
     /// Starts the thread with an empty reserve.
-    pub(crate) fn new(max_size_bytes: usize) -> io::Result<Self> {
+    pub(crate) fn new() -> io::Result<Self> {
         let (sender, receiver) = flume::unbounded();
         std::thread::Builder::new()
             .name("reserve".to_owned())
@@ -26,13 +25,12 @@ impl MemoryReserve {
         Ok(Self {
             sender,
             block_count: 0,
-            max_size_bytes,
         })
     }
 
     /// Sets the size of the reserve, which is rounded down to whole blocks.
     pub(crate) fn set_size(&mut self, size_bytes: usize) {
-        let block_count = size_bytes.min(self.max_size_bytes) / BLOCK_SIZE_BYTES;
+        let block_count = size_bytes / BLOCK_SIZE_BYTES;
         if std::mem::replace(&mut self.block_count, block_count) != block_count {
             // The thread ends only after the sender is dropped.
             let _ = self.sender.send(block_count);

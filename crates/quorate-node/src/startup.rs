@@ -90,7 +90,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
 
     let mut clock = Clock::new();
     // The buffers of uploads touch the rest of the budget, at the same time.
-    let memory_reserve = MemoryReserve::new(config.engine.memory_budget_bytes / 4 * 3)?;
+    let memory_reserve = MemoryReserve::new()?;
     let party_config = PartyConfig {
         party,
         roster,

@@ -221,9 +221,10 @@ impl Party {
         }
     }
 
-    /// Returns the size of the inputs of the jobs that are still collecting them.
-    pub fn get_collected_bytes(&self) -> usize {
-        self.directory.get_collected_bytes()
+    /// Returns the further memory that the jobs that are collecting inputs will take once they are
+    /// due. A job needs about as much memory to run as its inputs have on disk.
+    pub fn estimate_upcoming_bytes(&self) -> usize {
+        (self.directory.get_collected_bytes()).min(self.engine.get_free_budget_bytes() / 4 * 3)
     }
 
     /// Returns the current attempt of `plan`, and the dealt segment that it has consumed last.

@@ -85,6 +85,11 @@ impl Builder {
         self.push_leaf(Operation::Variable(variable), length, false, true)
     }
 
+    /// Returns the uniform bytes of the prepared mask with `index`.
+    pub fn read_prepared_mask(&mut self, index: u32, length: usize) -> NodeId {
+        self.push_leaf(Operation::PreparedMask(index), length, false, false)
+    }
+
     /// Returns the sum of `terms`. All its products of two secrets together cost one opening.
     pub fn sum_terms(&mut self, length: usize, terms: impl IntoIterator<Item = Term>) -> NodeId {
         let terms = self.graph.simplify_terms(terms);
@@ -216,9 +221,10 @@ impl Builder {
         self.push_expression(Expression::RandomBits, length)
     }
 
-    /// Returns `value + mask` as a public vector of the prime field.
+    /// Returns `value + mask` as a public vector.
     ///
-    /// `mask` must be uniform, made of bits that this stage samples, and hide no other value.
+    /// `mask` must be uniform, prepared or made of bits that this stage samples, and hide no other
+    /// value.
     pub fn publish_masked(&mut self, value: NodeId, mask: NodeId) -> NodeId {
         let terms = vec![Term::Scaled(1, value), Term::Scaled(1, mask)];
         self.push_expression(Expression::Publish(terms), self.get_length(value))

@@ -99,6 +99,7 @@ pub(super) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         | Operation::Input { .. }
         | Operation::Variable(_)
         | Operation::Permutation(_)
+        | Operation::PreparedMask(_)
         | Operation::Mask(_)
         | Operation::Opened(_) => {}
     }

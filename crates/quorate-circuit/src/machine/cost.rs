@@ -67,6 +67,11 @@ impl Stage {
             .any(|(_, opening)| opening.is_revealed)
     }
 
+    /// Returns whether the stage reads a mask that other plans of its job could read too.
+    pub fn has_prepared_mask(&self) -> bool {
+        (self.nodes.iter()).any(|node| matches!(node.operation, Operation::PreparedMask(_)))
+    }
+
     /// Returns the input parts that the stage reads.
     pub fn get_inputs(&self) -> BTreeSet<InputId> {
         let sources = self.nodes.iter().filter_map(|node| match node.operation {

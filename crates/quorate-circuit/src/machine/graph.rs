@@ -240,6 +240,7 @@ impl Graph {
             Operation::Input { source, offset } => Kind::Secret(Secret::Input { source, offset }),
             Operation::Variable(id) => Kind::Secret(Secret::Variable(id)),
             Operation::Permutation(subset) => Kind::Secret(Secret::Permutation(subset)),
+            Operation::PreparedMask(index) => Kind::Secret(Secret::PreparedMask(index)),
             Operation::Sum(ref terms) => Kind::Sum(self.resolve_terms(terms)),
             Operation::Gather {
                 source,

@@ -22,6 +22,8 @@ pub enum Secret {
     Variable(VariableId),
     /// The permutation that is hidden from this subset.
     Permutation(Subset),
+    /// The prepared mask with this index.
+    PreparedMask(u32),
     /// The mask of an opening, one element per bit unless its encoding is `Elements`.
     Mask {
         /// The opening that the mask belongs to.

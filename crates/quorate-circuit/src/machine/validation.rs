@@ -112,7 +112,7 @@ impl Release {
         let is_input = |node: &Node| {
             matches!(
                 node.operation,
-                Operation::Input { .. } | Operation::Permutation(_)
+                Operation::Input { .. } | Operation::Permutation(_) | Operation::PreparedMask(_)
             )
         };
         if let Some(index) = self.nodes.iter().position(is_input) {
@@ -184,7 +184,7 @@ impl<'a> Validator<'a> {
                     .saturating_mul(self.field.get_element_size_bytes());
                 require_length(bytes.len(), size_bytes)?;
             }
-            Operation::Input { .. } | Operation::Variable(_) | Operation::Permutation(_) => {
+            Operation::Input { .. } | Operation::Variable(_) | Operation::Permutation(_) | Operation::PreparedMask(_) => {
                 facts.degree = 1
             }
             Operation::Mask(id) => {

@@ -162,6 +162,7 @@ mod tests {
         };
         let layout = Layout::new(&parameters).shuffle.unwrap();
         let shuffle = Shuffle {
+            product_count: 0,
             layout: &layout,
             permuters: &Permuters {
                 subset: None,

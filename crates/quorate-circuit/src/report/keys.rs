@@ -7,33 +7,52 @@ use std::sync::Arc;
 
 use super::layout::{AMOUNT_PART, Layout};
 use super::query::Partitions;
+use super::stages::PARTIAL_SUM;
 use crate::Builder;
 use crate::gadgets::{compare_greater, count_bits, pack_planes, sum_columns};
 use crate::stage::{InputId, NodeId};
 
-/// An input that holds the sum of the amounts of `bank_count` banks, as bit planes.
+/// A vector of amounts, as bit planes.
 #[derive(Clone, Copy)]
-pub(super) struct Addend {
-    source: InputId,
-    bank_count: usize,
+pub(super) enum Addend {
+    /// The input of this bank.
+    Bank(usize),
+    /// The prepared sum of this many banks' inputs.
+    Prepared(usize),
 }
 
 impl Addend {
     /// Returns the addends of `banks`, of which a preparation has summed `prepared_banks`.
     pub fn list_addends(banks: &[usize], prepared_banks: &[usize]) -> Vec<Self> {
-        let prepared = (!prepared_banks.is_empty()).then_some(Self {
-            source: InputId::PREPARED,
-            bank_count: prepared_banks.len(),
-        });
-        let other_banks = banks.iter().filter(|bank| !prepared_banks.contains(bank));
-        let others = other_banks.map(|&bank| Self {
-            source: InputId {
-                bank,
-                part: AMOUNT_PART,
-            },
-            bank_count: 1,
-        });
-        prepared.into_iter().chain(others).collect()
+        let prepared = (!prepared_banks.is_empty()).then_some(Self::Prepared(prepared_banks.len()));
+        let others = banks.iter().filter(|bank| !prepared_banks.contains(bank));
+        prepared.into_iter().chain(others.map(|&bank| Self::Bank(bank))).collect()
+    }
+
+    fn get_bank_count(self) -> usize {
+        match self {
+            Self::Bank(_) => 1,
+            Self::Prepared(bank_count) => bank_count,
+        }
+    }
+
+    fn read_planes(self, builder: &mut Builder, layout: &Layout, length: usize) -> Vec<NodeId> {
+        let bits = 0..count_total_bits(layout, self.get_bank_count());
+        match self {
+            Self::Bank(bank) => {
+                let source = InputId {
+                    bank,
+                    part: AMOUNT_PART,
+                };
+                bits.map(|bit| builder.read_input(source, bit * layout.plane_stride_bits, length))
+                    .collect()
+            }
+            Self::Prepared(_) => {
+                let sum = builder.read_bits(PARTIAL_SUM, bits.len() * length);
+                bits.map(|bit| builder.gather_strided(sum, bit * length, &[(length, 1)]))
+                    .collect()
+            }
+        }
     }
 }
 
@@ -54,17 +73,12 @@ pub(super) fn add_amounts(
     addends: &[Addend],
     counterparty_count: usize,
 ) -> Vec<NodeId> {
-    let bank_count = addends.iter().map(|addend| addend.bank_count).sum();
-    let read_column = |bit| {
-        let has_bit = |addend: &&Addend| bit < count_total_bits(layout, addend.bank_count);
-        let offset = bit * layout.plane_stride_bits;
-        (addends.iter().filter(has_bit))
-            .map(|addend| builder.read_input(addend.source, offset, counterparty_count))
-            .collect()
-    };
-    let columns: Vec<Vec<NodeId>> = (0..count_total_bits(layout, bank_count))
-        .map(read_column)
-        .collect();
+    let bank_count = addends.iter().map(|addend| addend.get_bank_count()).sum();
+    let mut columns = vec![Vec::new(); count_total_bits(layout, bank_count)];
+    for addend in addends {
+        let planes = addend.read_planes(builder, layout, counterparty_count);
+        (columns.iter_mut().zip(planes)).for_each(|(column, plane)| column.push(plane));
+    }
     match addends {
         [_] => columns.concat(),
         _ => sum_columns(builder, columns, counterparty_count),

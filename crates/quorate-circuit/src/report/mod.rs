@@ -30,7 +30,7 @@ pub use parameters::{
 pub(crate) use cost::estimate_reveals;
 
 use crate::stage::Step;
-use crate::{CostEstimate, Phase, ProgramContext, ProgramError};
+use crate::{CostEstimate, ProgramContext, ProgramError};
 
 /// Builds the step after the stages whose outputs are `revealed`.
 pub(crate) fn build_step(
@@ -39,9 +39,6 @@ pub(crate) fn build_step(
     revealed: &[bytes::Bytes],
 ) -> Result<Step, ProgramError> {
     match parameters.algorithm {
-        TopKAlgorithm::Shuffle if context.phase == Phase::Preparation => {
-            preparation::build_step(parameters, context, revealed.len())
-        }
         TopKAlgorithm::Shuffle => stages::build_step(parameters, context, revealed),
         TopKAlgorithm::RadixSelect => {
             Ok(radix::plan_stages(parameters, context)?.build_step(context, revealed.len()))

@@ -1,33 +1,48 @@
-//! The preparation of a report: the sum of the amounts that arrive before the last one.
+//! The preparation of a report: what its early inputs allow before the last one arrives.
+//!
+//! It adds the early amounts, and multiplies masks of the shuffle with their next layer's matrices.
 
 use quorate_math::Field;
 
-use super::keys::{Addend, add_amounts};
+use super::keys::{Addend, add_amounts, count_key_bits};
 use super::layout::Layout;
-use super::parameters::ReportParameters;
-use crate::stage::{Step, VariableId};
-use crate::{Builder, ProgramContext, ProgramError};
+use super::parameters::{ReportParameters, TopKAlgorithm};
+use super::stages::{OrderedReport, PARTIAL_SUM, Report};
+use crate::Builder;
+use crate::stage::Step;
 
-/// The bit planes of the sum, laid out like those of a bank's amounts.
-const PARTIAL_SUM: VariableId = VariableId(0);
+/// Bounds the mask products, which every party holds and the first checkpoint carries. The shuffle
+/// computes the others itself.
+pub(super) const MAX_PRODUCTS_BYTES: usize = 16 << 20;
 
-/// Builds step `stage_index` of the preparation. Its release has no view.
-pub(super) fn build_step(
-    parameters: &ReportParameters,
-    context: &ProgramContext,
-    stage_index: usize,
-) -> Result<Step, ProgramError> {
-    context.validate()?;
-    let mut builder = Builder::new(Field::Binary);
-    if stage_index > 0 {
-        return Ok(Step::Release(builder.compile_release(&[])));
+impl ReportParameters {
+    /// Returns about the size of the preparation's result for `bank_count` banks in a cluster with
+    /// `threshold`, or `None` if the algorithm has no preparation.
+    pub fn estimate_preparation_bytes(&self, threshold: usize, bank_count: usize) -> Option<usize> {
+        (self.algorithm == TopKAlgorithm::Shuffle).then(|| {
+            let layout = Layout::new(self);
+            let keys_bytes = count_key_bits(&layout, bank_count).div_ceil(8) * self.counterparty_count;
+            let stage_count = layout.shuffle.map_or(0, |shuffle| shuffle.network.get_stage_count());
+            keys_bytes + MAX_PRODUCTS_BYTES.min(threshold * stage_count / 2 * keys_bytes)
+        })
     }
-    let (layout, row_count) = (Layout::new(parameters), parameters.counterparty_count);
-    let addends = Addend::list_addends(&context.included_banks, &[]);
-    let planes = add_amounts(&mut builder, &layout, &addends, row_count);
-    let padding = builder.create_constant(0, layout.plane_stride_bits - row_count);
-    let padded: Vec<_> = planes.iter().flat_map(|&plane| [plane, padding]).collect();
-    let sum = builder.concatenate_values(&padded);
-    builder.store_variable(PARTIAL_SUM, sum);
-    Ok(Step::Stage(builder.compile_stage()))
+}
+
+impl Report<'_> {
+    /// Builds step `stage_index` of the preparation. Its release has no view.
+    pub(super) fn build_preparation_step(&self, stage_index: usize) -> Step {
+        let mut builder = Builder::new(Field::Binary);
+        if stage_index > 0 {
+            return Step::Release(builder.compile_release(&[]));
+        }
+        let addends = Addend::list_addends(self.banks, &[]);
+        let row_count = self.parameters.counterparty_count;
+        let planes = add_amounts(&mut builder, self.layout, &addends, row_count);
+        let sum = builder.concatenate_values(&planes);
+        builder.store_variable(PARTIAL_SUM, sum);
+        if let Some(ordered) = OrderedReport::new(self) {
+            ordered.shuffle.store_products(&mut builder);
+        }
+        Step::Stage(builder.compile_stage())
+    }
 }

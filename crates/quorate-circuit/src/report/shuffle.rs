@@ -7,8 +7,9 @@ use quorate_math::{MatrixShape, PermutationShape};
 
 use super::layout::{SHUFFLE_PART, ShuffleLayout};
 use super::permuters::Permuters;
+use super::stages::FIRST_PRODUCT;
 use crate::Builder;
-use crate::stage::{InputId, NodeId};
+use crate::stage::{InputId, NodeId, VariableId};
 
 /// The layers that permute keys of `key_size_bytes` bytes.
 ///
@@ -18,6 +19,10 @@ pub(super) struct Shuffle<'a> {
     pub layout: &'a ShuffleLayout,
     pub permuters: &'a Permuters,
     pub key_size_bytes: usize,
+    /// The number of prepared mask products. With product `i`, layer `2i + 1` publishes its result
+    /// `x` as `c = x + r` for the prepared mask `r`, and layer `2i + 2` with the matrices `M` is the
+    /// local `cM + rM`. Without it, the compiler opens `rM` in the round of `c`.
+    pub product_count: usize,
 }
 
 impl Shuffle<'_> {
@@ -50,7 +55,37 @@ impl Shuffle<'_> {
         keys: NodeId,
         layers: Range<usize>,
     ) -> NodeId {
-        layers.fold(keys, |keys, layer| self.apply_layer(builder, keys, layer))
+        layers.fold(keys, |keys, layer| {
+            let keys = self.apply_layer(builder, keys, layer);
+            let length = builder.get_length(keys);
+            let index = layer.checked_sub(1).map(|layer| layer / 2);
+            match index.filter(|&index| index < self.product_count) {
+                Some(index) if layer % 2 == 1 => {
+                    let mask = builder.read_prepared_mask(index as u32, length);
+                    builder.publish_masked(keys, mask)
+                }
+                Some(index) => {
+                    let product = builder.read_elements(get_product_id(index), length);
+                    builder.add_values(&[keys, product])
+                }
+                None => keys,
+            }
+        })
+    }
+
+    /// Computes the mask products, in a preparation.
+    pub fn store_products(&self, builder: &mut Builder) {
+        let length = self.layout.network.get_row_count() * self.key_size_bytes;
+        for index in 0..self.product_count {
+            let mask = builder.read_prepared_mask(index as u32, length);
+            let product = self.apply_layer(builder, mask, 2 * index + 2);
+            builder.store_variable(get_product_id(index), product);
+        }
+    }
+
+    /// Passes the mask products on to the next stage.
+    pub fn retain_products(&self, builder: &mut Builder) {
+        (0..self.product_count).for_each(|index| builder.retain_variable(get_product_id(index)));
     }
 
     fn apply_layer(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
@@ -124,6 +159,10 @@ impl Shuffle<'_> {
             .collect();
         builder.gather_strided(keys, 0, &axes)
     }
+}
+
+fn get_product_id(index: usize) -> VariableId {
+    VariableId(FIRST_PRODUCT.0 + index as u32)
 }
 
 /// Asserts that `bits`, as an array `[outer][count][inner]`, sums to one over the middle axis.

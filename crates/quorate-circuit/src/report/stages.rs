@@ -7,6 +7,7 @@ use super::keys::{Addend, KeyTable, compare_rows, compute_keys, count_key_bits};
 use super::layout::Layout;
 use super::parameters::ReportParameters;
 use super::permuters::Permuters;
+use super::preparation::MAX_PRODUCTS_BYTES;
 use super::query::Partitions;
 use super::shuffle::Shuffle;
 use crate::stage::{NodeId, Step, VariableId};
@@ -24,6 +25,10 @@ pub(super) const SAMPLE_BITS: VariableId = VariableId(4);
 pub(super) const ROUNDED_BITS: VariableId = VariableId(5);
 /// One-hot digits of the rows of the previous partition stage.
 pub(super) const DIGITS: VariableId = VariableId(6);
+/// Bit planes of the sum of the early amounts, which the preparation stores.
+pub(super) const PARTIAL_SUM: VariableId = VariableId(7);
+/// The first of the mask products that the preparation stores. The others have the following IDs.
+pub(super) const FIRST_PRODUCT: VariableId = VariableId(8);
 
 /// Shuffle layers between two checkpoints. An odd count fills the rounds of a stage.
 const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
@@ -44,7 +49,7 @@ pub(super) struct Report<'a> {
     pub layout: &'a Layout,
     pub banks: &'a [usize],
     permuters: Permuters,
-    prepared_banks: &'a [usize],
+    phase: &'a Phase,
     pub key_bit_count: usize,
 }
 
@@ -56,21 +61,22 @@ impl<'a> Report<'a> {
     ) -> Result<Self, ProgramError> {
         context.validate()?;
         let included_banks = &context.included_banks;
-        let key_bit_count = count_key_bits(layout, included_banks.len());
+        let late_count = usize::from(context.phase == Phase::Preparation);
+        let key_bit_count = count_key_bits(layout, included_banks.len() + late_count);
         Ok(Self {
             parameters,
             layout,
             banks: included_banks,
             permuters: Permuters::select(context)?,
-            prepared_banks: match &context.phase {
-                Phase::Remainder(banks) => banks,
-                Phase::Whole | Phase::Preparation => &[],
-            },
+            phase: &context.phase,
             key_bit_count,
         })
     }
 
     pub fn build_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
+        if *self.phase == Phase::Preparation {
+            return Ok(self.build_preparation_step(revealed.len()));
+        }
         let Some(ordered) = OrderedReport::new(self) else {
             return Ok(self.build_unordered_step(revealed.len()));
         };
@@ -83,11 +89,28 @@ impl<'a> Report<'a> {
         }
     }
 
+    /// Returns whether a preparation has mask products of the size of this report's keys. They can
+    /// be a byte too long if the late bank is absent.
+    fn has_products(&self) -> bool {
+        match self.phase {
+            Phase::Whole => false,
+            Phase::Preparation => true,
+            Phase::Remainder(banks) => {
+                count_key_bits(self.layout, banks.len() + 1).div_ceil(8)
+                    == self.key_bit_count.div_ceil(8)
+            }
+        }
+    }
+
     fn compute_keys(&self, builder: &mut Builder, row_count: usize) -> NodeId {
+        let prepared_banks = match self.phase {
+            Phase::Remainder(banks) => &banks[..],
+            Phase::Whole | Phase::Preparation => &[],
+        };
         compute_keys(
             builder,
             self.layout,
-            &Addend::list_addends(self.banks, self.prepared_banks),
+            &Addend::list_addends(self.banks, prepared_banks),
             self.parameters.counterparty_count,
             row_count,
         )
@@ -134,13 +157,19 @@ impl<'a> OrderedReport<'a> {
             key_bit_count: report.key_bit_count,
         };
         let key_size_bytes = table.get_key_size_bytes();
+        let mut shuffle = Shuffle {
+            layout,
+            permuters: &report.permuters,
+            key_size_bytes,
+            product_count: 0,
+        };
+        if report.has_products() {
+            let pair_count = (shuffle.get_layer_count() - 1).min(MAX_SHUFFLE_LAYER_COUNT) / 2;
+            shuffle.product_count = pair_count.min(MAX_PRODUCTS_BYTES / (table.get_length() / 8));
+        }
         Some(Self {
             report,
-            shuffle: Shuffle {
-                layout,
-                permuters: &report.permuters,
-                key_size_bytes,
-            },
+            shuffle,
             table,
         })
     }
@@ -159,6 +188,7 @@ impl<'a> OrderedReport<'a> {
         let keys = self.shuffle.arrange_blocks(&mut builder, keys);
         let keys = self.shuffle.apply_layers(&mut builder, keys, 0..1);
         builder.store_variable(KEY_BYTES, keys);
+        self.shuffle.retain_products(&mut builder);
         if let Some(sample) = &self.shuffle.layout.sample {
             let selectors = sample.compute_selectors(&mut builder, &self.report.permuters.banks);
             for (variable, selector) in SELECTORS.into_iter().zip(selectors) {

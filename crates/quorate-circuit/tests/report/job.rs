@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
-use quorate_circuit::machine::SecretSource;
 use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
 use quorate_circuit::stage::{InputId, Step};
-use quorate_circuit::{InputKind, Phase, Program, ProgramContext, evaluate_cleartext};
+use quorate_circuit::{Phase, Program, ProgramContext, evaluate_cleartext};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -103,7 +102,7 @@ impl Job {
         Ok(views)
     }
 
-    /// Returns the rows of a run whose first stage reads the prepared sum of `early_banks`.
+    /// Returns the rows of a run whose first stage reads the preparation of `early_banks`.
     pub fn run_prepared(&self, early_banks: Vec<usize>) -> TestResult<Vec<ReportRow>> {
         let preparation = ProgramContext {
             phase: Phase::Preparation,
@@ -112,18 +111,11 @@ impl Job {
         let Step::Stage(stage) = self.get_program().build_step(&preparation, &[])? else {
             return Err("the preparation has no stage".into());
         };
-        let (variable, mut preparer) = (stage.outputs[0].0, self.create_evaluator());
-        preparer.run_stage(stage)?;
-        let preparer = &preparer;
-        let bits = &preparer
-            .get_variable(variable)
-            .ok_or("no sum is stored")?
-            .data;
-        let pack_byte = |bits: &[u8]| bits.iter().rev().fold(0, |byte, bit| byte << 1 | bit);
-        let packed: Vec<u8> = bits.chunks(8).map(pack_byte).collect();
         let mut evaluator = self.create_evaluator();
-        evaluator.set_input(InputId::PREPARED, InputKind::Bits, &packed);
+        evaluator.run_stage(stage)?;
+        evaluator.start_remainder();
         let remainder = ProgramContext {
+            fresh_banks: early_banks.clone(),
             phase: Phase::Remainder(early_banks),
             ..self.context.clone()
         };

@@ -67,12 +67,18 @@ fn small_lists_equal_a_sort_for_every_distribution() -> TestResult {
 }
 
 #[test]
-fn a_prepared_sum_gives_the_same_rows_for_every_distribution() -> TestResult {
+fn a_preparation_gives_the_same_rows_for_every_distribution() -> TestResult {
     for (seed, draw) in (0..).zip(DISTRIBUTIONS) {
-        // The last amount adds a bit to the totals of 9 banks, and none to those of 11.
-        for (bank_count, row_count, top_count) in [(11, 333, 20), (9, 129, 200), (4, 1, 1)] {
+        // A ninth amount adds a bit to the totals, and a byte to the keys of 600 rows.
+        for (bank_count, threshold, row_count, top_count) in [
+            (11, 3, 5000, 20),
+            (9, 2, 600, 20),
+            (8, 2, 600, 20),
+            (9, 2, 129, 200),
+            (4, 1, 1, 1),
+        ] {
             let parameters = ReportParameters::new(row_count, top_count);
-            let job = Job::new(parameters, bank_count, 1, draw, seed)?;
+            let job = Job::new(parameters, bank_count, threshold, draw, seed)?;
             let early_banks = (0..bank_count).filter(|&bank| bank != 2).collect();
             assert_eq!(job.run_prepared(early_banks)?, job.compute_expected_rows());
             let all_banks = (0..bank_count).collect();

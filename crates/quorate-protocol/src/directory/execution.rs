@@ -68,10 +68,8 @@ impl Directory {
                 .find_keys(&self.registers, epoch)?
                 .map(RandomnessSource::Prss)),
         });
-        let is_preparable = matches!(source, Ok(Some(RandomnessSource::Prss(_))))
-            && (program.as_ref())
-                .is_some_and(|program| program.get_preparation_size_bytes().is_some());
-        let preparation = plan.value.find_preparation().filter(|_| is_preparable);
+        let is_preparable = source.is_ok() && self.estimate_preparation_bytes(id).is_some();
+        let preparation = (plan.value.find_preparation(threshold)).filter(|_| is_preparable);
         let preparation = self.set_preparation(context, engine, id, preparation);
         let Some(job) = self.jobs.get_mut(id) else {
             return;
@@ -87,6 +85,9 @@ impl Directory {
                 job.started_plan = Some(plan.clone());
                 job.is_started_final = is_final;
                 let due_at = plan.value.get_due_time();
+                // Every attempt must use the permutations of the preparation.
+                let permuting_plan = preparation.as_ref().unwrap_or(&plan);
+                let fresh_banks = permuting_plan.value.find_banks(&[Participation::Fresh]);
                 let preparation = preparation.map(|plan| {
                     self.assign_preparation(&plan, program.clone(), randomness.clone(), due_at)
                 });
@@ -98,7 +99,7 @@ impl Directory {
                         threshold,
                         is_dealt: self.roster.get_parameters().is_dealt,
                         included_banks: plan.value.get_included_banks(),
-                        fresh_banks: plan.value.find_banks(&[Participation::Fresh]),
+                        fresh_banks,
                         phase: Phase::Whole,
                     },
                     randomness,

@@ -1,4 +1,4 @@
-//! Decides which inputs of a job are summed before it is due.
+//! Decides which inputs of a job are worked on before it is due.
 //!
 //! No agreement is needed. A plan determines the preparation that it reads, and a party that still
 //! waits for one input starts the preparation that the plan will most likely name.
@@ -22,17 +22,15 @@ use crate::time::Timestamp;
 /// due. With less, one sum of all inputs ends sooner (`journal/preparation.md`). The value is part
 /// of the plan's format, because it selects the first stage.
 const MIN_LEAD_DURATION: Duration = Duration::from_millis(750);
-/// The sum of fewer inputs is not worth a preparation.
-const MIN_EARLY_BANK_COUNT: usize = 3;
 /// Bounds the results that are held for jobs that are not due. Other jobs prepare once they are due.
-const MAX_HELD_BYTES: usize = 64 << 20;
+const MAX_HELD_BYTES: usize = 128 << 20;
 /// How long after its job's deadline a preparation ranks, which is after every due job.
 const RANK_DELAY: Duration = Duration::from_secs(24 * 3600);
 
 impl Plan {
     /// Returns the plan of the preparation that this plan reads: the same plan without its last or
-    /// late input.
-    pub(super) fn find_preparation(&self) -> Option<Self> {
+    /// late input. It has the `threshold` + 2 fresh inputs that the permutations are chosen from.
+    pub(super) fn find_preparation(&self, threshold: usize) -> Option<Self> {
         let mut early_banks = self.find_banks(&[Participation::Fresh]);
         let get_time = |&bank: &usize| self.inputs[bank].as_ref().map(|input| input.committed_at);
         early_banks.sort_by_key(get_time);
@@ -42,7 +40,7 @@ impl Plan {
         }
         early_banks.truncate(supplier_count - 1);
         let lead = self.get_due_time() - early_banks.last().and_then(get_time)?;
-        (lead >= MIN_LEAD_DURATION && early_banks.len() >= MIN_EARLY_BANK_COUNT).then(|| Self {
+        (lead >= MIN_LEAD_DURATION && early_banks.len() >= threshold + 2).then(|| Self {
             inputs: (self.inputs.iter().enumerate())
                 .map(|(bank, input)| input.clone().filter(|_| early_banks.contains(&bank)))
                 .collect(),
@@ -53,14 +51,14 @@ impl Plan {
 
 impl Job {
     /// Returns the preparation of the plan in which the one supplier without an input is late.
-    fn predict_preparation(&self, key_epoch: u64) -> Option<Plan> {
+    fn predict_preparation(&self, key_epoch: u64, threshold: usize) -> Option<Plan> {
         let ends = (self.slots.iter()).map(|slot| slot.find_end(Certainty::Decided));
         let plan = Plan {
             job: self.instance.clone(),
             closing: Closing::Run { key_epoch },
             inputs: ends.map(|end| end.record.cloned()).collect(),
         };
-        plan.find_preparation()
+        plan.find_preparation(threshold)
     }
 }
 
@@ -75,13 +73,13 @@ impl Directory {
             return;
         };
         let (Some(size_bytes), Ok(Some(keys))) = (
-            program.get_preparation_size_bytes(),
+            self.estimate_preparation_bytes(id),
             self.keys.find_keys(&self.registers, key_epoch),
         ) else {
             return;
         };
         let rank = job.instance.get_deadline() + RANK_DELAY;
-        let plan = job.predict_preparation(key_epoch);
+        let plan = job.predict_preparation(key_epoch, self.roster.get_parameters().threshold);
         let plan = plan.filter(|_| self.count_held_bytes(id) + size_bytes <= MAX_HELD_BYTES);
         let randomness = RandomnessSource::Prss(keys);
         if let Some(plan) = self.set_preparation(context, engine, id, plan) {
@@ -142,9 +140,15 @@ impl Directory {
     /// Returns the size of the preparations of the open jobs other than `id`.
     fn count_held_bytes(&self, id: &JobId) -> usize {
         let others = self.open_jobs.iter().filter(|other| *other != id);
-        (others.filter_map(|other| self.jobs.get(other)))
-            .filter(|job| job.preparation.is_some())
-            .filter_map(|job| job.program.as_ref()?.get_preparation_size_bytes())
+        others
+            .filter(|other| self.jobs.get(other).is_some_and(|job| job.preparation.is_some()))
+            .filter_map(|other| self.estimate_preparation_bytes(other))
             .sum()
+    }
+
+    /// Returns the size of the job's preparation, if its program is known and has one.
+    pub(super) fn estimate_preparation_bytes(&self, id: &JobId) -> Option<usize> {
+        let program = self.jobs.get(id)?.program.as_ref()?;
+        program.estimate_preparation_bytes(self.roster.get_parameters())
     }
 }

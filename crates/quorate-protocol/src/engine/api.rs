@@ -10,6 +10,7 @@ use quorate_math::PrssKeys;
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::PairwiseKeys;
+use crate::evaluation::JobRandomness;
 use crate::ids::{Digest, PartySet};
 use crate::time::Timestamp;
 
@@ -41,6 +42,19 @@ impl Assignment {
     /// Returns the preparation that `attempt` reads. A retry starts from the banks' inputs.
     pub(super) fn get_preparation(&self, attempt: u32) -> Option<&Self> {
         self.preparation.as_deref().filter(|_| attempt == 0)
+    }
+
+    /// Returns the randomness of `attempt`, unless it is dealt.
+    pub(super) fn derive_randomness(&self, attempt: u32) -> Option<JobRandomness> {
+        let RandomnessSource::Prss(keys) = &self.randomness else {
+            return None;
+        };
+        let randomness = JobRandomness::new(keys, self.plan, attempt);
+        let own_preparation = self.is_preparation().then_some(self);
+        Some(match own_preparation.or(self.get_preparation(attempt)) {
+            Some(preparation) => randomness.with_preparation(keys, preparation.plan),
+            None => randomness,
+        })
     }
 
     /// Returns the context that the stages of `attempt` are built with.
@@ -153,8 +167,10 @@ pub struct RunStatus {
 pub struct EngineStatistics {
     /// Due jobs that have no result yet.
     pub running_job_count: usize,
-    /// Those of them that fit the memory budget.
+    /// The jobs and preparations that fit the memory budget.
     pub admitted_job_count: usize,
+    /// The memory that the admitted jobs and preparations are expected to need.
+    pub admitted_bytes: usize,
     /// The size of the retained pieces and opened values.
     pub buffered_bytes: usize,
     /// Results that became durable at this party since it started.
@@ -163,6 +179,8 @@ pub struct EngineStatistics {
     pub prepared_job_count: u64,
     /// The size of the values that this party has learned since it started.
     pub opened_bytes: u64,
+    /// The hops that those values took: one for each direct layer, and two for each coded one.
+    pub hop_count: u64,
     /// Times that this party took over a job's state from a checkpoint since it started.
     pub handoff_count: u64,
     /// Attempts that were stopped because of corrupted data since the party started.

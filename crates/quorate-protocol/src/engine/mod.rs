@@ -222,6 +222,12 @@ impl Engine {
         self.jobs.get(&plan)?.get_consumed_segment()
     }
 
+    /// Returns the part of the memory budget that no admitted job needs.
+    pub fn get_free_budget_bytes(&self) -> usize {
+        let shared = &self.shared;
+        (shared.config.memory_budget_bytes).saturating_sub(shared.statistics.admitted_bytes)
+    }
+
     /// Returns the next event for the directory.
     pub fn poll_event(&mut self) -> Option<EngineEvent> {
         self.shared.events.pop_front()

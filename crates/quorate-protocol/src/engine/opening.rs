@@ -193,6 +193,11 @@ impl Opening {
         Ok(())
     }
 
+    /// Returns 2 if any party has used the coded form, and otherwise 1.
+    pub fn get_hop_count(&self) -> u64 {
+        1 + u64::from(self.is_coded)
+    }
+
     /// Returns the next computation that has become possible, and the kind of piece that it yields.
     pub fn poll_work(&mut self, party: PartyId) -> Option<(PieceKind, OpeningWork)> {
         if let Some(work) = self.poll_value_work() {

@@ -12,7 +12,7 @@ use super::opening::OwnShares;
 use super::progress::Mark;
 use super::snapshot::Snapshot;
 use super::task::{Evaluated, StageCosts};
-use super::{Assignment, RandomnessSource};
+use super::Assignment;
 use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
 use crate::ids::Digest;
 
@@ -149,12 +149,9 @@ pub fn compute_result_shares(
             "the checkpoint is not a result",
         ));
     };
-    let randomness = match &assignment.randomness {
-        RandomnessSource::Prss(keys) => JobRandomness::new(keys, plan, attempt),
-        RandomnessSource::Dealt(..) => {
-            JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
-        }
-    };
+    let randomness = assignment.derive_randomness(attempt).unwrap_or_else(|| {
+        JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
+    });
     let shares = compute_release(&release, view, &randomness, &result.checkpoint);
     Ok((
         release.field,

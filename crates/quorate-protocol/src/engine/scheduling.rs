@@ -51,7 +51,7 @@ impl Engine {
     pub(super) fn update_admission(&mut self, context: &mut Context) {
         let budget_bytes = self.shared.config.memory_budget_bytes;
         let mut total_bytes = 0;
-        let mut running_count = 0;
+        let (mut running_count, mut admitted_bytes) = (0, 0);
         for plan in &self.get_active_plans() {
             let Some(job) = self.jobs.get_mut(plan) else {
                 continue;
@@ -67,13 +67,16 @@ impl Engine {
                     total_bytes += demand_bytes;
                     running_count == 0 || total_bytes <= limit_bytes
                 });
-            running_count += usize::from(is_admitted);
+            if is_admitted {
+ (running_count, admitted_bytes) = (running_count + 1, total_bytes);
+}
             if is_admitted != job.is_admitted {
                 job.set_admitted(&mut self.shared, is_admitted);
                 job.advance(context, &mut self.shared);
             }
         }
         self.shared.statistics.admitted_job_count = running_count;
+        self.shared.statistics.admitted_bytes = admitted_bytes;
         self.open_jobs.set_due_demand(total_bytes, budget_bytes);
     }
 

@@ -140,6 +140,7 @@ impl SecretSource for StageBackend {
                 };
                 shares.write_secret(secret, output);
             }
+            Secret::PreparedMask(index) => self.randomness.write_prepared_mask(index, output),
             Secret::Permutation(subset) => self.randomness.write_permutation(subset, output),
             Secret::Mask { id, offset } => {
                 self.write_mask(id, offset, output);

@@ -71,6 +71,21 @@ impl Checkpoint {
         Digest::from_value("quorate checkpoint v1", &(variables, &self.revealed))
     }
 
+    /// Converts the result of a preparation to the state before the first stage of its plan.
+    pub fn to_prepared_state(&self) -> Self {
+        let variables = self.variables.iter().map(|(&id, variable)| {
+            let label = Label {
+                attempt: Label::PREPARATION_ATTEMPT,
+                ..variable.label
+            };
+            (id, Arc::new(MaskedVariable::new(label, variable.masked.clone())))
+        });
+        Self {
+            variables: variables.collect(),
+            revealed: Vec::new(),
+        }
+    }
+
     /// Returns the total size of the variables and of the revealed outputs.
     pub fn get_size_bytes(&self) -> usize {
         let variables = self

@@ -27,6 +27,8 @@ pub(super) enum Purpose {
 }
 
 impl Label {
+    /// Stands for the attempt in the labels of the variables that a plan takes from its preparation.
+    pub(super) const PREPARATION_ATTEMPT: u32 = u32::MAX;
     /// The stage index has 30 bits in a stream number.
     pub const MAX_STAGE_COUNT: usize = 1 << 30;
 

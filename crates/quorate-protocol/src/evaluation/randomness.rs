@@ -3,12 +3,10 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use quorate_circuit::InputKind;
 use quorate_math::{Field, PrssKeys, Subset};
 
-use super::checkpoint::{Checkpoint, MaskedVariable};
+use super::checkpoint::Checkpoint;
 use super::dealt::{DealtShares, MaskShares, SegmentLayout};
-use super::input::InputShares;
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
 use super::mask_cache::MaskCache;
 use crate::dealing::{Segment, ShareParts};
@@ -20,6 +18,8 @@ pub struct JobRandomness {
     plan: Digest,
     attempt: u32,
     source: Source,
+    /// The keys of the preparation that this attempt computes or reads.
+    preparation_keys: Option<PrssKeys>,
     pub(super) mask_cache: MaskCache,
     /// Filled in debug builds only.
     registry: Mutex<LabelRegistry>,
@@ -36,7 +36,7 @@ enum Source {
 impl JobRandomness {
     /// Derives the randomness of `attempt` of `plan` from the `keys` of the plan's key epoch.
     pub fn new(keys: &PrssKeys, plan: Digest, attempt: u32) -> Self {
-        let plan_keys = keys.derive(&encode_value(&("quorate job randomness v1", plan)));
+        let plan_keys = derive_plan_keys(keys, plan);
         let attempt_keys = derive_attempt_keys(&plan_keys, attempt);
         Self::with_source(
             plan,
@@ -48,6 +48,14 @@ impl JobRandomness {
         )
     }
 
+    /// Adds the randomness of the one attempt of `preparation`, from the `keys` of its key epoch.
+    pub fn with_preparation(self, keys: &PrssKeys, preparation: Digest) -> Self {
+        Self {
+            preparation_keys: Some(derive_attempt_keys(&derive_plan_keys(keys, preparation), 0)),
+            ..self
+        }
+    }
+
     /// Wraps the dealt `masks` of a checkpoint, and the `segment` of the stage after it, which a
     /// release does not need.
     pub fn with_dealt_shares(
@@ -57,22 +65,6 @@ impl JobRandomness {
         segment: Option<(SegmentLayout, Arc<Segment>)>,
     ) -> Self {
         Self::with_source(plan, attempt, Source::Dealt(DealtShares { masks, segment }))
-    }
-
-    /// Returns a `variable` of bits from this attempt as an input of another job. Returns `None`
-    /// with dealt randomness.
-    pub fn convert_to_input(self, variable: &MaskedVariable) -> Option<InputShares> {
-        let Source::Prss { attempt_keys, .. } = self.source else {
-            return None;
-        };
-        let stream = variable.label.to_stream(Purpose::OpeningMask);
-        let masked = variable.masked.data.clone();
-        Some(InputShares::new(
-            InputKind::Bits,
-            masked,
-            Arc::new(attempt_keys),
-            stream,
-        ))
     }
 
     /// Returns whether masks are held, so that caching them gains nothing.
@@ -93,6 +85,7 @@ impl JobRandomness {
             plan,
             attempt,
             source,
+            preparation_keys: None,
             mask_cache: MaskCache::default(),
             registry: Mutex::default(),
         }
@@ -158,6 +151,19 @@ impl JobRandomness {
         (plan_keys.derive(b"permutation")).fill_permutation(subset, output);
     }
 
+    /// Overwrites `output` with degree-t shares of the prepared mask with `index`.
+    pub(super) fn write_prepared_mask(&self, index: u32, output: &mut [u8]) {
+        let keys = self.get_preparation_keys().derive(b"prepared masks");
+        keys.fill_random_elements(Field::Binary, index.into(), 0, output);
+    }
+
+    fn get_preparation_keys(&self) -> &PrssKeys {
+        match &self.preparation_keys {
+            Some(keys) => keys,
+            None => unreachable!("only an attempt with a preparation has prepared values"),
+        }
+    }
+
     /// Adds shares of uniform degree-2t sharings of zero.
     pub(super) fn add_zero_sharing(
         &self,
@@ -197,6 +203,9 @@ impl JobRandomness {
     /// A checkpoint may hold variables that an earlier attempt masked.
     fn find_sharing(&self, label: Label, purpose: Purpose) -> Sharing<'_> {
         match &self.source {
+            _ if label.attempt == Label::PREPARATION_ATTEMPT => {
+                Sharing::Keys(Cow::Borrowed(self.get_preparation_keys()))
+            }
             Source::Prss { attempt_keys, .. } if label.attempt == self.attempt => {
                 Sharing::Keys(Cow::Borrowed(attempt_keys))
             }
@@ -211,6 +220,10 @@ impl JobRandomness {
 enum Sharing<'a> {
     Keys(Cow<'a, PrssKeys>),
     Shares(ShareParts<'a>),
+}
+
+fn derive_plan_keys(keys: &PrssKeys, plan: Digest) -> PrssKeys {
+    keys.derive(&encode_value(&("quorate job randomness v1", plan)))
 }
 
 fn derive_attempt_keys(plan_keys: &PrssKeys, attempt: u32) -> PrssKeys {

@@ -15,7 +15,7 @@ use crate::engine::round::{RoundTask, build_stage};
 use crate::engine::shared::Shared;
 use crate::engine::snapshot::Snapshot;
 use crate::engine::task::{Evaluated, JobOutput, StageCosts};
-use crate::evaluation::{InputShares, JobRandomness, StageEvaluator};
+use crate::evaluation::{Checkpoint, InputShares, JobRandomness, StageEvaluator};
 
 /// The evaluation of the stage that follows `base`.
 pub struct Execution {
@@ -28,8 +28,8 @@ pub struct Execution {
     round: usize,
     /// With dealt randomness, that of the stage once it has arrived.
     pub randomness: Option<Arc<JobRandomness>>,
-    /// The result of the preparation, if the stage reads one.
-    pub prepared_input: Option<Arc<InputShares>>,
+    /// What the first stage starts from in place of the empty `base`, if the job has a preparation.
+    pub prepared_state: Option<Checkpoint>,
     phase: Phase,
 }
 
@@ -59,7 +59,7 @@ impl Execution {
             costs: StageCosts::default(),
             round: 0,
             randomness: None,
-            prepared_input: None,
+            prepared_state: None,
             phase: Phase::Idle,
         }
     }
@@ -183,9 +183,7 @@ impl Job {
             return Ok(());
         };
         if self.is_admitted && matches!(execution.phase, Phase::Idle) {
-            let (plan, mut inputs) = (self.assignment.plan, stage.get_inputs());
-            let prepared_input = (inputs.take(&InputId::PREPARED))
-                .map(|input| (input, execution.prepared_input.clone()));
+            let (plan, inputs) = (self.assignment.plan, stage.get_inputs());
             shared
                 .events
                 .extend(inputs.iter().map(|&input| EngineEvent::InputNeeded {
@@ -193,8 +191,8 @@ impl Job {
                     input,
                     priority,
                 }));
-            let requested_inputs = inputs.into_iter().map(|input| (input, None));
-            execution.phase = Phase::Loading(requested_inputs.chain(prepared_input).collect());
+            execution.phase =
+                Phase::Loading(inputs.into_iter().map(|input| (input, None)).collect());
         }
         match std::mem::replace(&mut execution.phase, Phase::Computing) {
             Phase::Loading(inputs)
@@ -206,7 +204,8 @@ impl Job {
                     .into_iter()
                     .filter_map(|(input, shares)| Some((input, shares?)))
                     .collect();
-                let checkpoint = execution.base.checkpoint.clone();
+                let checkpoint = (execution.prepared_state.clone())
+                    .unwrap_or_else(|| execution.base.checkpoint.clone());
                 let task_stage = stage.clone();
                 self.spawn_round(context, shared, stage, None, move || {
                     let evaluator = StageEvaluator::new(task_stage, randomness, checkpoint, inputs);
@@ -226,12 +225,17 @@ impl Job {
                 mut unsent_shares,
                 has_deferred_work,
             } => {
-                // Unmasked values are opened only from a state that has passed the check.
+                // Unmasked values are opened only from a state that has passed the check. A prepared
+                // mask covers one value because a job has one decided plan.
                 let base_layer = execution.get_base_layer();
-                let may_send = unsent_shares.is_none()
-                    || (self.assignment.is_final && run.checks.get_certified_layer() >= base_layer)
-                    || !stage.has_reveal((header.layer - base_layer) as usize);
-                let shares = unsent_shares.take_if(|_| may_send);
+                let is_final = self.assignment.is_final;
+                let shares = unsent_shares.take_if(|_| {
+                    if stage.has_reveal((header.layer - base_layer) as usize) {
+                        is_final && run.checks.get_certified_layer() >= base_layer
+                    } else {
+                        is_final || !stage.has_prepared_mask()
+                    }
+                });
                 if has_deferred_work && unsent_shares.is_none() {
                     self.spawn_evaluation(context, move || {
                         evaluator.run_deferred_work();

@@ -123,6 +123,7 @@ impl Job {
             .or_insert_with(|| Opening::new(header, shared.parameters));
         if kind == PieceKind::Value && opening.get_value().is_none() {
             shared.statistics.opened_bytes += payload.len() as u64;
+            shared.statistics.hop_count += opening.get_hop_count();
         }
         opening.add_piece(context.now, sender, &header, kind, payload)?;
         let majority_time = opening.get_first_majority_time();

@@ -333,12 +333,7 @@ impl Job {
         if let Some(dealt) = &mut self.dealt {
             dealt.start_attempt(self.attempt, base.mark.layer);
         }
-        let randomness = match &self.assignment.randomness {
-            RandomnessSource::Prss(keys) => {
-                Some(JobRandomness::new(keys, self.assignment.plan, self.attempt))
-            }
-            RandomnessSource::Dealt(..) => None,
-        };
+        let randomness = self.assignment.derive_randomness(self.attempt);
         self.run = Some(Box::new(Run {
             randomness: randomness.map(Arc::new),
             layers: Layers::new(base.mark.layer),

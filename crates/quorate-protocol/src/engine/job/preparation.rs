@@ -1,13 +1,10 @@
 //! The two sides of a preparation: the job that computes it, and the due job that reads it.
 
-use std::sync::Arc;
-
 use super::Job;
 use crate::context::Context;
-use crate::engine::RandomnessSource;
 use crate::engine::error::AttemptError;
 use crate::engine::shared::Shared;
-use crate::evaluation::{InputShares, JobRandomness};
+use crate::evaluation::Checkpoint;
 
 /// What a due job requires of its preparation.
 pub enum PreparationNeed {
@@ -36,19 +33,13 @@ impl Job {
         }
     }
 
-    /// Returns this party's shares of the result of this preparation, or why it has none. Returns
-    /// `None` while it runs.
-    pub fn get_preparation_outcome(&self) -> Option<Result<InputShares, AttemptError>> {
-        if let Some(cause) = &self.failure {
-            return Some(Err(cause.clone()));
+    /// Returns the state that this preparation has produced, or why it has none. Returns `None`
+    /// while it runs.
+    pub fn get_preparation_outcome(&self) -> Option<Result<Checkpoint, AttemptError>> {
+        match (&self.failure, self.commit.get_cache()) {
+            (Some(cause), _) => Some(Err(cause.clone())),
+            (None, result) => Some(Ok(result?.snapshot.checkpoint.to_prepared_state())),
         }
-        let RandomnessSource::Prss(keys) = &self.assignment.randomness else {
-            return None;
-        };
-        let result = &self.commit.get_cache()?.snapshot;
-        let variable = result.checkpoint.variables.values().next()?;
-        let randomness = JobRandomness::new(keys, self.assignment.plan, result.mark.attempt);
-        randomness.convert_to_input(variable).map(Ok)
     }
 
     /// Lets the first stage start, or continues in the next attempt, which reads no preparation.
@@ -56,11 +47,11 @@ impl Job {
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
-        outcome: Result<InputShares, AttemptError>,
+        outcome: Result<Checkpoint, AttemptError>,
     ) {
-        let outcome = outcome.map(|shares| {
+        let outcome = outcome.map(|state| {
             if let Some(run) = &mut self.run {
-                run.execution.prepared_input = Some(Arc::new(shares));
+                run.execution.prepared_state = Some(state);
             }
         });
         self.handle_outcome(context, shared, outcome);
@@ -70,7 +61,7 @@ impl Job {
     pub(super) fn lacks_preparation(&self) -> bool {
         self.assignment.get_preparation(self.attempt).is_some()
             && self.run.as_ref().is_some_and(|run| {
-                run.execution.get_base_layer() == 0 && run.execution.prepared_input.is_none()
+                run.execution.get_base_layer() == 0 && run.execution.prepared_state.is_none()
             })
     }
 }

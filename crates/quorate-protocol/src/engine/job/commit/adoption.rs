@@ -126,7 +126,7 @@ impl Job {
         self.assignment.is_final = true;
         if mark.is_result {
             if self.assignment.is_preparation() {
-                tracing::info!(?plan, "the early inputs are summed");
+                tracing::info!(?plan, "the preparation is complete");
                 shared.statistics.prepared_job_count += 1;
             }
             self.stop_run(context, shared);
