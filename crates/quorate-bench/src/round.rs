@@ -254,14 +254,12 @@ async fn measure_floors(
         statuses.iter().map(|status| status.handoff_count as f64),
     );
     measurement.add_to_mean("quorum_hop_seconds", [hop_seconds]);
-    let hop_count = find_maximum(&after.get_increases(before, "quorate_hop_count")) / jobs.len() as f64;
+    let hop_count =
+        find_maximum(&after.get_increases(before, "quorate_hop_count")) / jobs.len() as f64;
     measurement.add_to_mean("hop_count", [hop_count]);
     measurement.add_to_mean(
         "floor_hops_seconds",
-        [floors::compute_hop_floor_seconds(
-            hop_count,
-            hop_seconds,
-        )],
+        [floors::compute_hop_floor_seconds(hop_count, hop_seconds)],
     );
     measurement.add_to_mean("layer_count", layer_counts);
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_math::{LinearHash, PrssSeed, write_permutation_share};
-use rand::{RngCore, SeedableRng};
 use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 
 use crate::machine::{
     Backend, BitInput, BitShares, CheckTerm, Machine, Secret, SecretSource, StageError, Subject,
@@ -148,7 +148,9 @@ impl SecretSource for &CleartextEvaluator {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
             Secret::Variable(id) => self.variables[&id].write_elements(0, output),
             Secret::Permutation(_) => write_permutation_share(&PrssSeed::default(), 1, output),
-            Secret::PreparedMask(index) => StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output),
+            Secret::PreparedMask(index) => {
+                StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output)
+            }
             Secret::Mask { .. } => unreachable!("a release has no openings"),
         }
     }

@@ -1,7 +1,7 @@
 //! Programs: what a job computes, as a deterministic sequence of stages.
 
 use bytes::Bytes;
-use quorate_math::{SharingParameters, MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT};
+use quorate_math::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, SharingParameters};
 use serde::{Deserialize, Serialize};
 
 use crate::custom::CustomProgram;

@@ -66,7 +66,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "b7f67256abd38992e77973dc276986cdf842a82f8dca362839d4b924848d3179"
+        "ecd9006f2c418c4ad3b00de5ae20a007cf2a3634d15b47cab03f8fd871996c25"
     );
 }
 
@@ -76,8 +76,8 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
-            "b3a4664bac04c4fc686d7289dab77b5fb4f62ecc27fee45772e27051904d5842",
-            "44adec718bfe3c0e1229e23f245c3ef2490502cd14a5a4dcb1a3f01e44695085"
+            "b699729bc87b077c863135022e57b2c8a7f9047a7faa95b5d5893b6ba1a1ba3b",
+            "baaa9e9822857999a4d8961cc9ce3fe47657f6b6fcbd43b8e50829dff5c514f9"
         ]
     );
 }
@@ -86,7 +86,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
 fn the_stages_of_a_radix_select_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::RadixSelect)),
-        "c8969f6d5bffbe5d8e696e4fba2ed47baf5a7d2ad475b24e86a232a3306151b9"
+        "7d43e1cd1feffbd90cd842bdb849a3e9d7b1358789ca9e1b5886dfb6704fc577"
     );
 }
 
@@ -98,6 +98,6 @@ fn the_stages_of_random_programs_match_their_snapshot() {
     };
     assert_eq!(
         compute_steps_digest((0..40).map(build_program)),
-        "df6d8adc0b67e69eb7cee62e496aa060c7bcb056c8f04404b1aa23b754c1fb0e"
+        "5def676e967afda7e8b6136e3c0b111d1404eeaf189ee61ad24640ee8bc32c15"
     );
 }

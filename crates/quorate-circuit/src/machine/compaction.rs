@@ -30,7 +30,9 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             Kind::Secret(Secret::Mask { id, .. }) => {
                 stage.openings[id.0 as usize].encoding != Encoding::Elements
             }
-            Kind::Secret(Secret::Variable(_) | Secret::Permutation(_) | Secret::PreparedMask(_))
+            Kind::Secret(
+                Secret::Variable(_) | Secret::Permutation(_) | Secret::PreparedMask(_),
+            )
             | Kind::Literal(_)
             | Kind::Map(..)
             | Kind::Wire { .. }

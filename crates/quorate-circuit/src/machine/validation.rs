@@ -184,9 +184,10 @@ impl<'a> Validator<'a> {
                     .saturating_mul(self.field.get_element_size_bytes());
                 require_length(bytes.len(), size_bytes)?;
             }
-            Operation::Input { .. } | Operation::Variable(_) | Operation::Permutation(_) | Operation::PreparedMask(_) => {
-                facts.degree = 1
-            }
+            Operation::Input { .. }
+            | Operation::Variable(_)
+            | Operation::Permutation(_)
+            | Operation::PreparedMask(_) => facts.degree = 1,
             Operation::Mask(id) => {
                 require_length(node.length, self.get_masked_opening(*id)?.get_mask_length())?;
                 facts.degree = 1;

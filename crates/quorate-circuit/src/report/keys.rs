@@ -26,7 +26,10 @@ impl Addend {
     pub fn list_addends(banks: &[usize], prepared_banks: &[usize]) -> Vec<Self> {
         let prepared = (!prepared_banks.is_empty()).then_some(Self::Prepared(prepared_banks.len()));
         let others = banks.iter().filter(|bank| !prepared_banks.contains(bank));
-        prepared.into_iter().chain(others.map(|&bank| Self::Bank(bank))).collect()
+        prepared
+            .into_iter()
+            .chain(others.map(|&bank| Self::Bank(bank)))
+            .collect()
     }
 
     fn get_bank_count(self) -> usize {

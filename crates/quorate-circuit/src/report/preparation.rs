@@ -21,8 +21,11 @@ impl ReportParameters {
     pub fn estimate_preparation_bytes(&self, threshold: usize, bank_count: usize) -> Option<usize> {
         (self.algorithm == TopKAlgorithm::Shuffle).then(|| {
             let layout = Layout::new(self);
-            let keys_bytes = count_key_bits(&layout, bank_count).div_ceil(8) * self.counterparty_count;
-            let stage_count = layout.shuffle.map_or(0, |shuffle| shuffle.network.get_stage_count());
+            let keys_bytes =
+                count_key_bits(&layout, bank_count).div_ceil(8) * self.counterparty_count;
+            let stage_count = layout
+                .shuffle
+                .map_or(0, |shuffle| shuffle.network.get_stage_count());
             keys_bytes + MAX_PRODUCTS_BYTES.min(threshold * stage_count / 2 * keys_bytes)
         })
     }

@@ -141,7 +141,11 @@ impl Directory {
     fn count_held_bytes(&self, id: &JobId) -> usize {
         let others = self.open_jobs.iter().filter(|other| *other != id);
         others
-            .filter(|other| self.jobs.get(other).is_some_and(|job| job.preparation.is_some()))
+            .filter(|other| {
+                self.jobs
+                    .get(other)
+                    .is_some_and(|job| job.preparation.is_some())
+            })
             .filter_map(|other| self.estimate_preparation_bytes(other))
             .sum()
     }

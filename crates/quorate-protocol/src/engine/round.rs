@@ -6,13 +6,13 @@ use bytes::Bytes;
 use quorate_circuit::stage::{Stage, Step};
 use quorate_math::{Field, SharingParameters};
 
+use super::Assignment;
 use super::error::AttemptError;
 use super::message::LayerHeader;
 use super::opening::OwnShares;
 use super::progress::Mark;
 use super::snapshot::Snapshot;
 use super::task::{Evaluated, StageCosts};
-use super::Assignment;
 use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
 use crate::ids::Digest;
 

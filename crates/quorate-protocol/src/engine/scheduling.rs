@@ -68,8 +68,8 @@ impl Engine {
                     running_count == 0 || total_bytes <= limit_bytes
                 });
             if is_admitted {
- (running_count, admitted_bytes) = (running_count + 1, total_bytes);
-}
+                (running_count, admitted_bytes) = (running_count + 1, total_bytes);
+            }
             if is_admitted != job.is_admitted {
                 job.set_admitted(&mut self.shared, is_admitted);
                 job.advance(context, &mut self.shared);

@@ -78,7 +78,10 @@ impl Checkpoint {
                 attempt: Label::PREPARATION_ATTEMPT,
                 ..variable.label
             };
-            (id, Arc::new(MaskedVariable::new(label, variable.masked.clone())))
+            (
+                id,
+                Arc::new(MaskedVariable::new(label, variable.masked.clone())),
+            )
         });
         Self {
             variables: variables.collect(),
