@@ -173,3 +173,15 @@ impl fmt::Debug for Digest {
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("protocol types have sequences of known length")
 }
+
+/// Returns `prefix` followed by the encoding of `value`, in one allocation of the exact size.
+pub(crate) fn append_encoding(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
+    let size_flavor = postcard::ser_flavors::Size::default();
+    let encoded =
+        postcard::serialize_with_flavor(value, size_flavor).and_then(|size_bytes: usize| {
+            let mut encoded = Vec::with_capacity(prefix.len() + size_bytes);
+            encoded.extend_from_slice(prefix);
+            postcard::to_io(value, encoded)
+        });
+    encoded.expect("protocol types have sequences of known length")
+}

@@ -6,12 +6,13 @@ use super::clos::ClosNetwork;
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use crate::{InputKind, Program, ProgramContext};
 
-/// Bytes that a party sends per opened byte with dealt randomness. A mask of bits is dealt as one
-/// byte per bit.
-const INTEGER_TRAFFIC_FACTOR: u64 = 6;
-const BINARY_TRAFFIC_FACTOR: u64 = 12;
-/// An input byte is uploaded by one client, written to disk, and kept for the retention period.
-const INPUT_FACTOR: u64 = 3;
+/// Bytes that a party sends per 100 opened bytes with dealt randomness. A mask of bits is dealt as
+/// one byte per bit.
+const INTEGER_TRAFFIC_PERCENT: u64 = 550;
+const BINARY_TRAFFIC_PERCENT: u64 = 1100;
+/// An input byte is uploaded once, before the job is due. It counts more because it is also written
+/// to disk, and kept for the retention period.
+const INPUT_WEIGHT_PERCENT: u64 = 150;
 /// What a round counts as. Overlapping jobs hide latency, so this is well below what a link
 /// carries in that time.
 const ROUND_BYTES: u64 = 2 << 20;
@@ -58,15 +59,13 @@ impl ReportParameters {
                 InputKind::Integers => part.get_size_bytes(),
             });
         let input_bytes = share_sizes.sum::<usize>() * (cluster.party_count - cluster.threshold);
-        let traffic_factor = match self.algorithm {
-            TopKAlgorithm::Shuffle => BINARY_TRAFFIC_FACTOR,
-            TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_FACTOR,
+        let traffic_percent = match self.algorithm {
+            TopKAlgorithm::Shuffle => BINARY_TRAFFIC_PERCENT,
+            TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
-        Some(
-            input_bytes as u64 * INPUT_FACTOR
-                + cost.opened_bytes * traffic_factor
-                + cost.round_count as u64 * ROUND_BYTES,
-        )
+        let weighted_bytes =
+            input_bytes as u64 * INPUT_WEIGHT_PERCENT + cost.opened_bytes * traffic_percent;
+        Some(weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES)
     }
 }
 
@@ -74,19 +73,29 @@ impl ReportParameters {
 mod tests {
     use super::*;
 
-    fn select_for(party_count: usize, mut parameters: ReportParameters) -> TopKAlgorithm {
+    fn select_for(
+        party_count: usize,
+        mut parameters: ReportParameters,
+    ) -> (TopKAlgorithm, Option<u8>) {
         parameters
             .select_algorithm(SharingParameters::with_default_threshold(party_count).unwrap());
         parameters.validate().unwrap();
-        parameters.algorithm
+        (parameters.algorithm, parameters.shuffle_stage_count)
     }
 
     #[test]
     fn main_job_uses_the_shuffle_in_small_clusters_and_the_radix_select_in_large_ones() {
         use TopKAlgorithm::{RadixSelect, Shuffle};
-        let algorithms =
-            [11, 16, 31, 100].map(|count| select_for(count, ReportParameters::new(40_000, 200)));
-        assert_eq!(algorithms, [Shuffle, Shuffle, RadixSelect, RadixSelect]);
+        for (party_counts, expected) in [
+            (&[11][..], (Shuffle, None)),
+            (&[16, 22, 31], (Shuffle, Some(5))),
+            (&[34, 40, 100], (RadixSelect, None)),
+        ] {
+            for &party_count in party_counts {
+                let choice = select_for(party_count, ReportParameters::new(40_000, 200));
+                assert_eq!(choice, expected, "{party_count} parties");
+            }
+        }
     }
 
     #[test]
@@ -95,6 +104,6 @@ mod tests {
             has_ranks_view: true,
             ..ReportParameters::new(4_000, 2_000)
         };
-        assert_eq!(select_for(100, parameters), TopKAlgorithm::Shuffle);
+        assert_eq!(select_for(100, parameters).0, TopKAlgorithm::Shuffle);
     }
 }

@@ -10,7 +10,7 @@ use super::RandomnessSource;
 use super::certificate::Certificate;
 use super::progress::Mark;
 use crate::evaluation::{Checkpoint, MaskShares};
-use crate::ids::{Digest, encode_value};
+use crate::ids::{Digest, append_encoding};
 use crate::roster::Roster;
 
 /// The first byte of an encoded snapshot, on disk and on the wire.
@@ -105,7 +105,7 @@ impl CertifiedSnapshot {
         certificate: Certificate,
         randomness: &RandomnessSource,
     ) -> Option<Self> {
-        let encoded: Bytes = encode_value(&(FORMAT_VERSION, &certificate, &snapshot)).into();
+        let encoded: Bytes = append_encoding(&[FORMAT_VERSION], &(&certificate, &snapshot)).into();
         let masks = snapshot.masks.clone();
         let public = Self {
             snapshot,
@@ -171,8 +171,10 @@ impl CertifiedSnapshot {
             ..(**snapshot).clone()
         });
         self.disk_form = self.snapshot.is_worth_writing().then(|| {
-            let masks = Buffer::from(encode_value(&self.snapshot.masks));
-            Bytes::from_owner(Buffer::from([&self.encoded[..], &masks].concat()))
+            Bytes::from_owner(Buffer::from(append_encoding(
+                &self.encoded,
+                &self.snapshot.masks,
+            )))
         });
         if let Some(disk_form) = &self.disk_form {
             self.encoded = disk_form.slice(..self.encoded.len());
