@@ -81,13 +81,19 @@ fn split_opening(graph: &mut Graph, id: OpeningId, opening: &Opening, passes: &m
         (mask, opened) = (graph.push_value(opening.length, Kind::Pack(mask)), wire);
     }
     let mut terms = graph.resolve_terms(&opening.terms);
-    if !opening.is_revealed {
-        terms.push(Term::Scaled(1, mask));
+    let minus_one = graph.field.negate(1);
+    let is_negated_mask = |term: &Term| matches!(*term, Term::Scaled(scalar, id) if (scalar, id) == (minus_one, mask));
+    match terms.iter().position(is_negated_mask) {
+        // A publication cancels its own mask, which then need not be computed.
+        Some(index) => {
+            terms.remove(index);
+        }
+        None => terms.extend((!opening.is_revealed).then_some(Term::Scaled(1, mask))),
     }
     let (critical_terms, early_terms): (Vec<_>, Vec<_>) = terms
         .into_iter()
         .partition(|&term| opening.round > 0 && graph.get_ready_round(term) == opening.round);
-    let negated_result = vec![Term::Scaled(graph.field.negate(1), opened)];
+    let negated_result = vec![Term::Scaled(minus_one, opened)];
     for (timing, terms) in [
         (Timing::Early(opening.round), early_terms),
         (Timing::Critical(opening.round), critical_terms),
