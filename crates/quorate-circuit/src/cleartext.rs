@@ -210,14 +210,25 @@ impl Backend for CleartextBackend<'_> {
 
     fn add_zero_sharing(&mut self, _: OpeningId, _: &mut [u8]) {}
 
-    fn absorb_packed_operand(&mut self, _: usize, _: usize, _: &[u8]) {}
-
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
-        if let CheckTerm::Linear(subject) | CheckTerm::Product(subject) = term {
-            let residual = self.residuals.entry(subject);
-            residual
-                .or_insert_with(|| self.empty_hash.clone())
-                .absorb(0, offset, elements);
+        if let Some(residual) = self.get_residual(term) {
+            residual.absorb(0, offset, elements);
         }
+    }
+
+    fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]) {
+        if let Some(residual) = self.get_residual(term) {
+            residual.absorb_nibbles(0, offset, nibbles);
+        }
+    }
+}
+
+impl CleartextBackend<'_> {
+    /// A cleartext operand has no degree to check, and so no hash.
+    fn get_residual(&mut self, term: CheckTerm) -> Option<&mut LinearHash> {
+        let (CheckTerm::Linear(subject) | CheckTerm::Product(subject)) = term else {
+            return None;
+        };
+        Some((self.residuals.entry(subject)).or_insert_with(|| self.empty_hash.clone()))
     }
 }

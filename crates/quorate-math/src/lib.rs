@@ -31,8 +31,8 @@ pub use keystream::Keystream;
 pub use layout::{add_packed_bits, gather_strided, pack_bits, transpose_elements, unpack_bits};
 pub use linear_hash::LinearHash;
 pub use nibbles::{
-    add_nibble_matrix_products, has_nibble_axis, has_nibble_rows, pack_nibbles, unpack_nibbles,
-    write_nibble_axis_sums,
+    add_nibble_matrix_products, add_nibble_products, add_packed_nibbles, has_nibble_axis,
+    has_nibble_rows, pack_nibbles, spread_bits, unpack_nibbles, write_nibble_axis_sums,
 };
 pub use parameters::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError, SharingParameters};
 pub use permutation::{PermutationShape, add_permuted_rows, write_permutation_share};

@@ -102,7 +102,11 @@ impl LinearHash {
         let head_bytes = ((offset.next_multiple_of(ROW_BYTES) - offset) / 2).min(nibbles.len());
         let (head, rest) = nibbles.split_at(head_bytes);
         let (rows, tail) = rest.split_at(rest.len() - rest.len() % (ROW_BYTES / 2));
-        for (start, part) in [(0, head), (nibbles.len() - tail.len(), tail)] {
+        let partial_rows = [(0, head), (nibbles.len() - tail.len(), tail)];
+        for (start, part) in partial_rows
+            .into_iter()
+            .filter(|(_, part)| !part.is_empty())
+        {
             let elements = &mut [0; ROW_BYTES][..2 * part.len()];
             unpack_nibbles(elements, part, 0);
             self.absorb(stream, offset + 2 * start, elements);
@@ -120,7 +124,7 @@ impl LinearHash {
                 right,
                 column_count: ROW_BYTES,
             };
-            get_kernels().add_nibble_product(&mut self.accumulators, product);
+            get_kernels().add_nibble_matrix_product(&mut self.accumulators, product);
         }
     }
 

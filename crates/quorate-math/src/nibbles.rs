@@ -25,6 +25,21 @@ pub fn unpack_nibbles(output: &mut [u8], nibbles: &[u8], start: usize) {
     );
 }
 
+/// Like [`Field::add_products`], with all three vectors packed.
+pub fn add_nibble_products(output: &mut [u8], left: &[u8], right: &[u8]) {
+    get_kernels().add_nibble_products(output, left, right);
+}
+
+/// Like [`crate::add_packed_bits`], for packed shares of bits.
+pub fn add_packed_nibbles(output: &mut [u8], nibbles: &[u8]) {
+    get_kernels().add_packed_nibbles(output, nibbles);
+}
+
+/// Like [`crate::unpack_bits`], with a packed result of four bytes per byte of `bits`.
+pub fn spread_bits(nibbles: &mut [u8], bits: &[u8]) {
+    get_kernels().spread_bits(nibbles, bits);
+}
+
 /// Returns whether [`add_nibble_matrix_products`] takes `shape`: rows must be whole bytes, and fill
 /// a vector of every level.
 pub fn has_nibble_rows(shape: MatrixShape) -> bool {
@@ -59,7 +74,7 @@ pub fn add_nibble_matrix_products(
             right,
             column_count: shape.column_count,
         };
-        get_kernels().add_nibble_product(output, product);
+        get_kernels().add_nibble_matrix_product(output, product);
     }
 }
 

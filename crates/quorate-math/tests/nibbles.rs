@@ -2,7 +2,8 @@
 
 use quorate_math::{
     Field, LinearHash, MatrixShape, PrssDealer, SharingParameters, add_nibble_matrix_products,
-    unpack_nibbles, write_nibble_axis_sums,
+    add_nibble_products, add_packed_nibbles, pack_bits, spread_bits, unpack_bits, unpack_nibbles,
+    write_nibble_axis_sums,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +42,22 @@ fn matrix_products_and_axis_sums_are_equal() {
             assert_eq!(actual, expected);
         }
     }
+}
+
+#[test]
+fn gates_are_equal() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let [left, right] = [(); 2].map(|()| sample_elements(1_000, &mut rng));
+    let bits = FIELD.sample_vector(125, &mut rng);
+    let (mut nibbles, mut elements) = (vec![0; 500], vec![0; 1_000]);
+    spread_bits(&mut nibbles, &bits);
+    unpack_bits(&mut elements, &bits);
+    add_nibble_products(&mut nibbles, &left[0], &right[0]);
+    FIELD.add_products(&mut elements, &left[1], &right[1]);
+    let [mut actual, mut expected] = [[0; 125]; 2];
+    add_packed_nibbles(&mut actual, &nibbles);
+    pack_bits(&mut expected, &elements);
+    assert_eq!(actual, expected);
 }
 
 #[test]

@@ -49,6 +49,7 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             }
         };
         is_in_subfield.push(is_member);
+        value.is_in_subfield = is_member;
         value.is_compact =
             is_member && !usage.is_indexed && matches!(value.kind, Kind::Secret(_) | Kind::Sum(_));
     }

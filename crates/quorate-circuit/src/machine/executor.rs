@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_math::{add_packed_bits, pack_nibbles};
+use quorate_math::{add_packed_bits, add_packed_nibbles, pack_nibbles};
 
 use super::buffer::{Buffer, BufferPool, Scratch};
+use super::factors::absorb_tile;
 use super::graph::Kind;
 use super::pass::Pass;
-use super::reader::{Reader, split_tiles};
+use super::reader::Reader;
 use super::schedule::{Instruction, Schedule};
 use super::stream::Stream;
 use super::{Backend, CheckTerm, Secret, SecretSource, Subject};
@@ -152,6 +153,7 @@ impl Executor {
             streams: &self.streams,
             opened: &self.opened,
             scratch: &self.scratch,
+            is_packed: false,
         }
     }
 
@@ -214,12 +216,14 @@ fn evaluate_pass(
     mut checker: Option<&mut impl Backend>,
 ) {
     let field = reader.graph.field;
-    for range in split_tiles(field, pass.length, pass.iter_terms()) {
+    let is_packing_allowed = wire.as_ref().is_none_or(|wire| wire.is_packed);
+    for (reader, range) in reader.split_sum(pass.length, pass.iter_terms(), is_packing_allowed) {
         let mut sum = reader.take_tile(range.len());
         reader.write_sum(&pass.linear_terms, range.start, &mut sum);
         let mut recomputed = None;
         if let Some(checker) = checker.as_mut().filter(|_| !pass.linear_terms.is_empty()) {
-            checker.absorb_term(CheckTerm::Linear(pass.subject), range.start, &sum);
+            let term = CheckTerm::Linear(pass.subject);
+            absorb_tile(*checker, term, range.start, &sum, reader.is_packed);
         }
         for (index, &term) in pass.secret_products.iter().enumerate() {
             let Some(factors) = reader.read_factors(term, range.clone()) else {
@@ -239,14 +243,16 @@ fn evaluate_pass(
             }
         }
         if let (Some(checker), Some(products)) = (&mut checker, recomputed) {
-            checker.absorb_term(CheckTerm::Product(pass.subject), range.start, &products);
+            let term = CheckTerm::Product(pass.subject);
+            absorb_tile(*checker, term, range.start, &products, reader.is_packed);
         }
         match &mut wire {
             Some(wire) if wire.is_packed => {
-                add_packed_bits(
-                    &mut wire.shares[range.start / 8..range.end.div_ceil(8)],
-                    &sum,
-                );
+                let shares = &mut wire.shares[range.start / 8..range.end.div_ceil(8)];
+                match reader.is_packed {
+                    true => add_packed_nibbles(shares, &sum),
+                    false => add_packed_bits(shares, &sum),
+                }
             }
             Some(wire) => field.add_vector(&mut wire.shares[reader.to_bytes(range)], &sum),
             None => {}

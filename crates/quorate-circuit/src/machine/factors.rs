@@ -3,7 +3,8 @@
 use std::ops::Deref;
 
 use quorate_math::{
-    Field, MatrixShape, PermutationShape, add_nibble_matrix_products, add_permuted_rows,
+    Field, MatrixShape, PermutationShape, add_nibble_matrix_products, add_nibble_products,
+    add_permuted_rows,
 };
 
 use super::buffer::ScratchTile;
@@ -35,6 +36,8 @@ pub(super) struct Factors<'a> {
 #[derive(Clone, Copy)]
 pub(super) enum ProductShape {
     Elements,
+    /// Both operands and the result have two elements per byte.
+    PackedElements,
     Matrices(MatrixShape),
     /// The right operand has two elements per byte.
     PackedMatrices(MatrixShape),
@@ -44,13 +47,14 @@ pub(super) enum ProductShape {
 impl Factors<'_> {
     /// Adds the operands to the check, with the indices `first_index` and `first_index + 1`.
     pub fn absorb_operands(&self, backend: &mut impl Backend, first_index: usize) {
-        let [(left_start, left), (right_start, right)] = &self.operands;
-        backend.absorb_term(CheckTerm::Operand(first_index), *left_start, left);
-        match self.shape {
-            ProductShape::PackedMatrices(_) => {
-                backend.absorb_packed_operand(first_index + 1, *right_start, right)
-            }
-            _ => backend.absorb_term(CheckTerm::Operand(first_index + 1), *right_start, right),
+        let are_packed = match self.shape {
+            ProductShape::PackedElements => [true; 2],
+            ProductShape::PackedMatrices(_) => [false, true],
+            _ => [false; 2],
+        };
+        for (side, (start, operand)) in self.operands.iter().enumerate() {
+            let term = CheckTerm::Operand(first_index + side);
+            absorb_tile(backend, term, *start, operand, are_packed[side]);
         }
     }
 
@@ -58,11 +62,26 @@ impl Factors<'_> {
         let [(_, left), (_, right)] = &self.operands;
         match self.shape {
             ProductShape::Elements => field.add_products(output, left, right),
+            ProductShape::PackedElements => add_nibble_products(output, left, right),
             ProductShape::Matrices(shape) => field.add_matrix_products(output, left, right, shape),
             ProductShape::PackedMatrices(shape) => {
                 add_nibble_matrix_products(output, left, right, shape)
             }
             ProductShape::Permutation(shape) => add_permuted_rows(output, left, right, shape),
         }
+    }
+}
+
+/// Adds `tile`, which has two elements per byte if `is_packed`, to the check.
+pub(super) fn absorb_tile(
+    backend: &mut impl Backend,
+    term: CheckTerm,
+    offset: usize,
+    tile: &[u8],
+    is_packed: bool,
+) {
+    match is_packed {
+        true => backend.absorb_nibbles(term, offset, tile),
+        false => backend.absorb_term(term, offset, tile),
     }
 }

@@ -38,6 +38,8 @@ pub(super) struct Value {
     pub length: usize,
     pub kind: Kind,
     pub is_secret: bool,
+    /// Whether its shares are known to lie in GF(16).
+    pub is_in_subfield: bool,
     /// Whether its buffer, if it has one, holds two elements per byte.
     pub is_compact: bool,
     /// The length of one matrix, if the value is an input that `stream` expands tile by tile.
@@ -198,6 +200,7 @@ impl Graph {
             length,
             kind,
             is_secret,
+            is_in_subfield: false,
             is_compact: false,
             streamed_matrix_length: None,
             ready_round,

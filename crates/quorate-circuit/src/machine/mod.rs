@@ -5,6 +5,7 @@
 //! that the only step between one round's result and the next round's shares is the evaluation of
 //! the terms that depend on that result. A [`Backend`] supplies the secrets and takes the check.
 
+mod axis_sums;
 mod buffer;
 mod compaction;
 mod cost;
@@ -13,6 +14,7 @@ mod factors;
 mod function;
 mod gather;
 mod graph;
+mod packed_reader;
 mod pass;
 mod placement;
 mod reader;
@@ -72,9 +74,9 @@ pub trait Backend: SecretSource {
     /// Adds `elements` to the check, as the part of `term` that starts at element `offset`.
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]);
 
-    /// Like [`Self::absorb_term`] for [`CheckTerm::Operand`] with `index`, an even `offset`, and
-    /// elements in the form of [`quorate_math::pack_nibbles`].
-    fn absorb_packed_operand(&mut self, index: usize, offset: usize, nibbles: &[u8]);
+    /// Like [`Self::absorb_term`], for an even `offset` and elements in the form of
+    /// [`quorate_math::pack_nibbles`].
+    fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]);
 }
 
 /// The evaluation of one stage. Each method first does the work that earlier calls left out.

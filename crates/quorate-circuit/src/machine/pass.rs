@@ -30,7 +30,7 @@ pub(super) enum Timing {
 }
 
 impl Pass {
-    pub fn iter_terms(&self) -> impl Iterator<Item = &Term> {
+    pub fn iter_terms(&self) -> impl Iterator<Item = &Term> + Clone {
         self.linear_terms.iter().chain(&self.secret_products)
     }
 

@@ -15,10 +15,10 @@ use super::stream::Stream;
 use crate::stage::{NodeId, Term};
 
 /// Several tiles of this size fit in the L1 data cache together.
-const TILE_BYTES: usize = 16 << 10;
+pub(super) const TILE_BYTES: usize = 16 << 10;
 
 /// The right operands of a tile of matrix products stay in the L2 cache up to this size.
-const MATRIX_TILE_BYTES: usize = 128 << 10;
+pub(super) const MATRIX_TILE_BYTES: usize = 128 << 10;
 
 /// The number of summands that one kernel call adds.
 const COMBINATION_WIDTH: usize = 8;
@@ -46,7 +46,7 @@ pub(super) fn split_tiles<'a>(
     split_range(field, length, granularity, tile_bytes)
 }
 
-fn split_range(
+pub(super) fn split_range(
     field: Field,
     length: usize,
     granularity: usize,
@@ -79,6 +79,8 @@ pub(super) struct Reader<'a> {
     /// The result of each opened round.
     pub opened: &'a [Bytes],
     pub scratch: &'a Scratch,
+    /// Whether tiles have two elements per byte: see `packed_reader`.
+    pub is_packed: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -103,12 +105,13 @@ impl<'a> Reader<'a> {
                     Kind::Sum(terms) => terms.as_slice(),
                     _ => &[],
                 };
-                for range in split_tiles(field, value.length, terms) {
-                    if value.is_compact {
+                for (reader, range) in self.split_sum(value.length, terms.iter(), value.is_compact)
+                {
+                    if value.is_compact && !reader.is_packed {
                         let nibbles = &mut output[range.start / 2..range.end.div_ceil(2)];
                         pack_nibbles(nibbles, &self.read_range(id, range));
                     } else {
-                        self.write_range(id, range.start, &mut output[self.to_bytes(range)]);
+                        reader.write_range(id, range.start, &mut output[reader.to_bytes(range)]);
                     }
                 }
             }
@@ -146,7 +149,10 @@ impl<'a> Reader<'a> {
             Term::Scaled(..) => None,
             Term::Product(left, right) => Some(Factors {
                 operands: [read(left, range.clone()), read(right, range)],
-                shape: ProductShape::Elements,
+                shape: match self.is_packed {
+                    true => ProductShape::PackedElements,
+                    false => ProductShape::Elements,
+                },
             }),
             Term::Permuted(left, right, shape) => Some(Factors {
                 operands: [read(left, range), read(right, 0..shape.get_share_length())],
@@ -178,19 +184,24 @@ impl<'a> Reader<'a> {
     }
 
     pub fn take_tile(self, length: usize) -> ScratchTile<'a> {
-        self.scratch
-            .take_tile(length * self.graph.field.get_element_size_bytes())
+        self.scratch.take_tile(self.to_bytes(0..length).end)
     }
 
     pub fn to_bytes(self, range: Range<usize>) -> Range<usize> {
-        scale_range(&range, self.graph.field.get_element_size_bytes())
+        match self.is_packed {
+            true => range.start / 2..range.end / 2,
+            false => scale_range(&range, self.graph.field.get_element_size_bytes()),
+        }
     }
 
     fn get_range(self, start: usize, elements: &[u8]) -> Range<usize> {
-        start..start + elements.len() / self.graph.field.get_element_size_bytes()
+        match self.is_packed {
+            true => start..start + 2 * elements.len(),
+            false => start..start + elements.len() / self.graph.field.get_element_size_bytes(),
+        }
     }
 
-    fn read_range(self, id: NodeId, range: Range<usize>) -> Tile<'a> {
+    pub fn read_range(self, id: NodeId, range: Range<usize>) -> Tile<'a> {
         if let Some(elements) = self.borrow_range(id, range.clone()) {
             return Tile::Borrowed(elements);
         }
@@ -204,13 +215,14 @@ impl<'a> Reader<'a> {
         if let Some(stream) = self.streams.get(&id) {
             return Some(Tile::Computed(stream.expand_range(self.scratch, range)));
         }
-        let nibbles = self.stored[id.0 as usize].as_ref()?;
-        let is_compact = self.graph.get_value(id).is_compact;
-        is_compact.then(|| Tile::Borrowed(&nibbles[range.start / 2..range.end / 2]))
+        self.borrow_packed(id, range).map(Tile::Borrowed)
     }
 
     /// Returns `range` of the value if it is contiguous in memory.
     fn borrow_range(self, id: NodeId, range: Range<usize>) -> Option<&'a [u8]> {
+        if self.is_packed {
+            return self.borrow_packed(id, range);
+        }
         let elements: &[u8] = match (&self.stored[id.0 as usize], &self.graph.get_value(id).kind) {
             (Some(_), _) if self.graph.get_value(id).is_compact => return None,
             (Some(buffer), _) => buffer,
@@ -252,6 +264,9 @@ impl<'a> Reader<'a> {
         let range = self.get_range(start, output);
         if let Some(elements) = self.borrow_range(id, range.clone()) {
             return output.copy_from_slice(elements);
+        }
+        if self.is_packed {
+            return self.write_packed(id, range, output);
         }
         if let Some(nibbles) = &self.stored[id.0 as usize] {
             return unpack_nibbles(output, nibbles, start);
@@ -304,37 +319,6 @@ impl<'a> Reader<'a> {
             match index {
                 0 => field.write_combination(output, scalars, inputs),
                 _ => field.add_combination(output, scalars, inputs),
-            }
-        }
-    }
-
-    fn write_axis_sums(self, source: NodeId, count: usize, inner: usize, output: &mut [u8]) {
-        let field = self.graph.field;
-        let length = self.get_range(0, output).end;
-        output.fill(0);
-        if count * inner * field.get_element_size_bytes() <= MATRIX_TILE_BYTES {
-            for range in split_range(field, length * count, count * inner, TILE_BYTES) {
-                let sums = &mut output[self.to_bytes(range.start / count..range.end / count)];
-                field.add_axis_sums(sums, &self.read_range(source, range), count, inner);
-            }
-            return;
-        }
-        // Blocks exceed the cache: read several short rows, or a part of a long row, at a time.
-        for (outer, sums) in output
-            .chunks_exact_mut(self.to_bytes(0..inner).end)
-            .enumerate()
-        {
-            for rows in split_range(field, count * inner, inner, TILE_BYTES) {
-                let (start, row_count) = (outer * count * inner + rows.start, rows.len() / inner);
-                if row_count > 1 {
-                    let summands = self.read_range(source, start..start + rows.len());
-                    field.add_axis_sums(sums, &summands, row_count, inner);
-                    continue;
-                }
-                for part in split_range(field, inner, 1, TILE_BYTES) {
-                    let summands = self.read_range(source, start + part.start..start + part.end);
-                    field.add_vector(&mut sums[self.to_bytes(part)], &summands);
-                }
             }
         }
     }

@@ -206,7 +206,7 @@ impl Kernels {
     }
 
     /// Adds `product` to the row-major matrix `output`. No dimension may be zero.
-    pub(crate) fn add_nibble_product(self, output: &mut [u8], product: NibbleProduct) {
+    pub(crate) fn add_nibble_matrix_product(self, output: &mut [u8], product: NibbleProduct) {
         let column_count = product.column_count;
         assert!(column_count.is_multiple_of(2) && column_count >= NibbleProduct::MIN_COLUMN_COUNT);
         let [row_count, inner_count] = [output.len(), 2 * product.right.len()].map(|length| {
@@ -222,7 +222,29 @@ impl Kernels {
             last_index < product.left.len(),
             "coefficient {last_index} is missing"
         );
-        dispatch!(self, add_nibble_product(output, product));
+        dispatch!(self, add_nibble_matrix_product(output, product));
+    }
+
+    /// Like [`Self::add_products`] in GF(16), with two elements per byte.
+    pub(crate) fn add_nibble_products(self, output: &mut [u8], left: &[u8], right: &[u8]) {
+        assert_eq!(
+            [left.len(), right.len()],
+            [output.len(); 2],
+            "operand sizes"
+        );
+        dispatch!(self, add_nibble_products(output, left, right));
+    }
+
+    /// Like [`Self::add_packed_bits`], with two elements per byte of `nibbles`.
+    pub(crate) fn add_packed_nibbles(self, output: &mut [u8], nibbles: &[u8]) {
+        assert_eq!(output.len(), nibbles.len().div_ceil(4), "packed size");
+        dispatch!(self, add_packed_nibbles(output, nibbles));
+    }
+
+    /// Sets nibble `i` to bit `i` of `bits`.
+    pub(crate) fn spread_bits(self, nibbles: &mut [u8], bits: &[u8]) {
+        assert_eq!(nibbles.len(), 4 * bits.len(), "packed size");
+        dispatch!(self, spread_bits(nibbles, bits));
     }
 
     /// Sets bit `k` of nibble `i` of `output` to bit `i` of `planes[k]`.

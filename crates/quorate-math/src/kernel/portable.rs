@@ -109,7 +109,7 @@ pub(super) fn unpack_nibbles(output: &mut [u8], nibbles: &[u8]) {
     }
 }
 
-pub(super) fn add_nibble_product(output: &mut [u8], product: NibbleProduct) {
+pub(super) fn add_nibble_matrix_product(output: &mut [u8], product: NibbleProduct) {
     let mut elements = zeroize::Zeroizing::new(vec![0; 2 * product.right.len()]);
     unpack_nibbles(&mut elements, product.right);
     let inputs = Vec::from_iter(elements.chunks(product.column_count));
@@ -120,6 +120,35 @@ pub(super) fn add_nibble_product(output: &mut [u8], product: NibbleProduct) {
     };
     let mut outputs = Vec::from_iter(output.chunks_mut(product.column_count));
     combine(Field::Binary, &mut outputs, combination);
+}
+
+pub(super) fn add_nibble_products(output: &mut [u8], left: &[u8], right: &[u8]) {
+    for (sum, (left, right)) in output.iter_mut().zip(left.iter().zip(right)) {
+        for shift in [0, 4] {
+            let [left, right] = [left, right]
+                .map(|pair| binary::SUBFIELD_ELEMENTS[usize::from(pair >> shift & 0x0f)]);
+            *sum ^= (binary::get_subfield_index(binary::multiply(left, right)) << shift) as u8;
+        }
+    }
+}
+
+pub(super) fn add_packed_nibbles(output: &mut [u8], nibbles: &[u8]) {
+    for (packed, nibbles) in output.chunks_mut(1).zip(nibbles.chunks(4)) {
+        let mut bits = [0; 8];
+        unpack_nibbles(&mut bits, nibbles);
+        add_packed_bits(packed, &bits);
+    }
+}
+
+#[inline(always)]
+pub(super) fn spread_bits(nibbles: &mut [u8], bits: &[u8]) {
+    for (word, &byte) in nibbles.as_chunks_mut().0.iter_mut().zip(bits) {
+        let steps = [(12, 0x000f_000f), (6, 0x0303_0303), (3, 0x1111_1111)];
+        let spread = (steps.iter()).fold(u32::from(byte), |bits, (shift, mask)| {
+            (bits | bits << shift) & mask
+        });
+        *word = spread.to_le_bytes();
+    }
 }
 
 pub(super) fn interleave_planes(output: &mut [u8], planes: [&[u8]; 4]) {

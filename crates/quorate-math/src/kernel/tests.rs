@@ -227,8 +227,23 @@ fn nibble_products_match() {
             column_count,
         };
         let mut output = sample_bytes(rng, row_count * column_count);
-        kernels.add_nibble_product(&mut output, product);
+        kernels.add_nibble_matrix_product(&mut output, product);
         output
+    });
+}
+
+#[test]
+fn nibble_gates_match() {
+    compare_levels(300, |kernels, rng| {
+        let mut bits = {
+            let size_bytes = rng.random_range(0..200);
+            sample_bytes(rng, size_bytes)
+        };
+        let [mut sums, left, right] = [(); 3].map(|()| sample_bytes(rng, 4 * bits.len()));
+        kernels.spread_bits(&mut sums, &bits);
+        kernels.add_nibble_products(&mut sums, &left, &right);
+        kernels.add_packed_nibbles(&mut bits, &sums);
+        [sums, bits].concat()
     });
 }
 

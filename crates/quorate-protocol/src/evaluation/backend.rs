@@ -188,8 +188,8 @@ impl Backend for StageBackend {
             .add_zero_sharing(label, Purpose::OpeningZero, field, shares);
     }
 
-    fn absorb_packed_operand(&mut self, index: usize, offset: usize, nibbles: &[u8]) {
-        self.check.absorb_packed_operand(index, offset, nibbles);
+    fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]) {
+        self.check.absorb_nibbles(term, offset, nibbles);
     }
 
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {

@@ -107,16 +107,22 @@ impl CheckAccumulator {
     }
 
     pub fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
-        let (hash, stream) = match term {
-            CheckTerm::Linear(subject) => (&mut self.linear, get_weight_stream(subject)),
-            CheckTerm::Product(subject) => (&mut self.products, get_weight_stream(subject)),
-            CheckTerm::Operand(index) => (&mut self.operands, get_operand_stream(index)),
-        };
+        let (hash, stream) = self.select_hash(term);
         hash.absorb(stream, offset, elements);
     }
 
-    pub fn absorb_packed_operand(&mut self, index: usize, offset: usize, nibbles: &[u8]) {
-        (self.operands).absorb_nibbles(get_operand_stream(index), offset, nibbles);
+    pub fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]) {
+        let (hash, stream) = self.select_hash(term);
+        hash.absorb_nibbles(stream, offset, nibbles);
+    }
+
+    /// Returns the partial sum of `term` and the stream of its weights.
+    fn select_hash(&mut self, term: CheckTerm) -> (&mut LinearHash, u64) {
+        match term {
+            CheckTerm::Linear(subject) => (&mut self.linear, get_weight_stream(subject)),
+            CheckTerm::Product(subject) => (&mut self.products, get_weight_stream(subject)),
+            CheckTerm::Operand(index) => (&mut self.operands, 3 << 62 | index as u64),
+        }
     }
 
     /// Adds the identity `r * r + r = 0` in GF(2^8) for the mask of `opening`.
@@ -140,10 +146,6 @@ impl CheckAccumulator {
         randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut identity);
         CheckShare { degree, identity }
     }
-}
-
-fn get_operand_stream(index: usize) -> u64 {
-    3 << 62 | index as u64
 }
 
 fn get_weight_stream(subject: Subject) -> u64 {

@@ -128,8 +128,7 @@ impl<const HAS_VAES: bool> Simd for Avx2<HAS_VAES> {
             product
         }
         fn split_nibbles(self, nibbles: __m256i) -> [__m256i; 2] {
-            let mask = _mm256_set1_epi8(0x0f);
-            [self.and(nibbles, mask), self.and(_mm256_srli_epi16::<4>(nibbles), mask)]
+            super::nibbles::split_nibbles(nibbles)
         }
         fn scale_nibbles(self, factor: u8, elements: __m256i) -> __m256i {
             let products = &super::subfield::PRODUCTS[0][usize::from(factor)];

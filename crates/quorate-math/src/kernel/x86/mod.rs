@@ -111,13 +111,19 @@ macro_rules! define_kernels {
             }
 
             #[target_feature(enable = $features)]
-            pub(crate) unsafe fn add_nibble_product(output: &mut [u8], product: NibbleProduct) {
+            pub(crate) unsafe fn add_nibble_matrix_product(
+                output: &mut [u8],
+                product: NibbleProduct,
+            ) {
                 // SAFETY: the caller has checked the operand sizes.
-                unsafe { nibbles::add_nibble_product(<$simd>::new(), output, product) }
+                unsafe { nibbles::add_nibble_matrix_product(<$simd>::new(), output, product) }
             }
 
             pub(crate) use super::layout::transpose_bytes;
-            pub(crate) use super::nibbles::{add_row_sums, interleave_planes};
+            pub(crate) use super::nibbles::{
+                add_nibble_products, add_packed_nibbles, add_row_sums, interleave_planes,
+                spread_bits,
+            };
             pub(crate) use super::subfield::{pack_nibbles, unpack_nibbles};
 
             #[target_feature(enable = $features)]

@@ -3,7 +3,11 @@
 use std::arch::x86_64::*;
 
 use super::simd::Simd;
-use super::subfield::{VECTOR_BYTES, load_vector, store_vector};
+use super::subfield::{
+    POWERS_AND_EXPONENTS, PRODUCTS, VECTOR_BYTES, add_exponents, keep_low_nibbles, load_vector,
+    look_up, store_vector,
+};
+use crate::binary::get_subfield_index;
 use crate::kernel::{NibbleProduct, portable};
 
 /// Adds `product` to `output` in blocks of rows by one vector of nibbles, whose sums stay in
@@ -13,7 +17,7 @@ use crate::kernel::{NibbleProduct, portable};
 ///
 /// The operands have the sizes that `product` describes.
 #[inline(always)]
-pub(super) unsafe fn add_nibble_product<S: Simd>(
+pub(super) unsafe fn add_nibble_matrix_product<S: Simd>(
     simd: S,
     output: &mut [u8],
     product: NibbleProduct,
@@ -155,4 +159,76 @@ pub(crate) fn add_row_sums(output: &mut [u8], rows: &[u8], row_bytes: usize) {
             .iter()
             .fold(word, |word, shift| word ^ word >> shift) as u8;
     }
+}
+
+#[target_feature(enable = "avx2")]
+pub(crate) fn add_nibble_products(output: &mut [u8], left: &[u8], right: &[u8]) {
+    let [powers, exponents] = &POWERS_AND_EXPONENTS;
+    let tables = [0, 4].map(|shift| powers.map(|power| (get_subfield_index(power) << shift) as u8));
+    let whole_bytes = output.len() - output.len() % VECTOR_BYTES;
+    for offset in (0..whole_bytes).step_by(VECTOR_BYTES) {
+        let (left, right) = (
+            split_nibbles(load_vector(left, offset)),
+            split_nibbles(load_vector(right, offset)),
+        );
+        let mut sum = load_vector(output, offset);
+        for half in 0..2 {
+            let exponent = add_exponents(
+                look_up(exponents, left[half]),
+                look_up(exponents, right[half]),
+            );
+            sum = _mm256_xor_si256(sum, look_up(&tables[half], exponent));
+        }
+        store_vector(output, offset, sum);
+    }
+    portable::add_nibble_products(
+        &mut output[whole_bytes..],
+        &left[whole_bytes..],
+        &right[whole_bytes..],
+    );
+}
+
+/// Transposes blocks of 32 groups of four bytes, so that each vector has one power of alpha per half.
+#[target_feature(enable = "avx2")]
+pub(crate) fn add_packed_nibbles(output: &mut [u8], nibbles: &[u8]) {
+    let (blocks, tail) = nibbles.as_chunks::<{ 4 * VECTOR_BYTES }>();
+    let byte_order = _mm256_broadcastsi128_si256(_mm_setr_epi8(
+        0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15,
+    ));
+    for (index, block) in blocks.iter().enumerate() {
+        let mut rows = [0, 1, 2, 3]
+            .map(|row| _mm256_shuffle_epi8(load_vector(block, row * VECTOR_BYTES), byte_order));
+        for _ in 0..2 {
+            rows = [
+                _mm256_unpacklo_epi32(rows[0], rows[2]),
+                _mm256_unpackhi_epi32(rows[0], rows[2]),
+                _mm256_unpacklo_epi32(rows[1], rows[3]),
+                _mm256_unpackhi_epi32(rows[1], rows[3]),
+            ];
+        }
+        let mut sum = _mm256_setzero_si256();
+        for bit in 0..8 {
+            let elements = split_nibbles(rows[bit / 2])[bit % 2];
+            sum = _mm256_xor_si256(sum, look_up(&PRODUCTS[0][1 << bit], elements));
+        }
+        let sum = _mm256_permutevar8x32_epi32(sum, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+        let sum = _mm256_xor_si256(sum, load_vector(output, index * VECTOR_BYTES));
+        store_vector(output, index * VECTOR_BYTES, sum);
+    }
+    portable::add_packed_nibbles(&mut output[blocks.len() * VECTOR_BYTES..], tail);
+}
+
+/// The compiler vectorizes the portable loop.
+#[target_feature(enable = "avx2")]
+pub(crate) fn spread_bits(nibbles: &mut [u8], bits: &[u8]) {
+    portable::spread_bits(nibbles, bits);
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn split_nibbles(nibbles: __m256i) -> [__m256i; 2] {
+    [
+        keep_low_nibbles(nibbles),
+        keep_low_nibbles(_mm256_srli_epi16::<4>(nibbles)),
+    ]
 }

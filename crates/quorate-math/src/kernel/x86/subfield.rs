@@ -22,7 +22,7 @@ type Table = [u8; 16];
 
 /// The powers of a generator of the subfield, and the exponent of the element with each index.
 /// That of zero saturates every sum of exponents.
-const POWERS_AND_EXPONENTS: [Table; 2] = {
+pub(super) const POWERS_AND_EXPONENTS: [Table; 2] = {
     const GENERATOR: u8 = 0xe0;
     let (mut powers, mut exponents) = ([1; 16], [u8::MAX; 16]);
     let mut exponent = 0;
@@ -49,13 +49,13 @@ pub(super) static PRODUCTS: [[Table; 256]; 2] = {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn look_up(table: &Table, indices: __m256i) -> __m256i {
+pub(super) fn look_up(table: &Table, indices: __m256i) -> __m256i {
     _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(bytemuck::cast(*table)), indices)
 }
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn keep_low_nibbles(value: __m256i) -> __m256i {
+pub(super) fn keep_low_nibbles(value: __m256i) -> __m256i {
     _mm256_and_si256(value, _mm256_set1_epi8(0x0f))
 }
 
@@ -90,9 +90,16 @@ pub(super) fn multiply_elements(left: __m256i, right: __m256i) -> Option<__m256i
     if _mm256_testz_si256(residues, residues) == 0 {
         return None;
     }
-    let sum = _mm256_adds_epu8(look_up(exponents, left[0]), look_up(exponents, right[0]));
-    let reduced = _mm256_min_epu8(sum, _mm256_sub_epi8(sum, _mm256_set1_epi8(15)));
-    Some(look_up(powers, reduced))
+    let exponent = add_exponents(look_up(exponents, left[0]), look_up(exponents, right[0]));
+    Some(look_up(powers, exponent))
+}
+
+/// Adds modulo 15. With the exponent of zero, the result has its top bit set and looks up zero.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn add_exponents(left: __m256i, right: __m256i) -> __m256i {
+    let sum = _mm256_adds_epu8(left, right);
+    _mm256_min_epu8(sum, _mm256_sub_epi8(sum, _mm256_set1_epi8(15)))
 }
 
 /// Returns whether enough products share each conversion for [`add_combination`] to gain.
