@@ -86,7 +86,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
 fn the_stages_of_a_radix_select_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::RadixSelect)),
-        "7d43e1cd1feffbd90cd842bdb849a3e9d7b1358789ca9e1b5886dfb6704fc577"
+        "58ae0453ee7cb95c93b318f6dc502388106f447e2be601e62108ce7ad7a657f7"
     );
 }
 
@@ -98,6 +98,6 @@ fn the_stages_of_random_programs_match_their_snapshot() {
     };
     assert_eq!(
         compute_steps_digest((0..40).map(build_program)),
-        "5def676e967afda7e8b6136e3c0b111d1404eeaf189ee61ad24640ee8bc32c15"
+        "4d81c9b41f60b0b25c321132feb2780cca92f22a5d933283e981c3bf13a1b8bc"
     );
 }

@@ -230,6 +230,16 @@ impl Builder {
         self.push_expression(Expression::Publish(terms), self.get_length(value))
     }
 
+    /// Returns `value`, whose products are opened no earlier than in the zero-based `round`. By
+    /// default every product is opened as early as possible. Each earlier round needs an opening.
+    pub fn delay_value(&mut self, value: NodeId, round: usize) -> NodeId {
+        let expression = Expression::Delay {
+            source: value,
+            round_count: round,
+        };
+        self.push_expression(expression, self.get_length(value))
+    }
+
     /// Returns `function` of each element of the public `source`.
     pub fn map_public(&mut self, source: NodeId, function: PublicFunction) -> NodeId {
         self.push_operation(Operation::Map { source, function }, self.get_length(source))

@@ -19,6 +19,8 @@ pub(super) enum Expression {
     Publish(Vec<Term>),
     /// Secret random integers that are 0 or 1.
     RandomBits,
+    /// A value that its readers use no earlier than after this many rounds.
+    Delay { source: NodeId, round_count: usize },
 }
 
 #[derive(Clone, Debug)]
@@ -64,7 +66,7 @@ impl Expression {
             Self::Operation(Operation::Sum(terms))
             | Self::Open { terms, .. }
             | Self::Publish(terms) => Some(terms),
-            Self::Operation(_) | Self::RandomBits => None,
+            Self::Operation(_) | Self::RandomBits | Self::Delay { .. } => None,
         }
     }
 
@@ -73,7 +75,7 @@ impl Expression {
             Self::Operation(Operation::Sum(terms))
             | Self::Open { terms, .. }
             | Self::Publish(terms) => Some(terms),
-            Self::Operation(_) | Self::RandomBits => None,
+            Self::Operation(_) | Self::RandomBits | Self::Delay { .. } => None,
         }
     }
 
@@ -81,6 +83,7 @@ impl Expression {
         match self {
             Self::Operation(operation) => visit_operation(operation, visit),
             Self::Open { terms, .. } | Self::Publish(terms) => visit_terms(terms, visit),
+            Self::Delay { source, .. } => visit(source),
             Self::RandomBits => {}
         }
     }
@@ -187,6 +190,9 @@ impl Graph {
             // Functions of these values are not linear in the round's result, so the layer is even.
             Expression::Publish(_) => (is_public, layer) = (true, ((layer + 1) | 1) + 1),
             Expression::RandomBits => (is_public, layer) = (false, 2),
+            Expression::Delay { round_count, .. } => {
+                layer = layer.next_multiple_of(2).max(2 * round_count)
+            }
             Expression::Operation(_) => {
                 layer = layer.max(self.get_product_layer(terms).unwrap_or(0))
             }

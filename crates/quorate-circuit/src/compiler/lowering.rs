@@ -77,6 +77,7 @@ impl<'a> Lowering<'a> {
                     is_revealed,
                 } => lowering.lower_open(vertex, terms, *encoding, *is_revealed),
                 Expression::Publish(terms) => lowering.lower_publication(vertex, terms),
+                Expression::Delay { source, .. } => Forms::from_node(lowering.get_node(*source)),
                 Expression::RandomBits => lowering.lower_random_bits(vertex.length),
             };
             lowering.forms.push(forms);

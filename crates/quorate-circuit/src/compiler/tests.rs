@@ -182,3 +182,19 @@ fn sum_of_products_is_one_opening_and_unused_products_are_none() {
         (Encoding::Bits, 3)
     );
 }
+
+#[test]
+fn a_delayed_value_is_multiplied_in_the_given_round_with_the_same_result() {
+    let (mut builder, source) = (Builder::new(Field::Prime), InputId { bank: 0, part: 0 });
+    let input = builder.read_input(source, 0, 2);
+    let square = builder.multiply_values(input, input);
+    let delayed = builder.delay_value(input, 1);
+    let delayed_square = builder.multiply_values(delayed, delayed);
+    let product = builder.multiply_values(square, delayed_square);
+    let elements = Field::Prime.encode_elements(&[2, 3]);
+    let inputs = [(source, InputKind::Integers, &elements[..])];
+    let (values, stage) = evaluate_value(builder, product, &inputs);
+    assert_eq!(values, [16, 81]);
+    let rounds: Vec<_> = stage.openings.iter().map(|opening| opening.round).collect();
+    assert_eq!(rounds, [0, 1, 2]);
+}

@@ -66,8 +66,13 @@ impl Planner {
                     is_above: nodes[1],
                     remaining_count: nodes[2],
                 };
-                for digit_bits in nodes[3..].rchunks(DIGIT_BIT_COUNT) {
-                    selection = selection.process_digit(builder, digit_bits);
+                for (index, digit_bits) in nodes[3..].rchunks(DIGIT_BIT_COUNT).enumerate() {
+                    // The products of a digit's bits are opened just before their use, so that they
+                    // overlap the latency of many rounds instead of enlarging the first.
+                    let round = index * DIGIT_LAYER_COUNT / 2;
+                    let delay_bit = |&bit| builder.delay_value(bit, round);
+                    let digit_bits: Vec<_> = digit_bits.iter().map(delay_bit).collect();
+                    selection = selection.process_digit(builder, &digit_bits);
                 }
                 vec![
                     selection.is_active,

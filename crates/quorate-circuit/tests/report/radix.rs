@@ -1,8 +1,8 @@
 //! The report with the radix select.
 
-use quorate_circuit::ProgramError;
 use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_circuit::stage::Step;
+use quorate_circuit::{Program, ProgramContext, ProgramError};
 
 use crate::job::Job;
 use crate::{DISTRIBUTIONS, TestResult, draw_heavy_tail};
@@ -86,4 +86,12 @@ fn a_malformed_view_and_too_many_ordered_rows_are_refused() {
         ..create_parameters(5000, 1025)
     };
     assert!(parameters.validate().is_err());
+}
+
+#[test]
+fn the_main_job_of_100_banks_takes_59_rounds() -> TestResult {
+    let program = Program::Report(create_parameters(40_000, 200));
+    let cost = program.estimate_cost(&ProgramContext::with_fresh_banks(33, 0..100))?;
+    assert_eq!((cost.round_count, cost.opened_bytes), (59, 109_538_984));
+    Ok(())
 }
