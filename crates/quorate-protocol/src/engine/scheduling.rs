@@ -14,6 +14,9 @@ const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// In a cluster with dealt randomness, a change of only the layer is announced at most once in
 /// this time per party, which keeps the rate of messages constant as the cluster grows.
 const LAYER_ANNOUNCEMENT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(5);
+/// Preparations that no due job waits for run only while this fraction of the memory budget
+/// suffices, because the uploads that arrive meanwhile need memory too.
+const BACKGROUND_BUDGET_DIVISOR: usize = 2;
 /// The most jobs in one progress message.
 const MAX_ANNOUNCED_JOB_COUNT: usize = 512;
 
@@ -55,6 +58,10 @@ impl Engine {
         for plan in &self.get_active_plans() {
             let Some(job) = self.jobs.get_mut(plan) else {
                 continue;
+            };
+            let budget_bytes = match job.is_background() {
+                true => budget_bytes / BACKGROUND_BUDGET_DIVISOR,
+                false => budget_bytes,
             };
             let limit_bytes = if job.is_evaluating() {
                 budget_bytes.saturating_add(budget_bytes / 2)

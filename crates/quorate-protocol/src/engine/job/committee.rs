@@ -254,8 +254,10 @@ impl Job {
     }
 
     /// Suspects the `members` whose pieces are missing long after those of t+1 others arrived.
+    /// Background work yields to everything else, so it shows nothing about a member.
     fn suspect_late_members(&self, context: &Context, shared: &mut Shared, members: PartySet) {
         if let Some(run) = &self.run
+            && !self.is_background()
             && let Some(opening) = run.layers.get_opening(run.layers.get_opened_count())
             && let (senders, Some(majority_time)) = opening.get_pending_hop()
             && context.now - majority_time > shared.health.get_timeout(300, 3)

@@ -17,6 +17,11 @@ pub enum PreparationNeed {
 }
 
 impl Job {
+    /// Returns whether this is a preparation that no due job waits for.
+    pub fn is_background(&self) -> bool {
+        self.assignment.is_preparation() && self.dependent.is_none()
+    }
+
     /// Returns what this job, which has a preparation in its assignment, requires of it.
     pub fn get_preparation_need(&self, context: &Context) -> PreparationNeed {
         let is_superseded = self.commit.get_certified().is_some()
