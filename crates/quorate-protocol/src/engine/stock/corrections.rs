@@ -96,8 +96,9 @@ impl Stock {
         }
         let parties = context.peers | PartySet::from_iter([context.party]);
         let due = self.entries.iter_mut().find_map(|(&id, entry)| {
-            let is_open =
-                self.consumer.is_admitted && entry.dealers.is_none() && self.window.contains(&id);
+            let is_open = entry.dealers.is_none()
+                && ((self.consumer.is_admitted && self.window.contains(&id))
+                    || (self.consumer.lacks_base && entry.has_received()));
             if !is_open && entry.dealers.is_none() && entry.served.is_empty() {
                 return None;
             }

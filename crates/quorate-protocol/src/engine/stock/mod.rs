@@ -73,6 +73,8 @@ pub struct Consumer {
     pub rank: u64,
     /// Whether the memory budget allows dealing.
     pub is_admitted: bool,
+    /// Whether the job waits for the base of an epoch. It then deals whatever its peers deal.
+    pub lacks_base: bool,
     /// Whether segments may be claimed for `attempt`.
     pub may_claim: bool,
     /// The peers that compute the job.

@@ -81,6 +81,7 @@ impl Job {
             rank,
             // A job without a base has no stage to be admitted for, and keeps its admission.
             is_admitted: self.is_admitted || (lacks_base && stock.is_admitted()),
+            lacks_base,
             may_claim: self.assignment.is_final || self.attempt == 0,
             members: self.committee.get_receivers(),
             handoff_stages: dealt.handoff.list_needed_stages(),
