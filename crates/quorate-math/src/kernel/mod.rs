@@ -49,6 +49,19 @@ impl<'a> Combination<'a> {
         Field::Prime.read_element(self.coefficients, index)
     }
 
+    /// Returns whether the coefficients of the first output, as prime elements, are all canonical
+    /// and either `2^k` or `-2^k`.
+    #[cfg(target_arch = "x86_64")]
+    fn is_rotation_sum(&self) -> bool {
+        let elements = self.coefficients.as_chunks().0;
+        (0..self.inputs.len()).all(|input| {
+            let coefficient = u64::from_le_bytes(elements[input * self.input_stride]);
+            let negated = crate::PRIME_MODULUS.checked_sub(coefficient);
+            negated
+                .is_some_and(|negated| negated.is_power_of_two() || coefficient.is_power_of_two())
+        })
+    }
+
     /// Returns whether the coefficients of the first output, as binary elements, are all one.
     #[cfg(target_arch = "x86_64")]
     fn is_binary_sum(&self) -> bool {

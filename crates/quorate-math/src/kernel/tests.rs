@@ -91,6 +91,25 @@ fn combinations_match() {
 }
 
 #[test]
+fn sums_with_signed_powers_of_two_match() {
+    compare_levels(500, |kernels, rng| {
+        let size_bytes = sample_size_bytes(rng, Field::Prime);
+        let sample_coefficient = |_| match (1 << rng.random_range(0..61), rng.random()) {
+            (power, true) => Field::Prime.negate(power),
+            (power, false) => power,
+        };
+        let coefficients: Vec<u64> = (0..3).map(sample_coefficient).collect();
+        let coefficients = Field::Prime.encode_elements(&coefficients);
+        let [mut output, first, second] = [(); 3].map(|()| sample_bytes(rng, size_bytes));
+        let inputs = [&first[..], &second, &vec![0xff; size_bytes]];
+        let mut combination = Combination::new(&coefficients, &inputs);
+        combination.is_accumulating = rng.random();
+        kernels.combine(Field::Prime, &mut [&mut output], combination);
+        output
+    });
+}
+
+#[test]
 fn large_prime_matrices_match_up_to_the_greatest_limbs() {
     // The extremes of unsigned limbs, then those of the signed limbs `v0 + 2^31 v1`.
     let mut extremes = vec![u64::MAX, crate::PRIME_MODULUS - 1];

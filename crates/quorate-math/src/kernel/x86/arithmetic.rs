@@ -172,3 +172,56 @@ impl<S: Simd> Arithmetic<S> for PrimeArithmetic<S> {
         )
     }
 }
+
+/// Prime arithmetic for combinations whose coefficients are all `2^k` or `-2^k`. Multiplying by a
+/// power of two rotates the 61 bits.
+#[derive(Clone, Copy)]
+pub(super) struct RotationArithmetic<S>(pub(super) S);
+
+impl<S: Simd> Arithmetic<S> for RotationArithmetic<S> {
+    /// `k`, and a word of ones if the coefficient is negative.
+    type Factor = [u64; 2];
+    const ELEMENT_BYTES: usize = 8;
+
+    #[inline(always)]
+    fn prepare_factor(self, element: &[u8]) -> Self::Factor {
+        let coefficient = u64::from_le_bytes(element.as_chunks().0[0]);
+        let sign = u64::from(!coefficient.is_power_of_two()).wrapping_neg();
+        [(coefficient ^ sign).trailing_zeros().into(), sign]
+    }
+
+    /// The rotated value is below `5 * 2^61`, and is negated by subtracting it from six moduli.
+    #[inline(always)]
+    fn add_scaled(
+        self,
+        sum: S::Vector,
+        [shift, sign]: Self::Factor,
+        value: S::Vector,
+    ) -> S::Vector {
+        let (simd, prime) = (self.0, PrimeArithmetic(self.0));
+        let rotated = simd.add_words(
+            prime.keep_low_bits(simd.shift_words_left(value, shift), 61),
+            simd.shift_words_right(value, 61 - shift),
+        );
+        let term = simd.add_words(
+            simd.xor(rotated, simd.broadcast_word(sign)),
+            simd.broadcast_word(sign & (6 * PRIME_MODULUS + 1)),
+        );
+        prime.fold(simd.add_words(sum, term))
+    }
+
+    #[inline(always)]
+    fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector {
+        PrimeArithmetic(self.0).add_product(sum, left, right)
+    }
+
+    #[inline(always)]
+    fn open_sum(self, value: S::Vector) -> S::Vector {
+        PrimeArithmetic(self.0).open_sum(value)
+    }
+
+    #[inline(always)]
+    fn close_sum(self, sum: S::Vector) -> S::Vector {
+        PrimeArithmetic(self.0).close_sum(sum)
+    }
+}

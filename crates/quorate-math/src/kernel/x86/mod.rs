@@ -26,7 +26,9 @@ pub(crate) use keystream::KeySchedule;
 macro_rules! define_kernels {
     ($module:ident, $simd:ty, $features:literal) => {
         pub(super) mod $module {
-            use super::arithmetic::{BinaryArithmetic, PrimeArithmetic, XorArithmetic};
+            use super::arithmetic::{
+                BinaryArithmetic, PrimeArithmetic, RotationArithmetic, XorArithmetic,
+            };
             use super::simd::Simd;
             use super::*;
             use crate::Field;
@@ -54,6 +56,9 @@ macro_rules! define_kernels {
                         }
                         Field::Binary => {
                             linear::combine(simd, BinaryArithmetic(simd), outputs, combination)
+                        }
+                        Field::Prime if outputs.len() == 1 && combination.is_rotation_sum() => {
+                            linear::combine(simd, RotationArithmetic(simd), outputs, combination)
                         }
                         Field::Prime if karatsuba::is_suitable(outputs, &combination) => {
                             karatsuba::combine(simd, outputs, combination)
