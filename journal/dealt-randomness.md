@@ -23,13 +23,62 @@ One segment per stage. The report with the radix select has 6 stages, so it take
 the 201 that close the job. Smaller segments would lower the memory peak of the largest stage, and were
 not needed to stay within 640 MB per party on average.
 
-A first version asked programs whether their stages keep their shapes across reveals. The integer
-programs turned out to reveal nothing, so the rule became "deal ahead up to the next reveal" and the
-question was removed. The shuffle pays for that: at 16 parties it waited 3.3 s of 9.3 s for segments
-(on a loaded machine).
+Stock is not shared between jobs. A common stock needs agreement on which job uses which part, and a
+lost part would stall several jobs.
 
-Stock is not shared between jobs. A common stock would let dealing start before a job is due, but needs
-agreement on which job uses which part, and a lost part would stall several jobs.
+## Dealing before due
+
+A segment was first labelled with its plan and attempt. Nothing could be dealt before the plan was
+decided, and an epoch change made every segment of the job worthless. A job waited 8 to 12 s at 100
+parties, and the shuffle five hops after each reveal.
+
+| option | outcome |
+| --- | --- |
+| Label with the job, and let a new epoch skip the stages that a quorum reports as started. | Not built. A reporter can restart, forget its report and continue the old epoch. |
+| A second register per segment that names its consumer. | Not built; it doubles the registers. |
+| Label with the job, the stage and a generation. The dealers' register also names the attempt, and is decided about one stage before use. | Chosen. Unclaimed dealings are known to be unused, and they cost up to twice the segment's memory. |
+
+### One mask covers one value
+
+1. A segment is a function of the pairwise keys, its ID (job digest, stage, generation, size) and its
+   dealers. Different IDs give independent keystreams.
+2. One write-once register per job, stage and generation fixes the size, the dealers and one attempt.
+   No party extracts before it has learned the decision, and only that attempt consumes the segment.
+   Dealings that are never claimed mask nothing.
+3. A claim names no plan, but a party consumes only under a plan that it knows to be decided, from the
+   registers or from a certificate. A tentative plan may deal and claim, and sends no shares. A job has one
+   decided plan; its digest covers the signed definition and the occurrence, and a deleted job leaves a
+   tombstone.
+4. An attempt has one base, so its stage is one computation on one set of sharings. Every party takes
+   the same generation for it: it passes a generation only on a decided claim of another attempt or of
+   too small a size.
+5. Steps 2 to 4 rest on the registers alone. A restarted or restored party has no record of use to lose:
+   it learns the same claims, and repeats the same dealings and shares.
+
+The simulator records the segment behind every share that is sent, and fails if one has two plans or
+attempts. It also compares every correction with its repetitions. With the test of the attempt removed
+from the code, the checker reported the reuse.
+
+### Gains
+
+`quorate-bench single --parties 16` on a machine shared with builds, so the waiting time is the
+reliable column. One round each, three in the last row.
+
+| after | waiting, 40,000 rows | sent after due | dealt in all | waiting, 1,000 rows |
+| --- | --- | --- | --- | --- |
+| (before) | 3.6 s | 173 MB | 115 MB | 1.2 s (`four-down`, 4 rounds) |
+| dealing before due, and stages after a reveal at twice their typical size | 0.93 s | 138 MB | 164 MB | 0.49 s (the same) |
+| open jobs fill their whole share | 0.57 s | 90 MB | 152 MB | 0.85 s |
+| a margin of up to half the previous stage, and claims 5 layers ahead instead of 4 | 0.32 s | 95 MB | 155 MB | 0.28 s |
+
+The second row's two changes were not measured apart. The shuffle now deals a third more, which includes
+the margins. Twice the typical size was too small for the last comparison
+stage: at 40,000 rows it typically opens 17 KB, but 35 KB at the median and 141 KB at the 90th percentile
+of 60 simulated runs.
+
+At 100 parties the waiting time fell to 0. With the first two stages dealt before due, the job took
+28.5 s with 50.5 GB of summed peak memory; with the third too, 23.4 s and 50.9 GB. These are single runs
+on a shared machine, with other changes between them.
 
 ## Dealt against PRSS
 
@@ -82,3 +131,6 @@ segment depend on fewer parties.
   their dealings. Own dealing and the peers' announcements now count as progress.
 - The check of a mask that turns bytes into bits covered only the packed byte, so a dealer with
   corrupted memory could have dealt a non-bit unnoticed. The check now includes `r * r = r` for them.
+- A party drops early corrections when it restarts or its share of the budget shrinks. It then waited
+  out a request timeout per stage, and one simulator seed in 1,100, with three serialized jobs, missed P4.
+  It now asks at admission, and a dealer answers only if its dealing is too old to be in flight.

@@ -17,7 +17,7 @@ missed a segment, restarted or lost its disk has no shares, and the same holds f
 
 These are counts; only share recovery was built. The common case is one party that restarts, and an
 epoch change usually needs no new holder at all. One mechanism also repairs inputs and results in the
-background. An epoch is then only an attempt with fresh segments and an agreed base.
+background. An epoch is then only an attempt with its own segments and an agreed base.
 
 The weakness is the receiver's link when many bytes are missing. A party therefore first asks the
 dealers to repeat the segment, and puts a large recovery off while the job has slack. Summing the pieces
@@ -35,6 +35,34 @@ instead would not work, since only t+1 holders are guaranteed.
 Two parties that continue from different snapshots would cover different values with one segment. A
 model-labelled review found one such path after all, a stale target after a disk read, and added a
 guard at the point of adoption.
+
+## A shorter epoch change
+
+An epoch change took about 12 hops, because dealing began after the base was decided, and it dropped all
+of the job's segments. Now only [claimed](dealt-randomness.md#dealing-before-due) segments are lost: a
+claim is the only proof that the old epoch cannot use a segment, whoever still holds it. A claim does not
+depend on the base, so both registers run together.
+
+Simulated time from the start of an epoch to its first share; 7 parties, hops of 60 to 120 ms, and 12
+seeds in which two parties without state replace two of a bare quorum:
+
+| who deals during the decision of the base | median | range |
+| --- | --- | --- |
+| parties that were admitted, from their latest snapshot | 1.47 s | 0.63 to 1.71 s |
+| also parties that lack the base, for the segments that their peers deal | 0.73 s | 0.63 to 1.09 s |
+
+The larger gain is that fewer epochs start. In the simulator's test with one party cut off and two
+dealers killed just after due, some of the 12 runs need an epoch without dealing before due, and none
+with it.
+
+`quorate-bench four-down --parties 16 --counterparties 1000 --rounds 8` took 1.26 to 1.37 times the
+no-fault time with t parties down from the start, and 0.93 to 1.21 times with t failing 0.5 to 3 s after
+due, which can be after the job's last layer. No round had an epoch change. The longest job took 3.5 s,
+against 4.7 s in four rounds before these changes.
+
+A rolling restart of 16 parties with 30 jobs of 8,000 rows took 44.1 s against 38.4 s without faults. It
+was not free of epoch changes. In a second run three jobs started one at the same moment, when six
+parties had restarted within 7 s. Every discard belonged to the job that changed its epoch.
 
 ## Two slots
 

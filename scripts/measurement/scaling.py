@@ -41,7 +41,9 @@ def measure_rolling_restart(options: Options) -> list[str]:
         Figure("p50, s", "p50_seconds", format_spread),
         SLOWEST_JOB,
         Figure("wait for randomness, s", "randomness_wait_seconds"),
-        Figure("epoch changes", "epoch_change_count"),
+        Figure("slowest job without restarts, s", "no_fault_p99_seconds"),
+        Figure("epoch changes per job", "epoch_change_count"),
+        Figure("discards without a new attempt", "unexplained_discard_count"),
         PEAK_MEMORY,
     ]
     # The jobs have to outlast the restarts, so a reduced run has only fewer parties.
