@@ -37,17 +37,6 @@ from 317 to 494 ms, so all variants ran concurrently. Each cell has two runs.
 | the budget omitted the input parts, 12 MB per shuffle | count them, and drop each after its last use | with two shares per byte: live memory of a burst from 1,100 MB to 587 MB |
 | resident size twice the live memory | [two heaps](allocator.md) | single job, 205 MB to 117 MB |
 
-## Wake-ups
-
-During one job a party's I/O threads are switched out about 800 times a second and its event loop about
-450 times, against 530 and 290 with the least traffic. The profile is flat.
-
-- crossbeam's receiver yielded about 150 times a second before sleeping. flume does not spin. The
-  gain is below the noise of the measurements.
-- One I/O thread instead of two used 11 to 15% less I/O time on the overloaded machine. On the quiet one
-  it gained nothing: 0.64, 0.70 and 0.70 s against 0.68, 0.68 and 0.67 s. Rejected.
-- Keepalives are about a fifth of the messages of an idle party, and measure the round-trip time. They stay.
-
 ## Result and floor
 
 Quiet Zen 3 machine, commit 1d652c7, three runs: 0.63, 0.65 and 0.68 CPU s per party and job in a burst,

@@ -72,5 +72,44 @@ for the slowest of them.
   absent parties go to the others. Quarter-size bursts with emulated links on the same kind of machine took 11.7 to
   14.3 s with faults, which supports this as the main cause.
 - **A real 10 Mbit/s link delays heartbeats**, so its party looked reachable only through relays. Each party spent 40
-  to 85 MB on forwarding, about 0.5 s, against 0.4 MB on emulated links. This is not fixed.
+  to 85 MB on forwarding, about 0.5 s, against 0.4 MB on emulated links. The fix is [below](#relays-to-a-congested-party).
 - **Congestion control was a wrong guess.** BBR gave 14.4 s and CUBIC 13.9 s.
+
+## Relays to a congested party
+
+A queue or a retransmission delays a heartbeat as a cut does, so no timeout separates the two. Counting a peer
+without progress as lagging would not help either: the first layers of a burst are the largest, and are sent before
+any party has announced one. The rule therefore asks whether the job needs the peer. Each party finds a clique of
+the link graph greedily, and relays pieces only while fewer than 2t+1 healthy members are in it. Catch-up prefers
+sources that are heard directly.
+
+In the simulator, with the links among 4 of 11 parties cut and 2,000 rows, the parties forward 0.13 MB, against 7.2 MB
+when four others are dead and the relays are needed. The run on a real 10 Mbit/s link was not repeated. Dealt jobs
+still relay, because a serving member may lack the shares of the current segment.
+
+## The tail under faults
+
+Method: every party logs when it sends its shares of a layer and when it opens one. A party counts toward the
+quorum again when its shares leave before anyone has opened the layer. The machine was shared, at a load average of
+30 to 100.
+
+| cause | observation |
+| --- | --- |
+| slow hops | 7 parties open about 100 layers a second in 30 jobs, which is two hops of 150 ms per layer. The links are idle for more than half of the time |
+| late admission | before the work ahead of the due time, the last jobs opened their first layer after 3 s and ended the burst |
+| a thaw | 0.1 to 0.7 s until the party counts. It stalls the jobs only while exactly 6 others respond |
+| a restart | 0.5 to 1.1 s |
+
+The longest stall was 0.7 s. Its party had missed the shuffles of all 30 jobs, and pulled about 7 values per 50 ms,
+which is near the rate of its link. Only a smaller state would shorten that.
+
+Hops are the largest cause, and [the choice of the wire form](wire-forms.md#with-few-responsive-parties) now follows
+the number of responsive parties. Three changes to catch-up have no gain of their own beyond the noise:
+
+- A thawed party pulls the newest values at once. It used to wait 0.3 s plus three hops for pieces that its peers had dropped.
+- A reconnect made every party pull all values for 1 s, although only the pieces of one peer were in doubt.
+- A party that adopted a snapshot did the same, while the pieces of those layers were arriving.
+
+Not built: withholding pieces from unresponsive peers. A frozen peer takes only what fits its socket buffers, most of
+it before the silence is detected, and it opens layers from those pieces when it thaws (88 and 68 in the first 100 ms
+of two thaws).

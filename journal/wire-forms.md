@@ -49,6 +49,18 @@ running jobs with `hop_bytes`. On quarter-size bursts on two noisy 8-core machin
 about fourfold gave 8.55 and 9.29 s, against 10.3 and 11.9 s on two others. The machines differ by more than
 that, so this is a direction, not a figure.
 
+## With few responsive parties
+
+With 7 of 11 parties a hop waits for the slowest link, about 150 ms, and the direct form has 6 receivers instead of 10.
+The rule now counts the responsive parties, and ignores `coding_threshold_bytes` while at most 2t+2 remain. Quiet
+Zen 3 machine, seeds 1 to 3, commits b0610d6 and a0b0841 alternately:
+
+| | before | after |
+| --- | --- | --- |
+| `four-down` | 5.12, 5.72 and 5.32 s | 3.42, 3.95 and 3.86 s |
+| sent after due | 16 to 20 MB | 43 to 46 MB |
+| `burst-faults`, slowest job | 6.11, 5.50 and 7.27 s | 6.30, 5.41 and 7.32 s |
+
 ## Not built
 
 - **Fewer senders and openers, with hedging.** With 8 of each among 11 members a party would send 1.77 bytes per

@@ -17,6 +17,10 @@ use crate::ids::Digest;
 use crate::roster::Roster;
 use crate::routing::Relaying;
 
+/// How many times more bytes a hop is worth in a degraded cluster, whose hops are slower and whose
+/// links are mostly idle (`journal/wire-forms.md`). It has not been measured with dealt randomness.
+const DEGRADED_HOP_FACTOR: usize = 3;
+
 /// What a job needs from the engine.
 pub struct Shared {
     pub config: EngineConfig,
@@ -47,9 +51,8 @@ impl Shared {
         let saving_per_quorum = (sender_count - 1) * (quorum_size - 2);
         let share_bytes = self.config.hop_bytes / self.statistics.admitted_job_count.max(1);
         let threshold_bytes = match program {
-            Program::Report(_) if !is_degraded => {
-                self.config.coding_threshold_bytes.min(share_bytes)
-            }
+            _ if is_degraded && !self.parameters.is_dealt => share_bytes.saturating_mul(DEGRADED_HOP_FACTOR),
+            Program::Report(_) if !is_degraded => self.config.coding_threshold_bytes.min(share_bytes),
             _ => share_bytes,
         };
         threshold_bytes.saturating_mul(quorum_size) / saving_per_quorum

@@ -35,6 +35,28 @@ async fn messages_take_the_latency_and_outlive_their_sender() {
     assert!(sent_at.elapsed() >= Duration::from_millis(198));
 }
 
+/// The sockets of a capped link with this latency are polled, and those of a faster link are not.
+#[tokio::test]
+async fn polled_sockets_keep_the_latency_and_survive_a_change_of_the_link() {
+    let cluster = Cluster::with_links(2, 100.0, Some(1000.0));
+    let [sender, mut receiver] = cluster.start_parties().await;
+    let message: Vec<u8> = (0..20_000_000u32)
+        .map(|index| (index % 251) as u8)
+        .collect();
+    for latency_ms in [100, 1, 100] {
+        sender.send_message(1, message.clone(), build_bulk_delivery(0));
+        cluster.change_links(0, false, LinkChange::LatencyMs(latency_ms as f64));
+        assert_eq!(receiver.receive_message().await.1, message);
+        tokio::time::sleep(RELOAD_DELAY).await;
+        let sent_at = Instant::now();
+        sender.send_message(1, "probe", Delivery::Control);
+        assert_eq!(receiver.receive_message().await.1, "probe");
+        assert!(sent_at.elapsed() >= Duration::from_millis(latency_ms - 1));
+    }
+    drop(sender);
+    receiver.wait_for_change(false).await;
+}
+
 #[tokio::test]
 async fn caps_apply_to_the_total_in_each_direction() {
     let cluster = Cluster::with_links(3, 0.0, Some(16.0));

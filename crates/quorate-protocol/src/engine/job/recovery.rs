@@ -22,6 +22,8 @@ const MAX_REQUESTED_LAYER_COUNT: usize = 64;
 /// The timers of one attempt.
 #[derive(Default)]
 pub struct Recovery {
+    /// The layers that peers had opened when this party adopted a snapshot are pulled without delay.
+    pub missed_layer_count: u32,
     gap_until: Timestamp,
     /// The peers whose pieces may have been lost in a reconnect, and until when that matters.
     reset_peers: PartySet,
@@ -187,6 +189,7 @@ impl Job {
         // After a reconnect, a peer repeats its pieces of only the layers that it has not opened.
         let lost_layer = self.get_front_layer(reset_peers & context.responsive_peers);
         let Some(run) = &mut self.run else { return };
+        let lost_layer = lost_layer.max(run.recovery.missed_layer_count.min(front_layer));
         let next_layer = run.layers.get_opened_count();
         let lag_count = front_layer - next_layer;
         let lag_duration = run

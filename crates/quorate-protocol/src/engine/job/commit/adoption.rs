@@ -137,6 +137,7 @@ impl Job {
             self.stop_run(context, shared);
             self.start_run(shared, certified.snapshot.clone());
         }
+        let front_layer = self.get_front_layer(context.responsive_peers);
         if let Some(run) = &mut self.run {
             run.checks.set_certificate(certified.certificate.clone());
             run.layers.discard_before(mark.layer);
@@ -147,7 +148,7 @@ impl Job {
             if run.execution.get_base_layer() < mark.layer {
                 run.execution =
                     Execution::new(shared, certified.snapshot.move_to_attempt(self.attempt));
-                run.recovery.expect_gap(context.now);
+                run.recovery.missed_layer_count = front_layer;
                 if matches!(source, SnapshotSource::Peer(_)) {
                     tracing::info!(?plan, layer = mark.layer, "took over from a checkpoint");
                     self.committee.count_handoff(shared);
