@@ -51,8 +51,12 @@ impl Shared {
         let saving_per_quorum = (sender_count - 1) * (quorum_size - 2);
         let share_bytes = self.config.hop_bytes / self.statistics.admitted_job_count.max(1);
         let threshold_bytes = match program {
-            _ if is_degraded && !self.parameters.is_dealt => share_bytes.saturating_mul(DEGRADED_HOP_FACTOR),
-            Program::Report(_) if !is_degraded => self.config.coding_threshold_bytes.min(share_bytes),
+            _ if is_degraded && !self.parameters.is_dealt => {
+                share_bytes.saturating_mul(DEGRADED_HOP_FACTOR)
+            }
+            Program::Report(_) if !is_degraded => {
+                self.config.coding_threshold_bytes.min(share_bytes)
+            }
             _ => share_bytes,
         };
         threshold_bytes.saturating_mul(quorum_size) / saving_per_quorum
