@@ -21,7 +21,8 @@ impl Permuters {
     pub fn select(context: &ProgramContext) -> Result<Self, ProgramError> {
         let fresh_banks = Subset::from_members(context.fresh_banks.iter().copied());
         let is_usable = |&bank: &usize| {
-            context.is_dealt || fresh_banks.contains_all(Subset::get_prerequisite_banks(bank))
+            context.is_dealt
+                || fresh_banks.contains_all(Subset::get_prerequisite_banks(bank, context.threshold))
         };
         let bank_count = context.threshold + usize::from(context.is_dealt);
         let usable_banks = context.fresh_banks.iter().copied().filter(is_usable);
@@ -68,6 +69,7 @@ mod tests {
             let excluded: Vec<_> = (0..party_count)
                 .map(|bank| list_excluded_coalitions(parameters, bank))
                 .collect();
+            assert!(excluded.iter().all(|coalitions| !coalitions.is_empty()));
             let coalitions = list_subsets(parameters);
             for fresh_banks in (0..1 << party_count).map(Subset) {
                 let context =

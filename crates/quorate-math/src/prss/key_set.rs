@@ -80,8 +80,8 @@ impl KeySet {
     }
 
     /// Returns the keys that hide the randomness of `bank`.
-    pub(super) fn select_bank_keys(&self, bank: usize) -> Arc<Self> {
-        let prerequisites = Subset::get_prerequisite_banks(bank);
+    pub(super) fn select_bank_keys(&self, bank: usize, threshold: usize) -> Arc<Self> {
+        let prerequisites = Subset::get_prerequisite_banks(bank, threshold);
         self.select_keys(|subset| !subset.contains(bank) && subset.contains_all(prerequisites))
     }
 

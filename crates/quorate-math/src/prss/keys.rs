@@ -113,7 +113,9 @@ impl PrssKeys {
     /// not be used for sharings of zero.
     pub fn select_bank_keys(&self, bank: usize) -> Self {
         Self {
-            random: self.random.select_bank_keys(bank),
+            random: self
+                .random
+                .select_bank_keys(bank, self.parameters.threshold),
             zero: OnceLock::new(),
             ..*self
         }
@@ -264,7 +266,9 @@ impl PrssDealer {
     pub fn select_bank_keys(&self, bank: usize) -> Self {
         Self {
             parameters: self.parameters,
-            random: self.random.select_bank_keys(bank),
+            random: self
+                .random
+                .select_bank_keys(bank, self.parameters.threshold),
         }
     }
 
