@@ -190,17 +190,3 @@ fn copy_bit_plane(source: &[u8], output: &mut [u8]) {
     }
     output[last] = source[8 * last];
 }
-
-/// Overwrites `output` with the elements of `source` at `indices`.
-pub(super) fn copy_listed(field: Field, source: &[u8], indices: &[u32], output: &mut [u8]) {
-    fn copy_arrays<const SIZE: usize>(source: &[u8], indices: &[u32], output: &mut [u8]) {
-        let source = source.as_chunks::<SIZE>().0;
-        for (element, &index) in output.as_chunks_mut().0.iter_mut().zip(indices) {
-            *element = source[index as usize];
-        }
-    }
-    match field {
-        Field::Binary => copy_arrays::<1>(source, indices, output),
-        Field::Prime => copy_arrays::<8>(source, indices, output),
-    }
-}

@@ -1,13 +1,14 @@
 //! Lowers the nodes of a stage to the values that the machine evaluates.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_math::Field;
 
 use super::Secret;
 use super::gather::StridedView;
+use super::index_list::IndexList;
 use crate::stage::{
     Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term,
 };
@@ -62,7 +63,7 @@ pub(super) enum Kind {
     Pack(NodeId),
     Sum(Vec<Term>),
     Strided(NodeId, StridedView),
-    List(NodeId, Arc<[u32]>),
+    List(NodeId, IndexList),
     Map(NodeId, PublicFunction),
     /// Each part with the index of its first element.
     Concatenate(Vec<(usize, NodeId)>),
@@ -121,8 +122,10 @@ impl Graph {
             graph.lower_opening(OpeningId(index as u32), opening, offset_bytes);
             offset_bytes += opening.get_size_bytes(field);
         }
+        // By address, because the bit planes of a value share one index list.
+        let mut lists = BTreeMap::new();
         for node in nodes {
-            let value = graph.lower_node(node);
+            let value = graph.lower_node(node, &mut lists);
             graph.node_values.push(value);
         }
         graph
@@ -234,7 +237,7 @@ impl Graph {
         });
     }
 
-    fn lower_node(&mut self, node: &Node) -> NodeId {
+    fn lower_node(&mut self, node: &Node, lists: &mut BTreeMap<*const u32, IndexList>) -> NodeId {
         let kind = match node.operation {
             Operation::Mask(id) => return self.opening_values[id.0 as usize].mask,
             Operation::Opened(id) => return self.opening_values[id.0 as usize].opened,
@@ -254,7 +257,11 @@ impl Graph {
                     Indices::Strided { offset, axes } => {
                         Kind::Strided(source, StridedView::new(*offset, axes))
                     }
-                    Indices::List(list) => Kind::List(source, Arc::clone(list)),
+                    Indices::List(list) => {
+                        let entry = lists.entry(list.as_ptr());
+                        let list = entry.or_insert_with(|| IndexList::new(self.field, list));
+                        Kind::List(source, list.clone())
+                    }
                 }
             }
             Operation::Concatenate(ref parts) => {

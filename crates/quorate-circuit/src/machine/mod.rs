@@ -14,6 +14,7 @@ mod factors;
 mod function;
 mod gather;
 mod graph;
+mod index_list;
 mod packed_reader;
 mod pass;
 mod placement;

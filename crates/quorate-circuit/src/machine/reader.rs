@@ -8,7 +8,6 @@ use quorate_math::{Field, MatrixShape, has_nibble_rows, pack_bits, pack_nibbles,
 
 use super::buffer::{Buffer, Scratch, ScratchTile};
 use super::factors::{Factors, ProductShape, Tile};
-use super::gather::copy_listed;
 use super::graph::{Graph, Kind};
 use super::secret::unpack_range;
 use super::stream::Stream;
@@ -90,7 +89,7 @@ impl<'a> Reader<'a> {
         let read_whole = |source| self.read_range(source, 0..self.graph.get_value(source).length);
         match value.kind {
             Kind::List(source, ref indices) => {
-                copy_listed(field, &read_whole(source), indices, output)
+                indices.copy_elements(field, &read_whole(source), output)
             }
             Kind::Strided(source, ref view) if !view.has_long_runs(field) => {
                 view.copy_elements(field, &read_whole(source), output);
