@@ -29,7 +29,38 @@ from 317 to 494 ms, so all variants ran concurrently. Each cell has two runs.
 - **84 keys.** A subset that contains bank b hides nothing that b's coalition lacks. The permutation
   matrices were about 1.4 GB of 3.0 GB of AES output, and are now 1.0 GB. Amounts keep all 120 keys.
 
-## Memory
+### Fewer bytes of AES, and no unpacking
+
+Concurrent runs on different CPUs of that machine differed by 20% for one binary. So all variants of a
+comparison were pinned to the same CPU, where they see the same interference, and three CPUs gave three
+runs. The cells are user CPU ms per party and job of `evaluation_profile 11 40000 2`, input preparation
+included, before and after the one change. Rows are not comparable with each other, because the load changed.
+
+| change, each on top of the last | `avx2-vaes` | `avx512` |
+| --- | --- | --- |
+| [a permutation from a PRSS key, and fewer keys for banks 1 and 2](shuffle-privacy.md) | 412, 411, 420 to 347, 356, 356 | 240, 230, 249 to 206, 201, 214 |
+| matrices written, multiplied, summed and hashed with two shares per byte | 347, 356, 356 to 307, 320, 309 | 206, 201, 214 to 188, 179, 189 |
+| the last AES round adds the running sum; bits packed by transposition | 333, 332, 294 to 324, 326, 289 | 179, 204, 192 to 176, 203, 192 |
+| matrices expanded inside their products, never stored | 324, 326, 289 to 335, 334, 299 | 176, 203, 192 to 181, 207, 194 |
+| gates evaluated with two shares per byte | 310, 299, 296 to 289, 282, 279 | 204, 186, 158 to 202, 182, 156 |
+| index lists copied in runs | 292, 297, 327 to 286, 292, 324 | 219, 214, 181 to 209, 205, 172 |
+| rejected: hash a mask together with its opened value | 311, 320, 311 to 309, 318, 309 | 187, 180, 192 to 189, 180, 193 |
+| rejected, on top of that: check every critical term before it is sent | 309, 318, 309 to 305, 316, 306 | 189, 180, 193 to 185, 178, 187 |
+
+- **The permutations** were two changes, timed only together. By count, the PRSS permutation removes two of
+  12 layers, a quarter of the matrices and 0.36 GB of AES, and the smaller key sets 0.41 GB. Converting the
+  sample to bits one layer earlier let the stage drop from 6 rounds to 5. The sample's digits became an
+  input part of their own, so the first stage no longer reads 11 MB of matrices.
+- **Packed matrices.** On Zen 3 the product runs at 71 to 82 x 10^9 per second, against 35 to 36 for bytes.
+  Rows must be whole bytes, so the network is 128 x 314 instead of 128 x 313.
+- **The AES change is small**, because the kernel was at its roofline already. On Zen 3 it ran at 21.8 to
+  23.2 GB/s before and 22.5 to 23.1 after. Packing went from 9.2 to 9.6 GB/s to 25.9 to 26.7.
+- **Never storing a matrix costs time in this profile**, which has no preparation and so expands every other
+  matrix twice (0.18 GB). It stays for memory: the shuffle's stage went from 20.7 to 9.6 MB without its
+  inputs, and needs 15 MB with them. Its expansion and check are now on the critical path.
+- **The two rejected changes** gain 1 to 3% together. The first complicates the identities, and the second
+  puts the hash of every gate before the send.
+
 
 | cause | change | effect |
 | --- | --- | --- |
@@ -39,17 +70,41 @@ from 317 to 494 ms, so all variants ran concurrently. Each cell has two runs.
 
 ## Result and floor
 
-Quiet Zen 3 machine, commit 1d652c7, three runs: 0.63, 0.65 and 0.68 CPU s per party and job in a burst,
-and 0.68, 0.68 and 0.67 s for a single job, of which 0.40 s are compute tasks. **The target of 0.3 s is missed.**
-The 2.6 GB of AES take about 0.14 s there at the measured rate, and sending and receiving 24 MB each over
-emulated links about 0.1 s ([transport.md](transport.md)). That leaves 0.06 s for 2 x 10^9 products in the
-shuffle, the check and everything else.
+One party's evaluation of a whole job, without a preparation, a network or page faults: the second job of
+`evaluation_profile 11 40000` with `MIMALLOC_PURGE_DELAY=-1`, three alternating runs. The Zen 3 machine was quiet.
+The Zen 5 machine had a load average near 100, which causes its spread.
 
-Five shuffle stages cut the matrices from 91 to 27 million elements, and were slower
+| | Zen 3, `avx2-vaes` | Zen 5, `avx512` |
+| --- | --- | --- |
+| before the second table (0d0f8f5; Zen 5: 116dfcd) | 271, 261, 264 ms | 143, 190, 143 ms |
+| after (6e27550; Zen 5: 91ef8f6) | 188, 187, 208 ms | 143, 130, 112 ms |
+| the same: sum, shuffle, selection of the best run | 73, 91, 23 ms | |
+| peak `vaesenc`, 12 independent states | 6.4 x 10^9 per s: 25 GB/s at 8 rounds | 6.1 x 10^9 per s: 49 GB/s |
+| peak lookup or multiplication, with its XOR | 5.4 x 10^9 per s: 173 x 10^9 products | 5.3 x 10^9 per s: 340 x 10^9 products |
+| floor of 2.0 GB of AES | 80 ms | 42 ms |
+| floor of 3.0 x 10^9 products | 17 ms | 9 ms |
+| **floor** | **97 ms** | **51 ms** |
+
+The counts behind the floor: 7.7 MB of openings with 120 + 32 keys are 1.17 GB of AES, the amounts 0.34 GB,
+and the matrices 0.34 GB plus 0.18 GB for second expansions. The matrices take 2.0 x 10^9 products, their check
+included, and the hashes of the gates about 1.0 x 10^9. The evaluation is at about twice its floor. The rest is
+spread over sums, conversions, gathers and `memset`.
+
+A real party pays more than this profile: it also codes and hashes the openings and touches new pages, and in
+a burst two threads share each core's AES units. Before the second table its compute tasks took 0.40 s on Zen 3
+(commit 1d652c7). [Performance](../docs/performance.md) has the CPU time after due, which
+the preparation shortens further.
+
+Five shuffle stages cut the matrices to less than a third, and were slower
 ([committee size](committee-size.md#other-defaults-in-the-same-runs)).
 
 Not tried:
 
-- Never storing a matrix would put its AES on the critical path, twice for every other layer.
-- Buffers are zeroed when allocated and erased when dropped. A pool could save part of about 18 ms.
+- Freivalds' method in check B needs 6 rows of weights for 48 bits, where recomputation needs 9. That saves a
+  tenth of the matrices' products, about 3 ms.
+- Hashing the packed bytes of an opening instead of its bits would save three of a gate's five hashes. It is
+  unsound for dealt bits, which need not be bits.
+- The selection reads its keys from a checkpoint variable, which the stage does not know to be bits. Its
+  gates therefore still use one share per byte.
+- Buffers are zeroed when allocated and erased when dropped. A pool could save part of the 12 ms of `memset`.
 - Link-time optimization. The hot loops are already inlined into their kernels.

@@ -58,8 +58,6 @@ Expanding inputs and masks in one write pass gave 187 ms against 190 ms, also wi
 
 ## Not built
 
-- Summing the rows and columns of each permutation matrix while it is in the cache. It would save two of
-  about five reads of 96 MB, at most 14 ms.
 - Deferring the check of a stage's first round. It would keep every operand of the sum's first round in
   memory, to save a few milliseconds of hashing.
 - Expanding the next stage's inputs during the last round of this one, at most 20 ms of latency. The next

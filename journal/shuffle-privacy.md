@@ -63,6 +63,15 @@ The first version applied the rule at t=1 too, where no coalition contains two p
 then had no mask at all. No plan used it, but 0.6% of the simulator's seeds reported two equal "masked" parts. The
 rule now covers only banks up to index t.
 
+## Evidence
+
+| removed | failing tests |
+| --- | --- |
+| the permutation's share in check A | `corrupted_permutation_or_permuted_operand_is_caught` |
+| packed matrices in check A | `corrupted_share_of_a_packed_matrix_is_caught` |
+| the plan's keys, replaced by the attempt's | `the_permutation_depends_on_the_plan_and_not_on_the_attempt` |
+| the condition on which banks are usable | `every_coalition_lacks_a_permutation_for_every_set_of_fresh_banks` |
+
 ## Rejected on paper
 
 | option | why |
