@@ -58,6 +58,7 @@ fresh banks, and finds the keys of each mask by changing one seed at a time.
 
 The price: a coalition that does not rely on bank 1 or 2 can compute that bank's permutation and digits.
 They are random, and serve one plan. If bank 0 is absent, all three masks have 120 keys.
+At t=1 no coalition contains two parties, so bank 2 keeps all of its keys.
 
 The first version applied the rule at t=1 too, where no coalition contains two parties. The permutation of bank 2
 then had no mask at all. No plan used it, but 0.6% of the simulator's seeds reported two equal "masked" parts. The
