@@ -186,6 +186,20 @@ fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
     }
 }
 
+/// A segment is named by its job alone, and a job's definition is valid in any roster with its creator.
+#[test]
+fn a_new_roster_with_the_same_identities_deals_other_shares() {
+    let cluster = Cluster::new();
+    let mut members = cluster.roster.get_members().to_vec();
+    members[PARTY_COUNT].name = "auditor".to_owned();
+    let other_roster = Roster::new(cluster.roster.get_parameters(), members).unwrap();
+    let deal_corrections = |roster: &Roster| {
+        let keys = PairwiseKeys::new(roster, &cluster.identities[0], PartyId(0));
+        build_id(Field::Binary).deal_corrections(&keys, roster.get_parties())
+    };
+    assert!(deal_corrections(&cluster.roster) != deal_corrections(&other_roster));
+}
+
 #[test]
 fn dealing_and_bundle_match_their_snapshots() {
     let cluster = Cluster::new();
@@ -197,7 +211,7 @@ fn dealing_and_bundle_match_their_snapshots() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[71dee6505ad6da49, 5825350cc15b49d4]"
+        "[09cb1365f74239dd, e33f022f54ce227c]"
     );
 }
 

@@ -18,8 +18,13 @@ const ALGORITHMS: [TopKAlgorithm; 2] = [TopKAlgorithm::Shuffle, TopKAlgorithm::R
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Runs one report with forwarding around a cut link, and a lost disk that causes a repair and a
-/// handoff. The checker of P5 fails the run if the search has a match.
-fn run_planted_job(is_dealt: bool, algorithm: TopKAlgorithm) -> Result<(), RunError> {
+/// handoff. The checker of P5 fails the run if the search has a match. Bank 1 submits
+/// `late_delay` after the others.
+fn run_planted_job(
+    is_dealt: bool,
+    algorithm: TopKAlgorithm,
+    late_delay: Duration,
+) -> Result<Simulation, RunError> {
     let mut parameters = SharingParameters::new(PARTY_COUNT, 2);
     if is_dealt {
         parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
@@ -38,6 +43,7 @@ fn run_planted_job(is_dealt: bool, algorithm: TopKAlgorithm) -> Result<(), RunEr
     for submission in &mut job.submissions {
         submission.input = InputSeed::PLANTED;
     }
+    job.submissions[1].delay = late_delay;
     simulation.start_fault(FaultKind::LinkCut, PartySet::with_all(2));
     simulation.start_job(job);
     simulation.run_until_commit(TIMEOUT)?;
@@ -46,17 +52,27 @@ fn run_planted_job(is_dealt: bool, algorithm: TopKAlgorithm) -> Result<(), RunEr
     simulation.run_until("the party is repaired", TIMEOUT, Simulation::is_repaired)?;
     simulation.finish_run()?;
     assert!(simulation.count_results() > 0);
-    Ok(())
+    Ok(simulation)
 }
 
 #[test]
 fn no_cleartext_is_sent_or_stored_with_prss() -> Result<(), RunError> {
-    (ALGORITHMS.into_iter()).try_for_each(|algorithm| run_planted_job(false, algorithm))
+    (ALGORITHMS.into_iter())
+        .try_for_each(|algorithm| run_planted_job(false, algorithm, Duration::ZERO).map(drop))
 }
 
 #[test]
 fn no_cleartext_is_sent_or_stored_with_dealt_randomness() -> Result<(), RunError> {
-    (ALGORITHMS.into_iter()).try_for_each(|algorithm| run_planted_job(true, algorithm))
+    (ALGORITHMS.into_iter())
+        .try_for_each(|algorithm| run_planted_job(true, algorithm, Duration::ZERO).map(drop))
+}
+
+#[test]
+fn no_cleartext_is_sent_or_stored_with_a_preparation() -> Result<(), RunError> {
+    let simulation = run_planted_job(false, TopKAlgorithm::Shuffle, Duration::from_secs(10))?;
+    let statistics = simulation.get_statistics(PartyId(2)).unwrap();
+    assert_eq!(statistics.engine.prepared_job_count, 1);
+    Ok(())
 }
 
 #[test]

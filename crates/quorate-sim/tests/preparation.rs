@@ -87,6 +87,22 @@ fn a_late_input_finds_the_others_summed_and_the_job_is_shorter() -> TestResult {
     Ok(())
 }
 
+/// The check does not relate a prepared product to the matrices of the plan, so the plan must keep
+/// the preparation's permutations although the late bank would supply one.
+#[test]
+fn a_late_bank_that_would_supply_a_permutation_supplies_none() -> TestResult {
+    for late_bank in 0..3 {
+        let mut job = build_job(Duration::ZERO);
+        job.submissions[late_bank].delay = LATE_DELAY;
+        let mut simulation = start_job(job, 6)?;
+        wait_for_preparations(&mut simulation, 11)?;
+        finish_job(&mut simulation)?;
+        let stopped_count = sum_statistics(&simulation, |engine| engine.stopped_attempt_count);
+        assert_eq!(stopped_count, 0);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_job_with_an_absent_bank_reads_the_same_preparation() -> TestResult {
     let mut job = build_job(Duration::ZERO);

@@ -102,7 +102,8 @@ impl Job {
         Ok(views)
     }
 
-    /// Returns the rows of a run whose first stage reads the preparation of `early_banks`.
+    /// Returns the rows of a run whose first stage reads the preparation of `early_banks`. Asserts
+    /// that a retry, which reads no preparation, reveals the same bits.
     pub fn run_prepared(&self, early_banks: Vec<usize>) -> TestResult<Vec<ReportRow>> {
         let preparation = ProgramContext {
             phase: Phase::Preparation,
@@ -119,7 +120,15 @@ impl Job {
             phase: Phase::Remainder(early_banks),
             ..self.context.clone()
         };
-        let (_, view) = self.run_evaluator(evaluator, &remainder, |_, output| output.clone())?;
+        let keep_output = |_, output: &Bytes| output.clone();
+        let (revealed, view) = self.run_evaluator(evaluator, &remainder, keep_output)?;
+        let retry = ProgramContext {
+            phase: Phase::Whole,
+            ..remainder
+        };
+        let (retry_revealed, _) =
+            self.run_evaluator(self.create_evaluator(), &retry, keep_output)?;
+        assert_eq!(revealed, retry_revealed);
         Ok(self.parameters.decode_output(ReportView::Totals, &view)?)
     }
 

@@ -14,6 +14,8 @@ pub struct PairwiseKeys {
     /// n and t.
     pub parameters: SharingParameters,
     identity: Identity,
+    /// Separates the keystreams of clusters that have identities in common.
+    roster_fingerprint: Digest,
     secrets: Vec<Zeroizing<[u8; 32]>>,
 }
 
@@ -26,6 +28,7 @@ impl PairwiseKeys {
             party,
             parameters,
             identity: Identity::from_secret_bytes(&identity.to_secret_bytes()),
+            roster_fingerprint: roster.get_fingerprint(),
             secrets: banks
                 .map(|bank| identity.derive_pairwise_secret(bank.keys.sealing_key))
                 .collect(),
@@ -34,7 +37,7 @@ impl PairwiseKeys {
 
     /// Returns the keystream that this party and `peer` derive for `label`.
     pub(super) fn derive_keystream(&self, peer: PartyId, label: Digest) -> Keystream {
-        expand_secret(&self.secrets[peer.to_index()], label)
+        self.expand_secret(&self.secrets[peer.to_index()], label)
     }
 
     /// Returns the keystream that this party and the owner of `ephemeral_key` derive for `label`.
@@ -43,7 +46,7 @@ impl PairwiseKeys {
         ephemeral_key: [u8; 32],
         label: Digest,
     ) -> Keystream {
-        expand_secret(&self.identity.derive_pairwise_secret(ephemeral_key), label)
+        self.expand_secret(&self.identity.derive_pairwise_secret(ephemeral_key), label)
     }
 
     /// Returns the keystream for `label` with each party.
@@ -52,9 +55,10 @@ impl PairwiseKeys {
             .map(|index| self.derive_keystream(PartyId(index as u8), label))
             .collect()
     }
-}
 
-fn expand_secret(secret: &[u8; 32], label: Digest) -> Keystream {
-    let hash = Zeroizing::new(*blake3::keyed_hash(secret, &label.0).as_bytes());
-    Keystream::new(hash.as_chunks().0[0])
+    fn expand_secret(&self, secret: &[u8; 32], label: Digest) -> Keystream {
+        let context = [self.roster_fingerprint.0, label.0];
+        let hash = Zeroizing::new(*blake3::keyed_hash(secret, context.as_flattened()).as_bytes());
+        Keystream::new(hash.as_chunks().0[0])
+    }
 }

@@ -5,6 +5,7 @@ mod fixture;
 mod integrity;
 mod lifecycle;
 mod permutation;
+mod prepared_mask;
 mod privacy;
 mod programs;
 mod report;

@@ -1,24 +1,34 @@
 //! No planted amount or total occurs in a party's files, logs or metrics, or in a bank's output.
 
+use std::time::Duration;
+
 use quorate::dataset::Dataset;
 use quorate_sim::planted::{CleartextSearcher, generate_planted_amounts};
 
+use crate::command::wait_until;
 use crate::harness::{RISK_DESK, TestCluster, to_party};
 
-const BANK_COUNT: usize = 4;
+/// Exceeds the lead from which a plan reads a preparation.
+const LATE_DELAY: Duration = Duration::from_secs(1);
 
-fn search_cluster(options: &str) {
-    let cluster = TestCluster::start_cluster(&format!("--parties {BANK_COUNT} {options}"));
+/// Runs a report whose last input follows work before due, which `early_work_metric` counts.
+fn search_cluster(bank_count: usize, options: &str, early_work_metric: &str) {
+    let cluster = TestCluster::start_cluster(&format!("--parties {bank_count} {options}"));
     let dataset = Dataset {
-        amounts: vec![generate_planted_amounts(1500); BANK_COUNT],
+        amounts: vec![generate_planted_amounts(1500); bank_count],
     };
     let job = cluster.create_job("planted", dataset, 10, "");
-    job.submit_all_inputs().verify_complete_result();
+    job.submit_inputs(1..bank_count);
+    wait_until(&format!("{early_work_metric} is positive"), || {
+        cluster.get_metric(1, early_work_metric) > 0.0
+    });
+    std::thread::sleep(LATE_DELAY);
+    job.submit_inputs([bank_count]).verify_complete_result();
     // The recovery of a lost disk adds its own files and log lines.
-    cluster.kill_banks([BANK_COUNT]);
-    cluster.wipe_party(to_party(BANK_COUNT)).unwrap();
-    cluster.start_banks([BANK_COUNT]);
-    cluster.wait_until_recovered(BANK_COUNT);
+    cluster.kill_banks([bank_count]);
+    cluster.wipe_party(to_party(bank_count)).unwrap();
+    cluster.start_banks([bank_count]);
+    cluster.wait_until_recovered(bank_count);
     cluster.kill_banks([1]);
     job.verify_complete_result();
     cluster.start_banks([1]);
@@ -45,7 +55,7 @@ fn search_cluster(options: &str) {
             (outcome.stdout + &outcome.stderr).into_bytes(),
         ));
     }
-    cluster.kill_banks(1..=BANK_COUNT);
+    cluster.kill_banks(1..=bank_count);
     for entry in walkdir::WalkDir::new(cluster.get_directory()) {
         let path = entry.unwrap().into_path();
         if path.is_file() {
@@ -59,7 +69,7 @@ fn search_cluster(options: &str) {
         );
     }
 
-    let searcher = CleartextSearcher::new(BANK_COUNT);
+    let searcher = CleartextSearcher::new(bank_count);
     for (name, content) in &contents {
         assert_eq!(searcher.find_cleartext(content), None, "{name}");
     }
@@ -68,10 +78,15 @@ fn search_cluster(options: &str) {
 
 #[test]
 fn parties_with_prss_hold_no_cleartext() {
-    search_cluster("");
+    search_cluster(4, "", "prepared_job_count");
 }
 
 #[test]
 fn parties_with_dealt_randomness_hold_no_cleartext() {
-    search_cluster("--dealt");
+    search_cluster(4, "--dealt", "early_segment_count");
+}
+
+#[test]
+fn fourteen_parties_hold_no_cleartext() {
+    search_cluster(14, "", "early_segment_count");
 }

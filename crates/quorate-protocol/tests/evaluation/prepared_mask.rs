@@ -1,0 +1,47 @@
+//! The masks that a preparation and the plans that read it derive alike.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::Builder;
+use quorate_circuit::stage::VariableId;
+use quorate_math::{Field, PrssDealer, SharingParameters};
+use quorate_protocol::evaluation::JobRandomness;
+use quorate_protocol::ids::Digest;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::cluster::Cluster;
+
+const MASK_LENGTH: usize = 32;
+
+/// Returns the prepared mask with `index`, by publishing zeros under it.
+fn open_prepared_mask(plan: u8, preparation: u8, index: u32) -> Bytes {
+    let parameters = SharingParameters::new(4, 1).expect("the parameters are allowed");
+    let dealer = PrssDealer::generate(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+    let dealer = dealer.expect("a small cluster");
+    let mut builder = Builder::new(Field::Binary);
+    let zeros = builder.create_constant(0, MASK_LENGTH);
+    let mask = builder.read_prepared_mask(index, MASK_LENGTH);
+    let published = builder.publish_masked(zeros, mask);
+    builder.store_variable(VariableId(0), published);
+    let stage = Arc::new(builder.compile_stage());
+
+    let mut cluster = Cluster::new(&dealer, parameters);
+    let mut shares = Vec::new();
+    for party in &mut cluster.parties {
+        let keys = dealer.build_party_keys(party.index).expect("a valid party");
+        let randomness = JobRandomness::new(&keys, Digest([plan; 32]), 0);
+        party.randomness = Arc::new(randomness.with_preparation(&keys, Digest([preparation; 32])));
+        shares.push(party.start_stage(&stage).compute_shares());
+    }
+    cluster.open_shares(Field::Binary, &shares)
+}
+
+#[test]
+fn a_prepared_mask_depends_on_its_preparation_and_index_and_not_on_the_plan() {
+    let mask = open_prepared_mask(0, 1, 0);
+    assert_eq!(mask, open_prepared_mask(2, 1, 0));
+    assert_ne!(mask, open_prepared_mask(0, 2, 0));
+    assert_ne!(mask, open_prepared_mask(0, 1, 1));
+}

@@ -1,0 +1,331 @@
+//! What the engines of a cluster send for a plan that is not decided yet.
+//!
+//! Prepared masks and dealt segments belong to a job, which can have several tentative plans. They
+//! cover one value only if no tentative plan sends shares under them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::report::ReportParameters;
+use quorate_circuit::stage::{InputId, Step};
+use quorate_circuit::{Phase, Program, ProgramContext};
+use quorate_math::{PrssDealer, SharingParameters};
+use quorate_protocol::action::{Action, Outbox, TaskOutput};
+use quorate_protocol::context::Context;
+use quorate_protocol::dealing::PairwiseKeys;
+use quorate_protocol::engine::{
+    self, Assignment, Body, Engine, EngineConfig, EngineEvent, OpenJob, RandomnessSource,
+};
+use quorate_protocol::evaluation::{InputShares, mask_input};
+use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_protocol::message::Message;
+use quorate_protocol::roster::Roster;
+use quorate_protocol::storage::StoredState;
+use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+const PARTY_COUNT: usize = 4;
+const THRESHOLD: usize = 1;
+const COUNTERPARTY_COUNT: usize = 64;
+const EARLY_BANKS: [usize; 3] = [0, 1, 2];
+const JOB: Digest = Digest([1; 32]);
+const PLAN: Digest = Digest([2; 32]);
+const PREPARATION: Digest = Digest([3; 32]);
+/// Messages and tasks take no time, so only the timers of dealing need ticks.
+const TICK_COUNT: usize = 200;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Prss,
+    Prepared,
+    Dealt,
+}
+
+struct Party {
+    engine: Engine,
+    outbox: Outbox,
+    assignment: Assignment,
+    inputs: BTreeMap<InputId, Arc<InputShares>>,
+}
+
+/// Engines with instant links, disks and registers.
+struct Cluster {
+    parties: Vec<Party>,
+    now: Timestamp,
+    decisions: BTreeMap<u32, Bytes>,
+    /// The layers of [`PLAN`] of which any party has sent a piece.
+    sent_layers: BTreeSet<u32>,
+    messages: VecDeque<(PartyId, PartyId, engine::Message)>,
+}
+
+fn get_report_parameters() -> ReportParameters {
+    ReportParameters::new(COUNTERPARTY_COUNT, 5)
+}
+
+fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
+    let whole = Assignment {
+        plan: PLAN,
+        due_at: Timestamp::default(),
+        program: Arc::new(Program::Report(get_report_parameters())),
+        program_context: ProgramContext {
+            is_dealt: mode == Mode::Dealt,
+            fresh_banks: EARLY_BANKS.into(),
+            ..ProgramContext::with_fresh_banks(THRESHOLD, 0..PARTY_COUNT)
+        },
+        randomness,
+        preparation: None,
+        is_final: false,
+    };
+    let preparation = Assignment {
+        plan: PREPARATION,
+        program_context: ProgramContext {
+            phase: Phase::Preparation,
+            ..ProgramContext::with_fresh_banks(THRESHOLD, EARLY_BANKS)
+        },
+        is_final: true,
+        ..whole.clone()
+    };
+    Assignment {
+        preparation: (mode == Mode::Prepared).then(|| Arc::new(preparation)),
+        ..whole
+    }
+}
+
+impl Cluster {
+    fn new(mode: Mode) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let mut parameters = SharingParameters::new(PARTY_COUNT, THRESHOLD);
+        if mode == Mode::Dealt {
+            parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
+        }
+        let parameters = parameters.expect("the parameters are allowed");
+        let (roster, identities) = Roster::generate(parameters, random);
+        let roster = Arc::new(roster);
+        let dealer = PrssDealer::generate(parameters, random).expect("a small cluster");
+        let parties = (roster.get_parties().iter().zip(identities)).map(|(party, identity)| {
+            let pairwise_keys = Arc::new(PairwiseKeys::new(&roster, &identity, party));
+            let keys = (dealer.build_party_keys(party.to_index())).expect("a valid party");
+            let (config, stored) = (EngineConfig::default(), StoredState::default());
+            let mut engine = Engine::new(config, roster.clone(), Arc::new(identity), &stored);
+            let randomness = match mode {
+                Mode::Dealt => RandomnessSource::Dealt(pairwise_keys.clone(), JOB),
+                Mode::Prss | Mode::Prepared => RandomnessSource::Prss(Arc::new(keys)),
+            };
+            let assignment = build_assignment(mode, randomness);
+            if mode == Mode::Dealt {
+                engine.open_stock(OpenJob {
+                    job: JOB,
+                    deadline: Timestamp::default(),
+                    program: assignment.program.clone(),
+                    program_context: assignment.program_context.clone(),
+                    keys: pairwise_keys,
+                });
+            }
+            Party {
+                engine,
+                outbox: Outbox::default(),
+                assignment,
+                inputs: BTreeMap::new(),
+            }
+        });
+        let mut cluster = Self {
+            parties: parties.collect(),
+            now: Timestamp::default(),
+            decisions: BTreeMap::new(),
+            sent_layers: BTreeSet::new(),
+            messages: VecDeque::new(),
+        };
+        (0..PARTY_COUNT).for_each(|bank| cluster.share_input(parameters, bank, random));
+        cluster
+    }
+
+    fn share_input(&mut self, parameters: SharingParameters, bank: usize, random: &mut ChaCha8Rng) {
+        let report = get_report_parameters();
+        let amounts = Vec::from_iter(0..COUNTERPARTY_COUNT as i64);
+        let parts = (report.encode_input(&amounts, random)).expect("valid amounts");
+        for (part, (layout, data)) in report.get_input_layout().iter().zip(parts).enumerate() {
+            let dealer = PrssDealer::generate(parameters, random).expect("a small cluster");
+            let masked = Bytes::from(mask_input(layout.kind, &data, &dealer, 0));
+            for (index, party) in self.parties.iter_mut().enumerate() {
+                let keys = Arc::new(dealer.build_party_keys(index).expect("a valid party"));
+                let shares = InputShares::new(layout.kind, masked.clone(), keys, 0);
+                (party.inputs).insert(InputId { bank, part }, Arc::new(shares));
+            }
+        }
+    }
+
+    fn update_engine(&mut self, party: PartyId, update: impl FnOnce(&mut Engine, &mut Context)) {
+        let Party { engine, outbox, .. } = &mut self.parties[party.to_index()];
+        let peers = PartySet::with_all(PARTY_COUNT).without(party);
+        let mut context = Context {
+            now: self.now,
+            party,
+            peers,
+            responsive_peers: peers,
+            outbox,
+        };
+        update(engine, &mut context);
+    }
+
+    /// Starts [`PLAN`] at every party, and runs the cluster for [`TICK_COUNT`] ticks.
+    fn run_plan(&mut self, is_final: bool) {
+        let parties = PartySet::with_all(PARTY_COUNT);
+        for party in parties.iter() {
+            let assignment = Assignment {
+                is_final,
+                ..self.parties[party.to_index()].assignment.clone()
+            };
+            self.update_engine(party, |engine, context| {
+                engine.start_job(context, assignment)
+            });
+        }
+        for _ in 0..TICK_COUNT {
+            self.now = self.now + TICK_INTERVAL;
+            for party in parties.iter() {
+                self.update_engine(party, Engine::handle_tick);
+            }
+            while parties.iter().any(|party| self.run_step(party)) || self.deliver_message() {}
+        }
+    }
+
+    /// Handles one event or action of `party`. Returns whether it had one.
+    fn run_step(&mut self, party: PartyId) -> bool {
+        let state = &mut self.parties[party.to_index()];
+        if let Some(event) = state.engine.poll_event() {
+            self.handle_event(party, event);
+        } else if let Some(action) = state.outbox.poll_action() {
+            self.perform_action(party, action);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn deliver_message(&mut self) -> bool {
+        let Some((sender, receiver, message)) = self.messages.pop_front() else {
+            return false;
+        };
+        self.update_engine(receiver, |engine, context| {
+            engine.handle_message(context, sender, message)
+        });
+        true
+    }
+
+    fn handle_event(&mut self, party: PartyId, event: EngineEvent) {
+        match event {
+            EngineEvent::InputNeeded { plan, input, .. } => {
+                let shares = self.parties[party.to_index()].inputs[&input].clone();
+                self.update_engine(party, |engine, context| {
+                    engine.provide_input(context, plan, input, shares)
+                });
+            }
+            EngineEvent::Proposal { job, index, value } => {
+                let decision = self.decisions.entry(index).or_insert(value).clone();
+                for party in PartySet::with_all(PARTY_COUNT).iter() {
+                    self.update_engine(party, |engine, context| {
+                        engine.handle_decision(context, job, &decision)
+                    });
+                }
+            }
+            EngineEvent::ReleaseReady { .. } | EngineEvent::Ended { .. } => {}
+        }
+    }
+
+    fn perform_action(&mut self, party: PartyId, action: Action) {
+        match action {
+            Action::Send {
+                receivers,
+                message: Message::Engine(message),
+                ..
+            } => {
+                if let engine::Message::Job {
+                    plan: PLAN,
+                    body: Body::Piece(header, _),
+                    ..
+                } = &message
+                {
+                    self.sent_layers.insert(header.layer);
+                }
+                let build_entry = |receiver| (party, receiver, message.clone());
+                self.messages.extend(receivers.iter().map(build_entry));
+            }
+            Action::Compute(task) => {
+                if let TaskOutput::Engine(output) = (task.run)() {
+                    self.update_engine(party, |engine, context| {
+                        engine.handle_computed(context, output)
+                    });
+                }
+            }
+            Action::WriteBlob { id, .. } | Action::WriteRecords { id, .. } => {
+                self.update_engine(party, |engine, context| {
+                    engine.handle_written(context, id, &Ok(()));
+                });
+            }
+            _ => {}
+        }
+    }
+
+    /// Decides the plan, and asserts that its first attempt finishes at every party.
+    fn assert_finishes_once_decided(&mut self) {
+        self.run_plan(true);
+        for party in &self.parties {
+            let statistics = party.engine.get_statistics();
+            assert_eq!(statistics.finished_job_count, 1);
+            assert_eq!(statistics.stopped_attempt_count, 0);
+        }
+    }
+}
+
+/// Returns the layers of [`PLAN`] before its first reveal, and before its first stage that has a
+/// prepared mask.
+fn list_tentative_layers(cluster: &Cluster, phase: Phase) -> BTreeSet<u32> {
+    let assignment = &cluster.parties[0].assignment;
+    let context = ProgramContext {
+        phase,
+        ..assignment.program_context.clone()
+    };
+    let (mut revealed, mut layer_count) = (Vec::new(), 0);
+    while let Ok(Step::Stage(stage)) = assignment.program.build_step(&context, &revealed)
+        && !stage.has_prepared_mask()
+    {
+        let reveal_round = (0..stage.get_round_count()).find(|&round| stage.has_reveal(round));
+        layer_count += reveal_round.unwrap_or(stage.get_round_count()) as u32;
+        if reveal_round.is_some() {
+            break;
+        }
+        revealed.push(Bytes::new());
+    }
+    (0..layer_count).collect()
+}
+
+#[test]
+fn a_tentative_plan_sends_only_the_layers_before_its_first_reveal() {
+    let mut cluster = Cluster::new(Mode::Prss);
+    cluster.run_plan(false);
+    let expected = list_tentative_layers(&cluster, Phase::Whole);
+    assert_eq!(cluster.sent_layers, expected);
+    cluster.assert_finishes_once_decided();
+}
+
+#[test]
+fn a_tentative_plan_sends_no_layer_of_a_stage_with_a_prepared_mask() {
+    let mut cluster = Cluster::new(Mode::Prepared);
+    cluster.run_plan(false);
+    let expected = list_tentative_layers(&cluster, Phase::Remainder(EARLY_BANKS.into()));
+    assert!(!expected.is_empty());
+    assert_eq!(cluster.sent_layers, expected);
+    cluster.assert_finishes_once_decided();
+}
+
+#[test]
+fn a_tentative_plan_sends_no_layer_with_a_dealt_segment_that_is_ready() {
+    let mut cluster = Cluster::new(Mode::Dealt);
+    cluster.run_plan(false);
+    for party in &cluster.parties {
+        assert!(party.engine.get_statistics().randomness_stock_bytes > 0);
+    }
+    assert_eq!(cluster.sent_layers, BTreeSet::new());
+    cluster.assert_finishes_once_decided();
+}
