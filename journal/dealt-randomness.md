@@ -19,7 +19,7 @@ parties that is 2.9 dealt bytes per opened byte, against 1.5 if all 100 dealings
 
 ## How much one register covers
 
-One segment per stage. The report with the radix select has 6 stages, so it takes 6 registers beside
+One segment per stage. The report with the radix select has 5 stages, so it takes 5 registers beside
 the 201 that close the job. Smaller segments would lower the memory peak of the largest stage, and were
 not needed to stay within 640 MB per party on average.
 
@@ -117,6 +117,7 @@ The same first run on a fresh machine then still took 47.0 s. On a machine that 
 the new allocator too, it took 32.2 and 34.2 s with 7.8 and 8.8 CPU s per party. During a first run of
 39.8 s there, one sample showed 70% system time, so touching 60 GB of fresh virtual-machine memory is
 the likely cause. The peak comes from the 57 MB decomposition stage, which splitting would lower.
+`hundred-parties.md` has the later work.
 
 Not built: dealing by finite differences, which needs only additions but consecutive evaluation points;
 and letting only some parties deal at first, which saves at most a third of the dealing and makes every

@@ -3,7 +3,7 @@
 ## Problem
 
 The shuffle applies t+1 permutations, and with dealt randomness every shared bit of a mask or an input
-takes a byte. The radix select opens 104 MB in 80 rounds at any size.
+takes a byte. The radix select opens 105 to 110 MB in 56 to 59 rounds at any size.
 
 ## Choice
 
@@ -11,26 +11,58 @@ The creator's client estimates a party's traffic for the radix select and for ea
 takes the least. The choice is part of the specification. With PRSS it is always the shuffle
 (`top-k.md`).
 
-The estimate is `3 x input bytes + factor x opened bytes + 2 MiB x rounds`. The factor is 6 for integers
-(counted) and 12 for bits (143 MB sent for 11.8 MB opened at 16 parties).
+The estimate is `1.5 x input bytes + factor x opened bytes + 2 MiB x rounds`. The factor is 5.5 for
+integers and 11 for bits, from the traffic below. Inputs weigh more than their size because they are
+also written and retained.
 
-The first estimate counted input bytes once. It kept the shuffle at 31 parties, where a party would
-store about 190 MB of input shares per job against 7 MB, so 30 jobs would not fit the test machine's
-disk. Inputs are uploaded by one client, written and retained, hence the weight of 3.
+Storage comes first: a candidate whose input shares exceed 40 KiB per counterparty on all parties together
+is taken only if every candidate does. Thirty jobs of 40,000 rows then take under 50 GB, and a week of
+hourly jobs at most 17 GB per party at 16 parties. For 40,000 rows the result is the shuffle with 5 stages
+up to 16 parties, with 7 stages up to 20, and the radix select from 21. The choice is bold below.
 
 ## Measurements
 
-One run each of `quorate-bench single --parties N`, with `--radix-select` or `--shuffle-stages 7` for
-the option that was not chosen. Those two ran on a shared machine. Figures are per party.
+One run each of `quorate-bench single --rounds 1 --parties N` with `--radix-select` or
+`--shuffle-stages S`, on an otherwise idle Zen 3 virtual machine with 32 threads. The commit is `c6834f6`,
+except in the row marked *, which is from `8a3d122`. Figures are per party. Traffic and CPU include the time
+before due, but traffic excludes the upload of the party's own bank, which is most of the shuffle's disk
+column.
 
-| parties | algorithm | job time | input shares | sent after due | CPU after due |
-| --- | --- | --- | --- | --- | --- |
-| 16 | shuffle with 3 stages (the PRSS default; loaded machine) | 9.3 s | 275 MB | 143 MB | 2.1 s |
-| 16 | **shuffle, network chosen** | 11.0 s | 69 MB | 184 MB | 2.5 s |
-| 16 | radix select | 18.0 s | 5 MB | 507 MB | 4.6 s |
-| 31 | shuffle with 7 stages | 17.6 s | 131 MB | 346 MB | 5.2 s |
-| 31 | **radix select** | 21.0 s | 8 MB | 563 MB | 6.8 s |
+| parties | algorithm | job time, s | from the first submission, s | sent, MB | CPU, s | disk, MB | peak memory, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | **shuffle, 5 stages** | 7.3 | 11.7 | 171 | 3.0 | 108 | 348 |
+| 16 | shuffle, 7 stages | 9.3 | 12.9 | 211 | 3.2 | 78 | 287 |
+| 16 | radix select | 14.7 | 16.3 | 533 | 5.3 | 43 | 456 |
+| 22 | shuffle, 5 stages | 8.9 | 15.1 | 239 | 4.2 | 144 | 369 |
+| 22 | shuffle, 7 stages | 12.3 | 17.2 | 301 | 4.7 | 103 | 371 |
+| 22 | **radix select** | 15.7 | 17.4 | 566 | 6.3 | 45 | 443 |
+| 31 | shuffle, 5 stages | 11.5 | 20.5 | 332 | 6.2 | 198 | 428 |
+| 31 | shuffle, 7 stages | 16.1 | 23.2 | 433 | 7.2 | 140 | 460 |
+| 31 | **radix select** | 16.6 | 19.4 | 587 | 7.4 | 47 | 478 |
+| 40 | shuffle, 5 stages * | 13.7 | 28.0 | 469 | 7.0 | 263 | 650 |
+| 40 | shuffle, 7 stages | 18.6 | 29.5 | 561 | 8.4 | 187 | 526 |
+| 40 | **radix select** | 16.6 | 21.7 | 607 | 8.3 | 50 | 513 |
 
-At 31 parties the choice is a trade-off. The shuffle is 3.4 s faster after due, but each bank uploads
-131 MB per job, and a week of hourly jobs keeps 22 GB at each party against 1.4 GB. The shuffle was not
-measured at 64 or 100 parties.
+Three jobs at once at 31 parties (`burst --rounds 1 --jobs 3`, `8a3d122`), with traffic and CPU per job:
+
+| algorithm | median, s | slowest, s | from the first submission, s | sent, MB | CPU, s | peak memory, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| shuffle, 5 stages | 13.7 | 16.2 | 38.4 | 358 | 4.7 | 883 |
+| **radix select** | 23.2 | 30.6 | 27.9 | 586 | 5.3 | 911 |
+
+From 22 to 31 parties the choice gives up speed for storage. The shuffle ends 5 to 7 s sooner after due, or
+14 s for the slowest of three jobs, and sends less even with the upload. But at 31 each party would retain
+about 190 MB of input shares per job against 8 MB: 31 GB for a week of hourly jobs, and 170 GB for the 30
+jobs of `rolling-restart` on one machine. Commit `04a2299` chose by traffic alone, and so took the shuffle
+up to 31 parties.
+
+At 40 parties the shuffle ends 3 s sooner after due, but 6 s later from the first submission, and with the
+upload it sends more. It was not measured at 64 or 100 parties, where it takes 75 and 107 rounds. Several
+jobs at once were measured only at 31, and 17 to 21 parties not at all.
+
+## Earlier estimates
+
+The first estimate counted input bytes once, and the second three times. The second chose the shuffle with
+7 stages at 16 parties (11.0 s), and the radix select at 31 (21.0 s, against 17.6 s for 7 stages). It had
+not been compared with 5 stages there, and the shuffle then waited for the segment of every comparison
+stage.

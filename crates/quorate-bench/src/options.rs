@@ -89,7 +89,7 @@ pub enum Scenario {
     Compare,
     /// One job at 100 parties: without faults, with 33 down, and with random 2 s freezes
     Hundred,
-    /// The burst at 31 parties with the radix select, while every party in turn is killed and restarted
+    /// The burst at 31 parties, while every party in turn is killed and restarted
     RollingRestart,
     /// Random faults under load, with the history checked against the promises
     Chaos,

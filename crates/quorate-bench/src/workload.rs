@@ -7,7 +7,7 @@ use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
 use quorate_protocol::directory::JobId;
 
-use crate::options::{Options, Scenario};
+use crate::options::Options;
 
 const TOP_COUNT: usize = 200;
 
@@ -38,13 +38,10 @@ impl ReportWorkload {
         counterparty_count: usize,
         seed: u64,
     ) -> Box<dyn Workload> {
-        // With the shuffle, the input shares of 30 jobs at 31 parties take 170 GB of one disk.
-        let needs_small_inputs =
-            options.scenario == Scenario::RollingRestart && options.shuffle_stages.is_none();
         Box::new(Self {
             dataset: Dataset::generate_exposures(bank_count, counterparty_count, seed),
             shuffle_stage_count: options.shuffle_stages,
-            is_radix_select: options.radix_select || needs_small_inputs,
+            is_radix_select: options.radix_select,
         })
     }
 }

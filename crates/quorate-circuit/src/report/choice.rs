@@ -16,10 +16,22 @@ const INPUT_WEIGHT_PERCENT: u64 = 150;
 /// What a round counts as. Overlapping jobs hide latency, so this is well below what a link
 /// carries in that time.
 const ROUND_BYTES: u64 = 2 << 20;
+/// The input shares per counterparty that all parties together should store at most. With this
+/// limit, 30 jobs of 40,000 counterparties take under 50 GB.
+const MAX_STORED_BYTES_PER_ROW: usize = 40 << 10;
+
+/// What a candidate costs with dealt randomness. The earlier field decides first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct DealtCost {
+    exceeds_storage_limit: bool,
+    /// A party's traffic, with its inputs and the rounds converted to bytes.
+    weighted_bytes: u64,
+}
 
 impl ReportParameters {
-    /// Selects the algorithm, and the shuffle network, with the least traffic for `cluster`, unless
-    /// the caller has chosen either. With PRSS that is always the default shuffle.
+    /// Selects the algorithm, and the shuffle network, with the least traffic for `cluster` among
+    /// those whose input shares are within the storage limit, or among all if none is. It keeps what
+    /// the caller has chosen. With PRSS the result is always the default shuffle.
     pub fn select_algorithm(&mut self, cluster: SharingParameters) {
         let is_chosen =
             self.algorithm != TopKAlgorithm::Shuffle || self.shuffle_stage_count.is_some();
@@ -35,16 +47,15 @@ impl ReportParameters {
             ..self.clone()
         };
         let candidates = [self.clone(), radix_select].into_iter().chain(shuffles);
-        let costs = candidates.filter_map(|candidate| {
-            Some((candidate.estimate_dealt_cost_bytes(cluster)?, candidate))
-        });
-        if let Some((_, cheapest)) = costs.min_by_key(|&(cost_bytes, _)| cost_bytes) {
+        let costs = candidates
+            .filter_map(|candidate| Some((candidate.estimate_dealt_cost(cluster)?, candidate)));
+        if let Some((_, cheapest)) = costs.min_by_key(|&(cost, _)| cost) {
             *self = cheapest;
         }
     }
 
-    /// Returns a party's traffic, inputs included, or `None` if the parameters are invalid.
-    fn estimate_dealt_cost_bytes(&self, cluster: SharingParameters) -> Option<u64> {
+    /// Returns `None` if the parameters are invalid.
+    fn estimate_dealt_cost(&self, cluster: SharingParameters) -> Option<DealtCost> {
         let context = ProgramContext {
             is_dealt: true,
             ..ProgramContext::with_fresh_banks(cluster.threshold, 0..cluster.party_count)
@@ -65,7 +76,11 @@ impl ReportParameters {
         };
         let weighted_bytes =
             input_bytes as u64 * INPUT_WEIGHT_PERCENT + cost.opened_bytes * traffic_percent;
-        Some(weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES)
+        Some(DealtCost {
+            exceeds_storage_limit: input_bytes * cluster.party_count
+                > MAX_STORED_BYTES_PER_ROW * self.counterparty_count,
+            weighted_bytes: weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES,
+        })
     }
 }
 
@@ -88,8 +103,9 @@ mod tests {
         use TopKAlgorithm::{RadixSelect, Shuffle};
         for (party_counts, expected) in [
             (&[11][..], (Shuffle, None)),
-            (&[16, 22, 31], (Shuffle, Some(5))),
-            (&[34, 40, 100], (RadixSelect, None)),
+            (&[14, 16], (Shuffle, Some(5))),
+            (&[17, 20], (Shuffle, Some(7))),
+            (&[21, 22, 31, 40, 64, 100], (RadixSelect, None)),
         ] {
             for &party_count in party_counts {
                 let choice = select_for(party_count, ReportParameters::new(40_000, 200));
