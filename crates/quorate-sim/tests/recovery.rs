@@ -1,5 +1,7 @@
 //! Named fault scenarios on 11 parties.
 
+mod common;
+
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
@@ -9,6 +11,8 @@ use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation};
 
+use self::common::{TestResult, select_parties, start_cluster};
+
 const PARTY_COUNT: usize = 11;
 const TIMEOUT: Duration = Duration::from_secs(60);
 const SHAPE: ReportShape = ReportShape {
@@ -16,24 +20,12 @@ const SHAPE: ReportShape = ReportShape {
     top_count: 10,
 };
 
-type TestResult<T = ()> = Result<T, RunError>;
-
 fn build_config() -> ClusterConfig {
     ClusterConfig::new(SharingParameters::new(PARTY_COUNT, 3).expect("the parameters are allowed"))
 }
 
-fn select_parties(indices: impl IntoIterator<Item = u8>) -> PartySet {
-    indices.into_iter().map(PartyId).collect()
-}
-
 fn build_job(id: &str) -> JobScript {
     JobScript::new(id, SHAPE, PartySet::with_all(PARTY_COUNT).iter())
-}
-
-fn start_cluster(config: ClusterConfig, seed: u64) -> TestResult<Simulation> {
-    let mut simulation = Simulation::new(config, seed);
-    simulation.run_until("the cluster starts", TIMEOUT, Simulation::is_repaired)?;
-    Ok(simulation)
 }
 
 /// Checks the promises, and that no job failed.

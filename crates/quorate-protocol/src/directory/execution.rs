@@ -1,34 +1,20 @@
-//! Hands plans and their inputs to the engine.
+//! Hands plans to the engine, and records their outcomes.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::stage::InputId;
 use quorate_circuit::{Phase, Program, ProgramContext};
 
 use super::Directory;
-use super::dealt_inputs::{PartId, Reader};
-use super::job::{HashedPlan, Job};
+use super::job::HashedPlan;
 use super::job_id::JobId;
-use super::opener::BundleOpener;
-use super::plan::{InputRecord, JobFailure, Participation};
+use super::plan::{JobFailure, Participation, Plan};
 use super::slot::Certainty;
 use super::specification::SpecificationError;
 use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
 use crate::context::Context;
 use crate::engine::{Assignment, Engine, RandomnessSource, RunState};
-use crate::ids::{Digest, PartyId};
-
-/// The input parts that the engine waits for, by plan.
-pub(super) type InputLoads = BTreeMap<(Digest, InputId), InputLoad>;
-
-pub(super) struct InputLoad {
-    opener: BundleOpener,
-    priority: u64,
-    /// The header and the part, with their data once it is loaded.
-    blobs: [(Digest, Option<Bytes>); 2],
-}
+use crate::ids::Digest;
 
 impl Directory {
     /// Starts the decided plan, or the probable one while the job closes.
@@ -58,16 +44,7 @@ impl Directory {
         if !is_started {
             self.stop_run(context, engine, id);
         }
-        let source = key_epoch.and_then(|epoch| match &self.dealt_inputs {
-            Some(inputs) => Ok(Some(RandomnessSource::Dealt(
-                inputs.keys.clone(),
-                plan.value.job.compute_digest(),
-            ))),
-            None => Ok(self
-                .keys
-                .find_keys(&self.registers, epoch)?
-                .map(RandomnessSource::Prss)),
-        });
+        let source = key_epoch.and_then(|epoch| self.find_randomness(&plan.value, epoch));
         let is_preparable = source.is_ok() && self.estimate_preparation_bytes(id).is_some();
         let preparation = (plan.value.find_preparation(threshold)).filter(|_| is_preparable);
         let preparation = self.set_preparation(context, engine, id, preparation);
@@ -84,38 +61,65 @@ impl Directory {
             (Ok(Some(randomness)), Some(program)) => {
                 job.started_plan = Some(plan.clone());
                 job.is_started_final = is_final;
-                let due_at = plan.value.get_due_time();
-                // Every attempt must use the permutations of the preparation.
-                let permuting_plan = preparation.as_ref().unwrap_or(&plan);
-                let fresh_banks = permuting_plan.value.find_banks(&[Participation::Fresh]);
-                let preparation = preparation.map(|plan| {
-                    self.assign_preparation(&plan, program.clone(), randomness.clone(), due_at)
-                });
-                let assignment = Assignment {
-                    plan: plan.digest,
-                    due_at,
-                    program,
-                    program_context: ProgramContext {
-                        threshold,
-                        is_dealt: self.roster.get_parameters().is_dealt,
-                        included_banks: plan.value.get_included_banks(),
-                        fresh_banks,
-                        phase: Phase::Whole,
-                    },
-                    randomness,
-                    preparation: preparation.map(Arc::new),
-                    is_final,
-                };
+                let assignment =
+                    self.assign_plan(&plan, preparation, program, randomness, is_final);
                 self.started_plans.insert(plan.digest, id.clone());
-                let digest = assignment.plan;
                 engine.start_job(context, assignment);
                 for (key, value) in self.registers.iter_group(&id.to_group()) {
                     self.pass_decision(context, engine, key, value);
                 }
                 // The result may be on disk already, or have arrived before the plan's decision.
-                self.end_job(context, engine, digest);
+                self.end_job(context, engine, plan.digest);
             }
             _ => {}
+        }
+    }
+
+    /// Returns the randomness of `plan`, or `None` if the keys of `key_epoch` are not known yet.
+    fn find_randomness(
+        &self,
+        plan: &Plan,
+        key_epoch: u64,
+    ) -> Result<Option<RandomnessSource>, JobFailure> {
+        if let Some(inputs) = &self.dealt_inputs {
+            let job = plan.job.compute_digest();
+            return Ok(Some(RandomnessSource::Dealt(inputs.keys.clone(), job)));
+        }
+        let keys = self.keys.find_keys(&self.registers, key_epoch)?;
+        Ok(keys.map(RandomnessSource::Prss))
+    }
+
+    /// Builds the assignment of `plan`, which reads the result of `preparation` if there is one.
+    fn assign_plan(
+        &self,
+        plan: &HashedPlan,
+        preparation: Option<HashedPlan>,
+        program: Arc<Program>,
+        randomness: RandomnessSource,
+        is_final: bool,
+    ) -> Assignment {
+        let parameters = self.roster.get_parameters();
+        let due_at = plan.value.get_due_time();
+        // Every attempt must use the permutations of the preparation.
+        let permuting_plan = preparation.as_ref().unwrap_or(plan);
+        let fresh_banks = permuting_plan.value.find_banks(&[Participation::Fresh]);
+        let preparation = preparation.map(|plan| {
+            self.assign_preparation(&plan, program.clone(), randomness.clone(), due_at)
+        });
+        Assignment {
+            plan: plan.digest,
+            due_at,
+            program,
+            program_context: ProgramContext {
+                threshold: parameters.threshold,
+                is_dealt: parameters.is_dealt,
+                included_banks: plan.value.get_included_banks(),
+                fresh_banks,
+                phase: Phase::Whole,
+            },
+            randomness,
+            preparation: preparation.map(Arc::new),
+            is_final,
         }
     }
 
@@ -184,84 +188,5 @@ impl Directory {
             }
             self.changed_jobs.insert(id);
         }
-    }
-
-    pub(super) fn load_input(
-        &mut self,
-        context: &mut Context,
-        plan: Digest,
-        input: InputId,
-        priority: u64,
-    ) {
-        if let Some(header) = self
-            .find_record(plan, input)
-            .map(|(_, record)| record.bundle.header.digest)
-            && let Some(inputs) = &mut self.dealt_inputs
-        {
-            let (id, reader) = (
-                PartId {
-                    header,
-                    index: input.part,
-                },
-                Reader::Engine(plan, input),
-            );
-            return inputs.read_share(context, &mut self.content, id, reader, priority);
-        }
-        let Some(load) = self.build_input_load(context.party, plan, input, priority) else {
-            return;
-        };
-        for (digest, _) in &load.blobs {
-            self.content.load_blob(context, *digest, priority);
-        }
-        self.input_loads.insert((plan, input), load);
-    }
-
-    /// Opens the input parts that the blob `digest` completes.
-    pub(super) fn open_inputs(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
-        self.input_loads.retain(|&(plan, input), load| {
-            for blob in load.blobs.iter_mut().filter(|blob| blob.0 == digest) {
-                blob.1 = Some(data.clone());
-            }
-            let [(_, Some(header)), (_, Some(part))] = &load.blobs else {
-                return true;
-            };
-            let (opener, header, part) = (load.opener.clone(), header.clone(), part.clone());
-            spawn_task(context, load.priority, move || {
-                Computed::Input(plan, input, opener.open_part(&header, input.part, part))
-            });
-            false
-        });
-    }
-
-    fn find_record(&self, plan: Digest, input: InputId) -> Option<(&Job, &InputRecord)> {
-        let id = (self.started_plans.get(&plan)).or(self.preparations.get(&plan))?;
-        let job = self.jobs.get(id)?;
-        let mut plans = job.started_plan.iter().chain(&job.preparation);
-        let inputs = &plans.find(|known| known.digest == plan)?.value.inputs;
-        Some((job, inputs.get(input.bank)?.as_ref()?))
-    }
-
-    fn build_input_load(
-        &self,
-        party: PartyId,
-        plan: Digest,
-        input: InputId,
-        priority: u64,
-    ) -> Option<InputLoad> {
-        let (job, record) = self.find_record(plan, input)?;
-        let part = record.bundle.parts.get(input.part)?;
-        let opener = BundleOpener {
-            roster: self.roster.clone(),
-            identity: self.identity.clone(),
-            party,
-            program: job.program.clone()?,
-            bank: PartyId(input.bank as u8),
-            job: job.instance.compute_occurrence_digest(record.occurrence),
-        };
-        Some(InputLoad {
-            opener,
-            priority,
-            blobs: [(record.bundle.header.digest, None), (part.digest, None)],
-        })
     }
 }

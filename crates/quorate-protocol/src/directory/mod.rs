@@ -6,6 +6,7 @@
 mod dealt_inputs;
 mod events;
 mod execution;
+mod input_loads;
 mod job;
 mod job_id;
 mod keys;
@@ -43,7 +44,7 @@ use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
 use self::dealt_inputs::DealtInputs;
-use self::execution::InputLoads;
+use self::input_loads::InputLoads;
 use self::job::Job;
 pub use self::job_id::{JobId, JobIdError};
 use self::keys::KeyEpochs;

@@ -1,11 +1,13 @@
 //! Job execution: openings, checkpoints, commit and handoff.
 //!
-//! This file dispatches events to jobs. `scheduling` holds what concerns all jobs together.
+//! This file starts and removes jobs. `dispatch` passes events to them, and `scheduling` holds what
+//! concerns all jobs together.
 
 mod api;
 mod catch_up;
 mod certificate;
 mod config;
+mod dispatch;
 mod early;
 mod error;
 mod health;
@@ -24,7 +26,6 @@ mod task;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use quorate_circuit::stage::InputId;
 
 pub use self::api::{
@@ -37,21 +38,19 @@ use self::health::PeerHealth;
 pub use self::job::{DealtBody, list_snapshot_names};
 use self::job::{Job, Summary, get_summary_key};
 pub use self::message::{Body, LayerHeader, Message, PieceKind};
-use self::progress::Progress;
 use self::shared::Shared;
 use self::stock::OpenJobs;
 pub use self::stock::StockBody;
 pub use self::task::TaskOutput;
-use self::task::{Output, SnapshotSource};
 use crate::action::Action;
 use crate::context::Context;
 use crate::dealing::{RecoveryRequests, SegmentId};
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{Digest, PartySet};
 use crate::roster::Roster;
 use crate::routing::Relaying;
-use crate::storage::{BlobName, StoredState, WriteError, WriteId};
+use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
 
 /// Runs the due jobs of one party.
@@ -233,150 +232,10 @@ impl Engine {
         self.shared.events.pop_front()
     }
 
-    /// Applies a peer's message.
-    pub fn handle_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
-        if let Message::Progress { suspects, .. } = &message {
-            self.shared
-                .health
-                .record_report(context.now, sender, *suspects);
-        }
-        self.dispatch_message(context, sender, message);
-    }
-
     /// Sets where messages need a relay.
     pub fn set_relaying(&mut self, relaying: Relaying) {
         self.shared.relaying = relaying;
         self.shared.catch_up.indirect_sources = relaying.unheard_peers;
-    }
-
-    /// Handles that this process was frozen until now.
-    pub fn handle_thaw(&mut self, now: Timestamp) {
-        self.shared.health.record_thaw(now);
-        self.shared.catch_up.restart_timers(now);
-    }
-
-    /// Handles that messages to and from `peer` may have been lost.
-    pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
-        self.shared.catch_up.cancel_source(peer);
-        let plans = self.get_active_plans();
-        self.send_progress(context, PartySet::from_iter([peer]), &plans);
-        for plan in plans {
-            self.update_job(context, plan, |job, context, shared| {
-                job.handle_link_reset(context, shared, peer)
-            });
-        }
-    }
-
-    /// Applies the outcome of a write. Returns whether it was a checkpoint's.
-    pub fn handle_written(
-        &mut self,
-        context: &mut Context,
-        id: WriteId,
-        outcome: &Result<(), WriteError>,
-    ) -> bool {
-        let mut plans = self.active_jobs.iter().copied();
-        let Some(plan) = plans.find(|plan| self.jobs[plan].is_writing(id)) else {
-            return false;
-        };
-        self.update_job(context, plan, |job, context, shared| {
-            job.handle_written(context, shared, outcome)
-        });
-        true
-    }
-
-    /// Applies the content of a checkpoint blob, which is `None` if it is missing or corrupted.
-    pub fn handle_read(&mut self, context: &mut Context, name: Digest, data: Option<Bytes>) {
-        let slot = usize::from(!self.jobs.contains_key(&name));
-        let plan = list_snapshot_names(name)[slot];
-        self.update_job(context, plan, |job, context, shared| {
-            job.verify_snapshot(
-                context,
-                shared,
-                SnapshotSource::Disk(slot),
-                data.unwrap_or_default(),
-            );
-        });
-    }
-
-    /// Applies the output of a task.
-    pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
-        match output.0 {
-            Output::Job {
-                plan,
-                attempt,
-                output,
-            } => self.update_job(context, plan, |job, context, shared| {
-                job.handle_output(context, shared, attempt, output);
-            }),
-            Output::Stock(job, output) => self.handle_stock_output(context, job, output),
-        }
-    }
-
-    fn dispatch_early_messages(&mut self, context: &mut Context, digest: Digest) {
-        for (sender, message) in self.early_messages.take_messages(digest) {
-            self.dispatch_message(context, sender, message);
-        }
-    }
-
-    fn dispatch_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
-        match message {
-            Message::Progress { jobs, .. } => self.handle_progress(context, sender, jobs),
-            Message::Job {
-                plan: job,
-                body: Body::Stock(body),
-                payload,
-                ..
-            } => self.handle_stock_message(context, (job, sender), body, payload),
-            Message::Job { plan, .. } if !self.jobs.contains_key(&plan) => {
-                self.early_messages
-                    .add_message(context.now, plan, sender, message);
-            }
-            Message::Job {
-                plan,
-                attempt,
-                body,
-                payload,
-            } => {
-                if let Body::Piece(header, _) = &body {
-                    let is_over_budget = self.shared.statistics.buffered_bytes
-                        > self.shared.config.buffer_budget_bytes;
-                    if is_over_budget && !self.jobs[&plan].is_waiting_for(header.layer) {
-                        return;
-                    }
-                    self.shared.statistics.buffered_bytes += payload.len();
-                }
-                self.update_job(context, plan, |job, context, shared| {
-                    job.handle_message(context, shared, sender, attempt, body, payload);
-                });
-            }
-        }
-    }
-
-    fn handle_progress(
-        &mut self,
-        context: &mut Context,
-        sender: PartyId,
-        jobs: Vec<(Digest, Progress)>,
-    ) {
-        let mut answered_plans = Vec::new();
-        for (plan, progress) in jobs {
-            if !self.jobs.contains_key(&plan) {
-                let message = Message::Progress {
-                    suspects: PartySet::default(),
-                    jobs: vec![(plan, progress)],
-                };
-                self.early_messages
-                    .add_message(context.now, plan, sender, message);
-            }
-            self.update_job(context, plan, |job, context, shared| {
-                if job.handle_progress(context, shared, sender, progress) {
-                    answered_plans.push(plan);
-                }
-            });
-        }
-        if !answered_plans.is_empty() {
-            self.send_progress(context, PartySet::from_iter([sender]), &answered_plans);
-        }
     }
 
     /// Applies `change` to a job, if it exists, and starts what has become possible.

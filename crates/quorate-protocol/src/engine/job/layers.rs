@@ -1,4 +1,4 @@
-//! Sending, receiving and retaining the openings of a job's layers.
+//! Collects and retains the openings of a job's layers.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,16 +6,14 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::Job;
-use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
 use crate::engine::catch_up::CatchUpItem;
 use crate::engine::error::AttemptError;
-use crate::engine::message::{Body, LayerHeader, PieceKind};
+use crate::engine::message::{LayerHeader, PieceKind};
 use crate::engine::opening::{Opening, OwnShares};
-use crate::engine::progress::Progress;
 use crate::engine::shared::Shared;
 use crate::engine::task::JobOutput;
-use crate::ids::{PartyId, PartySet};
+use crate::ids::PartyId;
 use crate::time::Timestamp;
 
 /// The openings since the last certified snapshot.
@@ -47,6 +45,10 @@ impl Layers {
 
     pub fn get_opening(&self, layer: u32) -> Option<&Opening> {
         self.openings.get(&layer)
+    }
+
+    pub fn iter_openings(&self, layers: Range<u32>) -> impl Iterator<Item = (u32, &Opening)> {
+        (self.openings.range(layers)).map(|(&layer, opening)| (layer, opening))
     }
 
     pub fn get_value(&self, layer: u32) -> Option<(LayerHeader, Bytes)> {
@@ -206,201 +208,5 @@ impl Job {
             run.layers.last_sent = Some((header.layer, context.now));
         }
         Ok(())
-    }
-
-    /// Sends this party's pieces of the unopened layers among `layers` again, in place of any that
-    /// are still queued.
-    pub(super) fn resend_pieces(
-        &self,
-        context: &mut Context,
-        shared: &Shared,
-        receivers: PartySet,
-        layers: Range<u32>,
-    ) {
-        let Some(run) = &self.run else { return };
-        for (&layer, opening) in run.layers.openings.range(layers) {
-            let symbol = opening.get_symbol(context.party);
-            if opening.own_shares.is_some() || symbol.is_some() {
-                self.cancel_pieces(
-                    context,
-                    receivers,
-                    self.get_sequence(layer)..self.get_sequence(layer.saturating_add(1)),
-                );
-            }
-            if let Some(shares) = &opening.own_shares {
-                self.send_own_shares(context, shared, receivers, opening.header, shares);
-            }
-            if let Some(symbol) = symbol {
-                self.send_piece(
-                    context,
-                    shared,
-                    receivers,
-                    opening.header,
-                    PieceKind::Symbol,
-                    symbol.clone(),
-                );
-            }
-        }
-    }
-
-    /// Answers a blocked party, also through a relay.
-    pub(super) fn serve_pieces(
-        &self,
-        context: &mut Context,
-        shared: &Shared,
-        receiver: PartyId,
-        layer: u32,
-    ) {
-        let receivers = PartySet::from_iter([receiver]);
-        self.resend_pieces(context, shared, receivers, layer..layer.saturating_add(1));
-    }
-
-    pub(super) fn serve_value(
-        &self,
-        context: &mut Context,
-        shared: &mut Shared,
-        receiver: PartyId,
-        layer: u32,
-    ) {
-        if let Some((header, value)) = self
-            .run
-            .as_ref()
-            .and_then(|run| run.layers.get_value(layer))
-        {
-            self.send_catch_up(
-                context,
-                shared,
-                receiver,
-                Body::Piece(header, PieceKind::Value),
-                value,
-            );
-        }
-    }
-
-    pub(super) fn send_catch_up(
-        &self,
-        context: &mut Context,
-        shared: &mut Shared,
-        receiver: PartyId,
-        body: Body,
-        payload: Bytes,
-    ) {
-        shared.statistics.catch_up_sent_bytes += payload.len() as u64;
-        let delivery = Delivery::Bulk {
-            class: TrafficClass::CatchUp,
-            priority: self.get_rank(),
-            tag: None,
-        };
-        self.send_body(
-            context,
-            PartySet::from_iter([receiver]),
-            body,
-            payload,
-            delivery,
-        );
-    }
-
-    /// Drops the queued pieces of the layers that `peer` has opened without them.
-    pub(super) fn cancel_delivered_pieces(
-        &self,
-        context: &mut Context,
-        peer: PartyId,
-        previous: Option<Progress>,
-        progress: Progress,
-    ) {
-        let has_advanced = previous.is_none_or(|previous| previous.layer < progress.layer);
-        if has_advanced && progress.attempt == self.attempt && self.run.is_some() {
-            self.cancel_pieces(
-                context,
-                PartySet::from_iter([peer]),
-                0..self.get_sequence(progress.layer),
-            );
-        }
-    }
-
-    pub(super) fn cancel_pieces(
-        &self,
-        context: &mut Context,
-        receivers: PartySet,
-        sequences: Range<u64>,
-    ) {
-        let group = self.assignment.plan.to_prefix();
-        context.outbox.push_action(Action::CancelSends {
-            receivers,
-            group,
-            sequences,
-        });
-    }
-
-    /// Returns the sequence number of the first-hop pieces of `layer`. Its other pieces have the next.
-    fn get_sequence(&self, layer: u32) -> u64 {
-        u64::from(self.attempt) << 33 | u64::from(layer) << 1
-    }
-
-    fn send_own_shares(
-        &self,
-        context: &mut Context,
-        shared: &Shared,
-        receivers: PartySet,
-        header: LayerHeader,
-        shares: &OwnShares,
-    ) {
-        if let OwnShares::Direct(payload) = shares {
-            return self.send_piece(
-                context,
-                shared,
-                receivers,
-                header,
-                PieceKind::Shares,
-                payload.clone(),
-            );
-        }
-        for receiver in receivers.iter() {
-            let (kind, payload) = shares.get_piece(receiver);
-            self.send_piece(
-                context,
-                shared,
-                PartySet::from_iter([receiver]),
-                header,
-                kind,
-                payload,
-            );
-        }
-    }
-
-    fn send_piece(
-        &self,
-        context: &mut Context,
-        shared: &Shared,
-        receivers: PartySet,
-        header: LayerHeader,
-        kind: PieceKind,
-        payload: Bytes,
-    ) {
-        // A relay cannot drop what has become useless, so it carries pieces only to peers that keep up.
-        let is_current = |peer: &Progress| peer.attempt == self.attempt;
-        let finished_peers = self.find_peers(receivers, |peer| {
-            is_current(peer) && peer.layer > header.layer
-        });
-        let lagging_peers = self.find_peers(shared.relaying.relayed_peers, |peer| {
-            is_current(peer) && peer.layer + 2 < header.layer
-        });
-        let receivers = receivers - finished_peers - lagging_peers;
-        let tag = SendTag {
-            group: self.assignment.plan.to_prefix(),
-            sequence: self.get_sequence(header.layer) + u64::from(kind != PieceKind::SymbolShares),
-        };
-        let delivery = Delivery::Bulk {
-            class: TrafficClass::Live,
-            priority: self.get_layer_rank(header.layer),
-            tag: Some(tag),
-        };
-        self.send_body(
-            context,
-            receivers,
-            Body::Piece(header, kind),
-            payload,
-            delivery,
-        );
     }
 }

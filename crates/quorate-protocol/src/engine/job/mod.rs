@@ -1,11 +1,13 @@
 //! One job at one party. Each submodule holds one concern of [`Job`].
 
+mod attempts;
 mod checks;
 mod commit;
 mod committee;
 mod dealt;
 mod execution;
 mod layers;
+mod pieces;
 mod preparation;
 mod receivers;
 mod recovery;
@@ -14,6 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use self::attempts::MAX_ATTEMPT_COUNT;
 use self::checks::Checks;
 use self::commit::Commit;
 pub use self::commit::{Summary, get_summary_key};
@@ -28,16 +31,12 @@ use super::error::AttemptError;
 use super::message::{Body, Message};
 use super::progress::Progress;
 use super::shared::Shared;
-use super::snapshot::Snapshot;
 use super::task::{JobOutput, Output, SnapshotSource, TaskOutput};
-use super::{Assignment, EngineEvent, RandomnessSource, RunState, RunStatus};
+use super::{Assignment, RandomnessSource, RunState, RunStatus};
 use crate::action::{self, Delivery};
 use crate::context::Context;
 use crate::evaluation::JobRandomness;
 use crate::ids::{Digest, PartyId, PartySet};
-
-/// A job fails after this many attempts have found corrupted data.
-pub const MAX_ATTEMPT_COUNT: u32 = 8;
 
 /// In the job order, a stage of this size counts as much as one layer.
 const RANK_BYTES_PER_LAYER: u64 = 1 << 20;
@@ -309,106 +308,6 @@ impl Job {
     /// Returns whether the job has neither a result nor a failure.
     pub fn is_running(&self) -> bool {
         self.run.is_some()
-    }
-
-    /// Releases the job's share of the queues and budgets.
-    pub fn stop_run(&mut self, context: &mut Context, shared: &mut Shared) {
-        self.run = None;
-        if let Some(dealt) = &mut self.dealt {
-            dealt.stop_attempt();
-        }
-        self.cancel_pieces(context, context.peers, 0..u64::MAX);
-        shared
-            .catch_up
-            .cancel_requests(self.assignment.plan, |_| true);
-    }
-
-    /// Starts the current attempt from the inputs, or without a base if it is a later epoch.
-    fn start_empty_run(&mut self, shared: &mut Shared) {
-        self.start_run(shared, Arc::new(Snapshot::with_no_layers(self.attempt)));
-    }
-
-    fn start_run(&mut self, shared: &mut Shared, base: Arc<Snapshot>) {
-        self.attempt = base.mark.attempt;
-        if let Some(dealt) = &mut self.dealt {
-            dealt.start_attempt(self.attempt, base.mark.layer);
-        }
-        let randomness = self.assignment.derive_randomness(self.attempt);
-        self.run = Some(Box::new(Run {
-            randomness: randomness.map(Arc::new),
-            layers: Layers::new(base.mark.layer),
-            execution: Execution::new(shared, base),
-            checks: Checks::default(),
-            recovery: Recovery::default(),
-        }));
-    }
-
-    fn follow_attempt(&mut self, context: &mut Context, shared: &mut Shared, attempt: u32) {
-        if attempt > self.attempt {
-            self.start_attempt(context, shared, attempt, AttemptError::StoppedByPeer);
-        }
-    }
-
-    fn handle_outcome(
-        &mut self,
-        context: &mut Context,
-        shared: &mut Shared,
-        outcome: Result<(), AttemptError>,
-    ) {
-        if let Err(cause) = outcome {
-            let attempt = (self.count_retries(self.attempt) + 1) * self.get_attempts_per_retry();
-            self.start_attempt(context, shared, attempt, cause);
-        }
-    }
-
-    fn get_max_attempt_count(&self) -> u32 {
-        if self.assignment.is_preparation() {
-            1
-        } else {
-            MAX_ATTEMPT_COUNT
-        }
-    }
-
-    fn get_attempts_per_retry(&self) -> u32 {
-        if self.dealt.is_some() {
-            EPOCHS_PER_RETRY
-        } else {
-            1
-        }
-    }
-
-    /// Returns how often corrupted data was found before `attempt`.
-    fn count_retries(&self, attempt: u32) -> u32 {
-        attempt / self.get_attempts_per_retry()
-    }
-
-    fn start_attempt(
-        &mut self,
-        context: &mut Context,
-        shared: &mut Shared,
-        attempt: u32,
-        cause: AttemptError,
-    ) {
-        if self.run.is_none() {
-            return;
-        }
-        let plan = self.assignment.plan;
-        if self.count_retries(attempt) == self.count_retries(self.attempt) {
-            tracing::info!(?plan, attempt, "epoch started");
-            self.count_epoch_change(context, shared);
-        } else {
-            tracing::warn!(?plan, attempt = self.attempt, %cause, "attempt stopped");
-            shared.statistics.stopped_attempt_count += 1;
-            self.commit.discard_checkpoint();
-        }
-        self.stop_run(context, shared);
-        if self.count_retries(attempt) < self.get_max_attempt_count() {
-            self.start_run(shared, Arc::new(Snapshot::with_no_layers(attempt)));
-        } else {
-            self.attempt = self.get_max_attempt_count() * self.get_attempts_per_retry();
-            self.failure = Some(cause);
-            shared.events.push_back(EngineEvent::Ended { plan });
-        }
     }
 
     /// Returns the greatest layer that this party or one of `peers` has reached in this attempt.

@@ -1,0 +1,120 @@
+//! Starts and stops the attempts of a job: retries after corrupted data, and epochs.
+
+use std::sync::Arc;
+
+use super::{Checks, EPOCHS_PER_RETRY, Execution, Job, Layers, Recovery, Run};
+use crate::context::Context;
+use crate::engine::EngineEvent;
+use crate::engine::error::AttemptError;
+use crate::engine::shared::Shared;
+use crate::engine::snapshot::Snapshot;
+
+/// A job fails after this many attempts have found corrupted data.
+pub(super) const MAX_ATTEMPT_COUNT: u32 = 8;
+
+impl Job {
+    /// Releases the job's share of the queues and budgets.
+    pub fn stop_run(&mut self, context: &mut Context, shared: &mut Shared) {
+        self.run = None;
+        if let Some(dealt) = &mut self.dealt {
+            dealt.stop_attempt();
+        }
+        self.cancel_pieces(context, context.peers, 0..u64::MAX);
+        shared
+            .catch_up
+            .cancel_requests(self.assignment.plan, |_| true);
+    }
+
+    /// Starts the current attempt from the inputs, or without a base if it is a later epoch.
+    pub(super) fn start_empty_run(&mut self, shared: &mut Shared) {
+        self.start_run(shared, Arc::new(Snapshot::with_no_layers(self.attempt)));
+    }
+
+    pub(super) fn start_run(&mut self, shared: &mut Shared, base: Arc<Snapshot>) {
+        self.attempt = base.mark.attempt;
+        if let Some(dealt) = &mut self.dealt {
+            dealt.start_attempt(self.attempt, base.mark.layer);
+        }
+        let randomness = self.assignment.derive_randomness(self.attempt);
+        self.run = Some(Box::new(Run {
+            randomness: randomness.map(Arc::new),
+            layers: Layers::new(base.mark.layer),
+            execution: Execution::new(shared, base),
+            checks: Checks::default(),
+            recovery: Recovery::default(),
+        }));
+    }
+
+    pub(super) fn follow_attempt(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        attempt: u32,
+    ) {
+        if attempt > self.attempt {
+            self.start_attempt(context, shared, attempt, AttemptError::StoppedByPeer);
+        }
+    }
+
+    pub(super) fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        outcome: Result<(), AttemptError>,
+    ) {
+        if let Err(cause) = outcome {
+            let attempt = (self.count_retries(self.attempt) + 1) * self.get_attempts_per_retry();
+            self.start_attempt(context, shared, attempt, cause);
+        }
+    }
+
+    pub(super) fn get_max_attempt_count(&self) -> u32 {
+        if self.assignment.is_preparation() {
+            1
+        } else {
+            MAX_ATTEMPT_COUNT
+        }
+    }
+
+    pub(super) fn get_attempts_per_retry(&self) -> u32 {
+        if self.dealt.is_some() {
+            EPOCHS_PER_RETRY
+        } else {
+            1
+        }
+    }
+
+    /// Returns how often corrupted data was found before `attempt`.
+    pub(super) fn count_retries(&self, attempt: u32) -> u32 {
+        attempt / self.get_attempts_per_retry()
+    }
+
+    pub(super) fn start_attempt(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        attempt: u32,
+        cause: AttemptError,
+    ) {
+        if self.run.is_none() {
+            return;
+        }
+        let plan = self.assignment.plan;
+        if self.count_retries(attempt) == self.count_retries(self.attempt) {
+            tracing::info!(?plan, attempt, "epoch started");
+            self.count_epoch_change(context, shared);
+        } else {
+            tracing::warn!(?plan, attempt = self.attempt, %cause, "attempt stopped");
+            shared.statistics.stopped_attempt_count += 1;
+            self.commit.discard_checkpoint();
+        }
+        self.stop_run(context, shared);
+        if self.count_retries(attempt) < self.get_max_attempt_count() {
+            self.start_run(shared, Arc::new(Snapshot::with_no_layers(attempt)));
+        } else {
+            self.attempt = self.get_max_attempt_count() * self.get_attempts_per_retry();
+            self.failure = Some(cause);
+            shared.events.push_back(EngineEvent::Ended { plan });
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Dealers that fail, and the stock of jobs that are not due.
+
+use std::time::Duration;
+
+use quorate_sim::history::{DealingFault, FaultKind};
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
+
+use crate::common::{TestResult, select_parties, start_cluster};
+use crate::{
+    PARTY_COUNT, Sweep, build_config, build_open_job, expect_results, find_maximum, submit_jobs,
+    sweep_delays,
+};
+
+/// Cuts party 6 off from `fault_time` on, and kills parties 0 and 1 when it returns.
+fn kill_dealers_halfway(config: &ClusterConfig, fault_time: Duration) -> Sweep {
+    sweep_delays(200, |seed, delay| {
+        let mut simulation = start_cluster(config.clone(), seed)?;
+        simulation.start_job(build_open_job(Duration::from_secs(3)));
+        simulation.run_for(fault_time);
+        // The corrections of parties 0 and 1 do not reach party 6 before they die.
+        let partition = simulation.start_fault(FaultKind::Partition, select_parties([6]));
+        simulation.run_for(delay);
+        simulation.start_fault(FaultKind::PowerLoss, select_parties(0..2));
+        simulation.end_fault(partition);
+        Ok(simulation)
+    })
+}
+
+#[test]
+fn dealers_that_die_halfway_cost_at_most_an_epoch() {
+    let mut config = build_config(PARTY_COUNT);
+    // Without a budget, dealing starts when the job is due.
+    config.engine.memory_budget_bytes = 0;
+    let sweep = kill_dealers_halfway(&config, Duration::from_millis(2900));
+    assert!(sweep.has_fault(DealingFault::IncompleteDealing, false));
+    assert_eq!(sweep.max_epoch_count, 1);
+}
+
+#[test]
+fn dealers_that_die_after_dealing_before_due_cost_no_epoch() {
+    let sweep = kill_dealers_halfway(&build_config(PARTY_COUNT), Duration::from_millis(2900));
+    assert_eq!(sweep.max_epoch_count, 0);
+}
+
+#[test]
+fn dealers_that_die_halfway_before_due_cost_at_most_an_epoch() {
+    let sweep = kill_dealers_halfway(&build_config(PARTY_COUNT), Duration::ZERO);
+    assert!(sweep.has_fault(DealingFault::IncompleteDealing, true));
+    assert_eq!(sweep.max_epoch_count, 1);
+}
+
+#[test]
+fn a_dealer_restored_before_due_repeats_its_dealings_exactly() {
+    for kind in [FaultKind::RestoredDisk, FaultKind::RestoredMachine] {
+        let sweep = sweep_delays(200, |seed, delay| {
+            let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
+            let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+            simulation.take_backup(select_parties([3]));
+            simulation.start_job(build_open_job(Duration::from_secs(8)));
+            simulation.run_for(delay);
+            let restore = simulation.start_fault(kind, select_parties([3]));
+            simulation.end_fault(restore);
+            simulation.end_fault(outage);
+            Ok(simulation)
+        });
+        assert!(sweep.has_fault(DealingFault::RestoredDealer, true));
+        assert_eq!(sweep.max_epoch_count, 0);
+    }
+}
+
+/// The checker compares every share that a party sends under one label, before and after.
+#[test]
+fn a_dealer_restored_from_backup_repeats_its_dealings_exactly() {
+    for kind in [FaultKind::RestoredDisk, FaultKind::RestoredMachine] {
+        let sweep = sweep_delays(300, |seed, delay| {
+            let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
+            // With two parties away, every other party is a dealer of every segment.
+            let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+            submit_jobs(&mut simulation, PARTY_COUNT, 1)?;
+            simulation.take_backup(select_parties([3]));
+            simulation.run_for(delay);
+            let restore = simulation.start_fault(kind, select_parties([3]));
+            simulation.end_fault(restore);
+            simulation.end_fault(outage);
+            Ok(simulation)
+        });
+        assert!(sweep.has_fault(DealingFault::RestoredDealer, false));
+    }
+}
+
+fn get_stock_bytes(simulation: &Simulation) -> u64 {
+    find_maximum(simulation, |statistics| {
+        statistics.randomness_stock_bytes as u64
+    })
+}
+
+#[test]
+fn a_job_that_was_dealt_before_due_never_waits_although_a_bank_is_absent() -> TestResult {
+    let mut simulation = start_cluster(build_config(PARTY_COUNT), 8)?;
+    simulation.start_job(build_open_job(Duration::from_secs(6)));
+    simulation.run_for(Duration::from_secs(4));
+    assert!(get_stock_bytes(&simulation) > 0);
+    expect_results(&mut simulation)?;
+    assert_eq!(
+        find_maximum(&simulation, |statistics| statistics.randomness_wait_ms),
+        0
+    );
+    assert_eq!(get_stock_bytes(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn open_jobs_share_half_the_budget_and_a_cancelled_one_frees_its_stock() -> TestResult {
+    let mut config = build_config(PARTY_COUNT);
+    config.engine.memory_budget_bytes = 200 << 10;
+    let mut simulation = start_cluster(config, 9)?;
+    for index in 0..10 {
+        simulation.start_job(JobScript {
+            id: format!("job-{index}"),
+            cancel_delay: Some(Duration::from_secs(6)),
+            ..build_open_job(Duration::from_secs(20))
+        });
+    }
+    simulation.run_for(Duration::from_secs(5));
+    assert!((1..=100 << 10).contains(&get_stock_bytes(&simulation)));
+    simulation.finish_run()?;
+    assert_eq!(get_stock_bytes(&simulation), 0);
+    Ok(())
+}
