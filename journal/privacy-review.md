@@ -72,3 +72,51 @@ A fault test may be replaced only if it was wrong, and only by one as strict.
 | Rollbacks are drawn only if they and the damaged disks are at most 4t+1-n. | For this register, yes. At n=11, two rollbacks, one lost disk and four parties that missed a decision form a quorum without it. | It is the register's limit, but that is a real narrowing of "4t+1-n rollbacks at a time": lost disks now count too. Recovery from 2t+1 sources would restore the wider limit, but then a wiped party could not join a bare quorum. The simulator also counts over the whole run; only the register's own test has successive rollbacks. |
 | With dealt randomness, damaged disks and parties that never return are together at most t, not 2t. | Yes. An input saved at 2t+1 parties then kept only t shares, and P2 covers t such faults. | It is the limit of P2. PRSS tolerates more because every party stores the whole bundle; dealt inputs could too, at n times the size. |
 | `chaos` bounds a random program's no-fault time from below by that of a shorter program that its deadline made due. | Yes. A no-fault time of zero measured the client's return, not the job. | Not quite. A class with no such shorter program is not checked for P3 at all, even if its own sample was sound. Reports are unaffected. |
+
+## Second review: 116dfcd to d40d93f
+
+This review is model-labelled too, by a model that wrote none of the changes. It found no path that reveals
+an amount within the threat model.
+
+### Method
+
+Each new opening was traced to its mask, and that mask's name through tentative plans, retries, handoffs,
+restarts, replaced and carried inputs, and key rotation.
+
+| change | why it is sound |
+| --- | --- |
+| permutation from a PRSS key | an ordinary product under the plan's masks; its key depends on the plan and not on the attempt; check A hashes its share |
+| t permuting banks, with fewer keys | the coalition of their parties knows the sample's indices, but the sample is drawn after the permutation that it lacks; amounts keep every key |
+| preparation | its digest has its own domain and covers its inputs and key epoch; it reveals nothing, has no view and takes no carried input |
+| prepared masks | each is published once, by attempt 0 of the decided plan; a retry keeps the preparation's permuting banks |
+| dealing before due | one register per stage and generation names the attempt; only the decided plan consumes; a handoff tests its shares against the certificate |
+| `MaskedCounts`, decomposition | `x + r/2` and `x + r` with 61 fresh bits, 2^-61 from uniform |
+| publication without its own mask | the removed term cancelled; the sharing of zero remains |
+| packed shares, streamed matrices | a tile is hashed after both of its products; packed element-wise tiles end at a multiple of 8 elements, so no spare nibble is sent |
+| fused last AES round | the last key adds the deferred round keys; counter blocks and the limit of 2^41 bytes per stream are unchanged |
+| new kernels | each enables only features that its dispatch level detects |
+| transport, storage | no change to TLS verification, `fsync` or renames; new log lines hold digests and counts |
+
+The planted amounts of the first review had no match in the files, logs, metrics and command output of real
+clusters: 4 and 11 parties with a late bank and a preparation, and 4 and 14 parties that dealt before due. Each also ran with
+`QUORATE_LOG=trace`. They had none in the frames and writes of 7 simulated parties with a preparation. All but
+the run with 11 parties are tests now.
+
+### Findings
+
+| | finding | effect | change |
+| --- | --- | --- | --- |
+| 9 | A dealing no longer depended on any input, and neither the job's digest nor the pairwise secrets covered the roster. | A job definition that was submitted again to a new roster with the same identities got the same dealt shares. The client never does this, because it signs the current time. | Pairwise keystreams depend on the roster's fingerprint. |
+| 10 | No test targeted the rules that keep a job's randomness to one value. | With the rules for tentative plans, the index of a prepared mask and the preparation's permuting banks removed, the earlier tests of evaluation, preparation and dealing still passed. | `tentative_plan.rs`, `prepared_mask.rs` and a simulator test with a late permuting bank; each removal fails one of them. Two more tests pin the choice of a preparation and compare a retry's reveals. |
+| 11 | A rollback beyond the limit now reuses masks across different inputs, where the plan's digest used to separate them. | A party that saw both runs can compute differences of amounts. | The threat model says so, and what to do after such a rollback. It is the price of masks that exist before the plan. |
+| 12 | At t=1 the permutation of bank 2 had no mask. The simulator found this, not the review. | None: no plan used that permutation. | See [shuffle privacy](shuffle-privacy.md). |
+
+The integrity check does not relate a prepared product `rM` to the matrices that the plan reads. They agree
+because both sides choose the permuting banks from the same list, which only tests enforce.
+
+### Not covered
+
+- The arithmetic of the new SIMD kernels was not read; their tests compare them with the portable ones.
+- Traffic was searched only in the simulator, because a real cluster's is encrypted.
+- The rank tests do not include a prepared stage, and the claims of dealt segments are not model-checked.
+- The HTTP server, the Python package and the link emulation.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::report::ReportParameters;
-use quorate_circuit::stage::{InputId, Step};
+use quorate_circuit::stage::{InputId, Stage, Step};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
 use quorate_protocol::action::{Action, Outbox, TaskOutput};
@@ -60,8 +60,12 @@ struct Cluster {
     messages: VecDeque<(PartyId, PartyId, engine::Message)>,
 }
 
+/// A mask product needs a shuffle of at least three layers.
 fn get_report_parameters() -> ReportParameters {
-    ReportParameters::new(COUNTERPARTY_COUNT, 5)
+    ReportParameters {
+        shuffle_stage_count: Some(3),
+        ..ReportParameters::new(COUNTERPARTY_COUNT, 5)
+    }
 }
 
 fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
@@ -278,34 +282,28 @@ impl Cluster {
     }
 }
 
-/// Returns the layers of [`PLAN`] before its first reveal, and before its first stage that has a
-/// prepared mask.
-fn list_tentative_layers(cluster: &Cluster, phase: Phase) -> BTreeSet<u32> {
+/// Returns the stage of [`PLAN`] with `stage_index`, which no reveal precedes.
+fn build_stage(cluster: &Cluster, phase: Phase, stage_index: usize) -> Stage {
     let assignment = &cluster.parties[0].assignment;
     let context = ProgramContext {
         phase,
         ..assignment.program_context.clone()
     };
-    let (mut revealed, mut layer_count) = (Vec::new(), 0);
-    while let Ok(Step::Stage(stage)) = assignment.program.build_step(&context, &revealed)
-        && !stage.has_prepared_mask()
-    {
-        let reveal_round = (0..stage.get_round_count()).find(|&round| stage.has_reveal(round));
-        layer_count += reveal_round.unwrap_or(stage.get_round_count()) as u32;
-        if reveal_round.is_some() {
-            break;
-        }
-        revealed.push(Bytes::new());
+    match (assignment.program).build_step(&context, &vec![Bytes::new(); stage_index]) {
+        Ok(Step::Stage(stage)) => stage,
+        _ => panic!("step {stage_index} is no stage"),
     }
-    (0..layer_count).collect()
 }
 
 #[test]
 fn a_tentative_plan_sends_only_the_layers_before_its_first_reveal() {
     let mut cluster = Cluster::new(Mode::Prss);
     cluster.run_plan(false);
-    let expected = list_tentative_layers(&cluster, Phase::Whole);
-    assert_eq!(cluster.sent_layers, expected);
+    let stages = [0, 1, 2].map(|index| build_stage(&cluster, Phase::Whole, index));
+    let mut rounds = (stages.iter())
+        .flat_map(|stage| (0..stage.get_round_count()).map(|round| stage.has_reveal(round)));
+    let reveal_layer = rounds.position(|has_reveal| has_reveal).unwrap();
+    assert_eq!(cluster.sent_layers, (0..reveal_layer as u32).collect());
     cluster.assert_finishes_once_decided();
 }
 
@@ -313,9 +311,13 @@ fn a_tentative_plan_sends_only_the_layers_before_its_first_reveal() {
 fn a_tentative_plan_sends_no_layer_of_a_stage_with_a_prepared_mask() {
     let mut cluster = Cluster::new(Mode::Prepared);
     cluster.run_plan(false);
-    let expected = list_tentative_layers(&cluster, Phase::Remainder(EARLY_BANKS.into()));
-    assert!(!expected.is_empty());
-    assert_eq!(cluster.sent_layers, expected);
+    let [sum, shuffle] =
+        [0, 1].map(|index| build_stage(&cluster, Phase::Remainder(EARLY_BANKS.into()), index));
+    assert!(shuffle.has_prepared_mask() && !shuffle.has_reveal(0));
+    assert_eq!(
+        cluster.sent_layers,
+        (0..sum.get_round_count() as u32).collect()
+    );
     cluster.assert_finishes_once_decided();
 }
 
