@@ -168,7 +168,7 @@ fn inject_stalls(
             recovering_party = Some(party);
         }
         if let Some(party) = recovering_party.take_if(|party| is_ready(cluster, *party)) {
-            down_parties = down_parties.without(party);
+            down_parties = down_parties.without_party(party);
         }
         for party in (cluster.get_parties() - down_parties).iter() {
             let is_frozen = frozen_parties.iter().any(|&(frozen, _)| frozen == party);

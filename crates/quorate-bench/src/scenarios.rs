@@ -196,7 +196,7 @@ impl Round<'_> {
         let workload = self.generate_workload(self.options.counterparties);
         let absent_party = draw_fault_targets(&testbed.cluster, &mut self.random)[0];
         testbed.cluster.kill_party(absent_party)?;
-        let parties: PartySet = testbed.cluster.get_parties().without(absent_party);
+        let parties: PartySet = testbed.cluster.get_parties().without_party(absent_party);
         let bank_indices = parties.iter().map(|party| party.to_index()).collect();
         let jobs = [BenchJob::create_job(
             testbed,

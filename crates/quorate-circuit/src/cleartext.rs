@@ -37,7 +37,7 @@ pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
     context: &ProgramContext,
     inputs: &BTreeMap<usize, Vec<Part>>,
 ) -> Result<Vec<Vec<u8>>, CleartextError> {
-    program.validate()?;
+    program.validate_parameters()?;
     let mut evaluator = CleartextEvaluator::default();
     for (&bank, parts) in inputs {
         for (part, (layout, data)) in program.get_input_layout(bank).iter().zip(parts).enumerate() {
@@ -95,7 +95,7 @@ impl CleartextEvaluator {
             machine.apply_opened(opened.into());
         }
         machine.run_deferred_work(&mut backend);
-        let is_nonzero = |hash: &LinearHash| hash.finish().iter().any(|&byte| byte != 0);
+        let is_nonzero = |hash: &LinearHash| hash.compute_hash().iter().any(|&byte| byte != 0);
         if let Some((&subject, _)) = backend.residuals.iter().find(|(_, hash)| is_nonzero(hash)) {
             return Err(CleartextError::Check(stage_index, subject));
         }
@@ -212,7 +212,7 @@ impl Backend for CleartextBackend<'_> {
 
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
         if let Some(residual) = self.get_residual(term) {
-            residual.absorb(0, offset, elements);
+            residual.add_vector(0, offset, elements);
         }
     }
 

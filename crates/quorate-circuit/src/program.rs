@@ -64,7 +64,7 @@ impl ProgramContext {
     }
 
     /// Checks the number and the order of the banks.
-    pub(crate) fn validate(&self) -> Result<(), ProgramError> {
+    pub(crate) fn validate_banks(&self) -> Result<(), ProgramError> {
         let Self {
             included_banks,
             fresh_banks,
@@ -173,14 +173,14 @@ pub enum ProgramError {
 
 impl Program {
     /// Checks the parameters against the limits.
-    pub fn validate(&self) -> Result<(), ProgramError> {
+    pub fn validate_parameters(&self) -> Result<(), ProgramError> {
         match self {
-            Self::Report(parameters) => parameters.validate(),
+            Self::Report(parameters) => parameters.validate_limits(),
             Self::Custom(_) => Ok(()),
         }
     }
 
-    /// Returns the parts of the input of `bank`. The program must have passed [`Self::validate`].
+    /// Returns the parts of the input of `bank`. The program must have passed [`Self::validate_parameters`].
     pub fn get_input_layout(&self, bank: usize) -> Vec<InputPart> {
         match self {
             Self::Report(parameters) => parameters.get_input_layout(),
@@ -207,7 +207,7 @@ impl Program {
         context: &ProgramContext,
         revealed: &[Bytes],
     ) -> Result<Step, ProgramError> {
-        self.validate()?;
+        self.validate_parameters()?;
         match self {
             Self::Report(parameters) => report::build_step(parameters, context, revealed),
             Self::Custom(program) => Ok(program
@@ -217,7 +217,7 @@ impl Program {
     }
 
     /// Returns the public outputs of the stages in a typical run, up to the last one that reveals
-    /// anything. The program must have passed [`Self::validate`].
+    /// anything. The program must have passed [`Self::validate_parameters`].
     pub fn estimate_reveals(&self, context: &ProgramContext) -> Vec<Bytes> {
         match self {
             Self::Report(parameters) if parameters.algorithm == report::TopKAlgorithm::Shuffle => {
@@ -229,7 +229,7 @@ impl Program {
 
     /// Returns the typical cost of one run. It takes as long as building all stages of that run.
     pub fn estimate_cost(&self, context: &ProgramContext) -> Result<CostEstimate, ProgramError> {
-        self.validate()?;
+        self.validate_parameters()?;
         match self {
             Self::Report(parameters) => report::estimate_cost(parameters, context),
             Self::Custom(program) => Ok(program.get_plan(context)?.compute_cost(context)),

@@ -166,16 +166,16 @@ fn count_connected_parties(links: &BTreeMap<PartyId, PartySet>, excluded: PartyI
         .keys()
         .copied()
         .collect::<PartySet>()
-        .without(excluded);
+        .without_party(excluded);
     let mut largest_count = 0;
     while let Some(first) = unvisited.iter().next() {
         let previous_count = unvisited.len();
-        unvisited = unvisited.without(first);
+        unvisited = unvisited.without_party(first);
         let mut stack = vec![first];
         while let Some(party) = stack.pop() {
             let heard_peers = (links[&party] & unvisited).iter();
             for peer in heard_peers.filter(|peer| links[peer].contains(party)) {
-                unvisited = unvisited.without(peer);
+                unvisited = unvisited.without_party(peer);
                 stack.push(peer);
             }
         }

@@ -146,7 +146,7 @@ impl JobParameters {
         };
         let min_fresh_count = specification.get_min_fresh_count(roster.get_parameters().threshold);
         specification.min_bank_count = specification.min_bank_count.max(min_fresh_count);
-        specification.validate(roster)?;
+        specification.validate_fields(roster)?;
         let validated = specification.decode_program(roster, &program)?;
         Ok((
             specification,
@@ -186,7 +186,9 @@ impl<E: Environment> Client<E> {
         // After a quorum has learned the decision, every later quorum contains a party that knows it.
         let mut answers = Exchange::start_request(self, "creating the job", request, deadline)
             .collect_quorum(|_, answer| match answer {
-                ResponseBody::Definition(decided) if decided.verify(&self.roster).is_ok() => {
+                ResponseBody::Definition(decided)
+                    if decided.verify_signature(&self.roster).is_ok() =>
+                {
                     Some(*decided)
                 }
                 _ => None,
@@ -197,7 +199,7 @@ impl<E: Environment> Client<E> {
                 decided.signer == creator && decided.value.specification == specification
             })
             .and_then(|decided| {
-                JobInstance::resolve(decided, &parameters.id, self.environment.get_time())
+                JobInstance::resolve_id(decided, &parameters.id, self.environment.get_time())
             });
         if let Some((content, list)) =
             (specification.counterparties).zip(parameters.counterparties.as_ref())

@@ -103,7 +103,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
 
     /// Discards the answer of `party`, and asks it again after `delay`.
     pub(crate) fn repeat_request(&mut self, party: PartyId, delay: Duration) {
-        self.answered_parties = self.answered_parties.without(party);
+        self.answered_parties = self.answered_parties.without_party(party);
         self.resend_times
             .insert(party, self.client.compute_deadline(delay));
     }
@@ -212,7 +212,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             ChannelEvent::Connected(party) | ChannelEvent::Response(party, _)
                 if !self.resend_times.contains_key(&party) => {}
             ChannelEvent::Connected(party) => {
-                self.unreachable_parties = self.unreachable_parties.without(party);
+                self.unreachable_parties = self.unreachable_parties.without_party(party);
                 self.send_request(PartySet::from_iter([party]));
             }
             ChannelEvent::Response(party, ResponseBody::Busy) => {

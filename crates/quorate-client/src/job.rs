@@ -129,9 +129,10 @@ impl<E: Environment> Client<E> {
         loop {
             if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
                 && definition.value.specification.id == id.with_occurrence(None)
-                && definition.verify(&self.roster).is_ok()
+                && definition.verify_signature(&self.roster).is_ok()
             {
-                let instance = JobInstance::resolve(*definition, id, self.environment.get_time());
+                let instance =
+                    JobInstance::resolve_id(*definition, id, self.environment.get_time());
                 return Ok((
                     party,
                     instance.ok_or_else(|| Refusal::UnknownJob(id.clone()))?,
@@ -149,7 +150,7 @@ impl<E: Environment> Client<E> {
     ) -> Result<Bytes, ClientError> {
         let request = RequestBody::GetContent(job.clone(), content.digest);
         let mut exchange = Exchange::new(self, "downloading the job's content", request, deadline);
-        let others = self.roster.get_parties().without(first_party);
+        let others = self.roster.get_parties().without_party(first_party);
         let mut parties = std::iter::once(first_party).chain(others.iter());
         let mut party_count = 1;
         loop {

@@ -45,7 +45,9 @@ impl NetworkClient {
     /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
     pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
         let config: ClientConfig = read_toml_file(path)?;
-        let membership = config.membership.load(path.parent().unwrap_or(path))?;
+        let membership = config
+            .membership
+            .load_membership(path.parent().unwrap_or(path))?;
         Self::connect_to_parties(
             membership.transport,
             membership.roster,
@@ -61,7 +63,7 @@ impl NetworkClient {
         identity: Arc<Identity>,
         policy: Policy,
     ) -> Result<Self, ClientError> {
-        let (endpoint, events) = ClientEndpoint::start(transport)?;
+        let (endpoint, events) = ClientEndpoint::start_dialing(transport)?;
         let channels = Arc::new(ChannelTable::default());
         tokio::spawn(route_events(events, channels.clone()));
         let environment = NetworkEnvironment {
@@ -141,7 +143,7 @@ async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<
             }
             ClientEvent::Disconnected(party) => {
                 let mut parties = channels.lock_connected_parties();
-                *parties = parties.without(party);
+                *parties = parties.without_party(party);
             }
             ClientEvent::Response { party, frame } => {
                 match postcard::from_bytes(&frame.into_bytes()) {

@@ -22,7 +22,7 @@ pub(crate) fn reconstruct_robustly(
         shares.retain(|&(party, _)| {
             let point = field.get_evaluation_point(party);
             (locator.iter()).fold(0, |value, &term| {
-                field.add(field.multiply(value, point), term)
+                field.add_elements(field.multiply_elements(value, point), term)
             }) != 0
         });
         if shares.len() == share_count {
@@ -47,8 +47,8 @@ fn find_nonzero_syndromes(
         .collect();
     let compute_weight = |&point: &u64| {
         let others = points.iter().filter(|&&other| other != point);
-        field.invert(others.fold(1, |product, &other| {
-            field.multiply(product, field.subtract(point, other))
+        field.invert_element(others.fold(1, |product, &other| {
+            field.multiply_elements(product, field.subtract_elements(point, other))
         }))
     };
     let mut weights: Vec<u64> = points.iter().map(compute_weight).collect();
@@ -57,7 +57,7 @@ fn find_nonzero_syndromes(
     for syndrome in &mut syndromes {
         field.write_combination(syndrome, &weights, &vectors);
         for (weight, &point) in weights.iter_mut().zip(&points) {
-            *weight = field.multiply(*weight, point);
+            *weight = field.multiply_elements(*weight, point);
         }
     }
     let byte_index = syndromes
@@ -81,15 +81,16 @@ fn compute_error_locator(field: Field, syndromes: &[u64]) -> Vec<u64> {
         shift += 1;
         let terms = locator.iter().zip(syndromes[..=index].iter().rev());
         let discrepancy = terms.fold(0, |sum, (&left, &right)| {
-            field.add(sum, field.multiply(left, right))
+            field.add_elements(sum, field.multiply_elements(left, right))
         });
         if discrepancy == 0 {
             continue;
         }
         let before_update = locator.clone();
-        let scale = field.multiply(discrepancy, field.invert(previous_discrepancy));
+        let scale =
+            field.multiply_elements(discrepancy, field.invert_element(previous_discrepancy));
         for (term, &previous_term) in locator[shift..].iter_mut().zip(&previous) {
-            *term = field.subtract(*term, field.multiply(scale, previous_term));
+            *term = field.subtract_elements(*term, field.multiply_elements(scale, previous_term));
         }
         if 2 * degree <= index {
             (degree, shift) = (index + 1 - degree, 0);

@@ -58,7 +58,7 @@ impl JobParameters {
             ..ReportParameters::new(row_count, top_count)
         };
         parameters
-            .validate()
+            .validate_limits()
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         Ok(Self {
             counterparties: Some(Arc::new(list)),

@@ -201,7 +201,7 @@ impl<E: Environment> Client<E> {
         )
         .ok()?;
         let context = ResultShare::compute_sealing_context(plan, share.attempt, view, party);
-        let elements = share.share.open(&self.identity, context).ok()?;
+        let elements = share.share.open_ciphertext(&self.identity, context).ok()?;
         let key = ShareKey {
             plan,
             attempt: share.attempt,

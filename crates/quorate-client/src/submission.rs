@@ -287,7 +287,7 @@ fn build_upload(
     };
     let layout = job.program.get_input_layout(bank.to_index());
     let (header, uploads, parts) = if roster.get_parameters().is_dealt {
-        let bundle = DealtBundle::create(
+        let bundle = DealtBundle::share_values(
             roster,
             identity,
             bank,
@@ -298,7 +298,7 @@ fn build_upload(
         )?;
         (bundle.header, bundle.corrections, Vec::new())
     } else {
-        let bundle = Bundle::create(
+        let bundle = Bundle::mask_values(
             roster,
             identity,
             bank,

@@ -75,7 +75,7 @@ pub const ROSTER: Target = Target {
     run_input: |input| {
         let text = String::from_utf8_lossy(input);
         if let Ok(file) = toml::from_str::<MemberFile>(&text) {
-            let _ = file.member.validate();
+            let _ = file.member.validate_fields();
         }
         if let Ok(file) = toml::from_str::<RosterFile>(&text) {
             assert_eq!(toml::from_str(&toml::to_string(&file).unwrap()), Ok(file));

@@ -22,7 +22,7 @@ pub const CONTENT: Target = Target {
     name: "content",
     run_input: |input| {
         if let Ok(program) = postcard::from_bytes::<Program>(input)
-            && program.validate().is_ok()
+            && program.validate_parameters().is_ok()
         {
             build_stages(&program);
         }

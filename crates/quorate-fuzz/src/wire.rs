@@ -77,7 +77,9 @@ pub const REQUEST: Target = Target {
 pub const RESPONSE: Target = Target {
     name: "response",
     run_input: |input| match postcard::from_bytes(input).map(|response: Response| response.body) {
-        Ok(ResponseBody::Definition(definition)) => drop(definition.verify(&RECORDING.roster)),
+        Ok(ResponseBody::Definition(definition)) => {
+            drop(definition.verify_signature(&RECORDING.roster))
+        }
         Ok(ResponseBody::ResultShare(share)) => {
             share.plan.get_due_time();
             share.plan.compute_digest();

@@ -9,7 +9,12 @@ use rand_chacha::ChaCha8Rng;
 
 const TILE_BYTES: usize = 32 * 1024;
 
-fn measure(criterion: &mut Criterion, name: &str, size_bytes: usize, mut run: impl FnMut()) {
+fn measure_throughput(
+    criterion: &mut Criterion,
+    name: &str,
+    size_bytes: usize,
+    mut run: impl FnMut(),
+) {
     let mut group = criterion.benchmark_group(get_simd_level().get_name());
     group.throughput(Throughput::BytesDecimal(size_bytes as u64));
     group.bench_function(name, |bencher| bencher.iter(&mut run));
@@ -25,8 +30,8 @@ fn sample_vector(field: Field, size_bytes: usize) -> Vec<u8> {
 
 /// Throughput counts bytes of AES output.
 fn measure_prss(criterion: &mut Criterion, parameters: SharingParameters) {
-    let dealer =
-        PrssDealer::generate(parameters, &mut ChaCha8Rng::seed_from_u64(0)).expect("small cluster");
+    let dealer = PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(0))
+        .expect("small cluster");
     let keys = dealer.build_party_keys(5).expect("valid party");
     let key_count = list_held_subsets(parameters, 5).len();
     let zero_key_count = list_zero_subsets(parameters)
@@ -35,13 +40,13 @@ fn measure_prss(criterion: &mut Criterion, parameters: SharingParameters) {
         .count();
     let mut output = vec![0; TILE_BYTES];
     for field in [Field::Binary, Field::Prime] {
-        measure(
+        measure_throughput(
             criterion,
             &format!("prss/elements/{field:?}"),
             key_count * TILE_BYTES,
             || keys.add_random_elements(field, 1, 0, &mut output),
         );
-        measure(
+        measure_throughput(
             criterion,
             &format!("prss/zero/{field:?}"),
             zero_key_count * TILE_BYTES,
@@ -49,15 +54,16 @@ fn measure_prss(criterion: &mut Criterion, parameters: SharingParameters) {
         );
     }
     for bit_count in [4096, TILE_BYTES] {
-        measure(
+        measure_throughput(
             criterion,
             &format!("prss/bits/{bit_count}"),
             key_count * bit_count / 8,
             || keys.add_random_bits(1, 0, &mut output[..bit_count]),
         );
     }
-    measure(criterion, "prss/derive", key_count * 16, || {
-        keys.derive(b"plan").add_random_bits(1, 0, &mut output[..8])
+    measure_throughput(criterion, "prss/derive", key_count * 16, || {
+        keys.derive_keys(b"plan")
+            .add_random_bits(1, 0, &mut output[..8])
     });
 }
 
@@ -65,20 +71,20 @@ fn measure_prss(criterion: &mut Criterion, parameters: SharingParameters) {
 fn measure_arithmetic(criterion: &mut Criterion, parameters: SharingParameters, field: Field) {
     let input = sample_vector(field, TILE_BYTES);
     let mut output = input.clone();
-    measure(criterion, &format!("add/{field:?}"), TILE_BYTES, || {
+    measure_throughput(criterion, &format!("add/{field:?}"), TILE_BYTES, || {
         field.add_vector(&mut output, &input)
     });
-    measure(
+    measure_throughput(
         criterion,
         &format!("multiply/{field:?}"),
         TILE_BYTES,
         || field.add_products(&mut output, &input, &input),
     );
     let mut hash = LinearHash::new(field, b"seed");
-    measure(criterion, &format!("hash/{field:?}"), TILE_BYTES, || {
-        hash.absorb(1, 0, &input)
+    measure_throughput(criterion, &format!("hash/{field:?}"), TILE_BYTES, || {
+        hash.add_vector(1, 0, &input)
     });
-    measure(
+    measure_throughput(
         criterion,
         &format!("hash_product/{field:?}"),
         TILE_BYTES,
@@ -87,7 +93,7 @@ fn measure_arithmetic(criterion: &mut Criterion, parameters: SharingParameters, 
 
     let code = ReedSolomon::new(field, parameters);
     let payload = sample_vector(field, 7 * TILE_BYTES);
-    measure(
+    measure_throughput(
         criterion,
         &format!("encode/{field:?}"),
         payload.len(),
@@ -100,7 +106,7 @@ fn measure_arithmetic(criterion: &mut Criterion, parameters: SharingParameters, 
         .enumerate()
         .skip(4)
         .collect();
-    measure(
+    measure_throughput(
         criterion,
         &format!("decode/{field:?}"),
         payload.len(),
@@ -119,7 +125,7 @@ fn measure_dealing_matrix(criterion: &mut Criterion) {
     };
     let [left, right, mut output] =
         [34 * 67, 67 * 512, 34 * 512].map(|length| sample_vector(field, 8 * length));
-    measure(criterion, "matrix/34x67x512", 34 * 67 * 512, || {
+    measure_throughput(criterion, "matrix/34x67x512", 34 * 67 * 512, || {
         field.add_matrix_products(&mut output, &left, &right, shape)
     });
 }
@@ -134,10 +140,10 @@ fn measure_shuffle(criterion: &mut Criterion) {
     };
     let (left, right) = (sample_vector(field, 18_000), sample_vector(field, 400_000));
     let mut output = vec![0; 40_000];
-    measure(criterion, "matrix/9x200x200", 9 * right.len(), || {
+    measure_throughput(criterion, "matrix/9x200x200", 9 * right.len(), || {
         field.add_matrix_products(&mut output[..18_000], &left, &right, shape)
     });
-    measure(
+    measure_throughput(
         criterion,
         "nibble_matrix/9x200x200",
         9 * right.len(),
@@ -151,7 +157,7 @@ fn measure_shuffle(criterion: &mut Criterion) {
         },
     );
     for (row_count, column_count) in [(200, 200), (5000, 8), (8, 5000)] {
-        measure(
+        measure_throughput(
             criterion,
             &format!("transpose/{row_count}x{column_count}"),
             40_000,
@@ -166,13 +172,13 @@ fn measure_shuffle(criterion: &mut Criterion) {
             },
         );
     }
-    measure(criterion, "row_sums", 40_000, || {
+    measure_throughput(criterion, "row_sums", 40_000, || {
         field.add_axis_sums(&mut output[..200], &right[..40_000], 200, 1)
     });
-    measure(criterion, "pack_bits", 40_000, || {
+    measure_throughput(criterion, "pack_bits", 40_000, || {
         pack_bits(&mut output[..5000], &right[..40_000])
     });
-    measure(criterion, "unpack_bits", 40_000, || {
+    measure_throughput(criterion, "unpack_bits", 40_000, || {
         unpack_bits(&mut output, &right[..5000])
     });
 }
@@ -183,7 +189,7 @@ fn measure_bit_planes(criterion: &mut Criterion) {
     const SHARES_PER_BLOCK: usize = 512;
     let left: Vec<Planes> = vec![[[3; 8]; 4]; TILE_BYTES / SHARES_PER_BLOCK];
     let (right, mut output) = (left.clone(), left.clone());
-    measure(criterion, "multiply/planes", TILE_BYTES, || {
+    measure_throughput(criterion, "multiply/planes", TILE_BYTES, || {
         for (sums, (left, right)) in output
             .iter_mut()
             .zip(std::hint::black_box(&left).iter().zip(&right))

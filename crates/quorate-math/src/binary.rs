@@ -1,18 +1,18 @@
 //! Scalar arithmetic in GF(2^8) with the AES polynomial x^8 + x^4 + x^3 + x + 1.
 
 /// Multiplies by x.
-pub(crate) const fn double(value: u8) -> u8 {
+pub(crate) const fn multiply_by_x(value: u8) -> u8 {
     (value << 1) ^ ((value >> 7) * 0x1b)
 }
 
 /// Multiplies without a branch or a table index that depends on the operands.
 #[inline]
-pub(crate) const fn multiply(mut left: u8, right: u8) -> u8 {
+pub(crate) const fn multiply_elements(mut left: u8, right: u8) -> u8 {
     let mut product = 0;
     let mut bit = 0;
     while bit < 8 {
         product ^= left & ((right >> bit) & 1).wrapping_neg();
-        left = double(left);
+        left = multiply_by_x(left);
         bit += 1;
     }
     product
@@ -30,7 +30,7 @@ pub(crate) const EVALUATION_POINTS: [u8; 255] = {
         let mut power = value as u8;
         let mut squaring = 0;
         while squaring < 4 {
-            power = multiply(power, power);
+            power = multiply_elements(power, power);
             squaring += 1;
         }
         let index = if power == value as u8 {

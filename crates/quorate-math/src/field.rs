@@ -33,31 +33,31 @@ impl Field {
     }
 
     /// Returns `left + right`.
-    pub fn add(self, left: u64, right: u64) -> u64 {
+    pub fn add_elements(self, left: u64, right: u64) -> u64 {
         match self {
             Self::Binary => (left ^ right) & 0xff,
-            Self::Prime => prime::add(left, right),
+            Self::Prime => prime::add_elements(left, right),
         }
     }
 
     /// Returns `-value`.
-    pub fn negate(self, value: u64) -> u64 {
+    pub fn negate_element(self, value: u64) -> u64 {
         match self {
             Self::Binary => value & 0xff,
-            Self::Prime => prime::reduce(PRIME_MODULUS - prime::reduce(value)),
+            Self::Prime => prime::reduce_word(PRIME_MODULUS - prime::reduce_word(value)),
         }
     }
 
     /// Returns `left - right`.
-    pub fn subtract(self, left: u64, right: u64) -> u64 {
-        self.add(left, self.negate(right))
+    pub fn subtract_elements(self, left: u64, right: u64) -> u64 {
+        self.add_elements(left, self.negate_element(right))
     }
 
     /// Returns `left * right`.
-    pub fn multiply(self, left: u64, right: u64) -> u64 {
+    pub fn multiply_elements(self, left: u64, right: u64) -> u64 {
         match self {
-            Self::Binary => binary::multiply(left as u8, right as u8).into(),
-            Self::Prime => prime::multiply(left, right),
+            Self::Binary => binary::multiply_elements(left as u8, right as u8).into(),
+            Self::Prime => prime::multiply_elements(left, right),
         }
     }
 
@@ -66,9 +66,9 @@ impl Field {
         (0..u64::BITS - exponent.leading_zeros())
             .rev()
             .fold(1, |power, bit| {
-                let square = self.multiply(power, power);
+                let square = self.multiply_elements(power, power);
                 if exponent >> bit & 1 == 1 {
-                    self.multiply(square, base)
+                    self.multiply_elements(square, base)
                 } else {
                     square
                 }
@@ -76,7 +76,7 @@ impl Field {
     }
 
     /// Returns `1 / value`, or 0 if `value` is 0.
-    pub fn invert(self, value: u64) -> u64 {
+    pub fn invert_element(self, value: u64) -> u64 {
         self.raise_to_power(value, self.get_order() - 2)
     }
 
@@ -92,7 +92,7 @@ impl Field {
     pub fn read_element(self, vector: &[u8], index: usize) -> u64 {
         match self {
             Self::Binary => vector[index].into(),
-            Self::Prime => prime::reduce(u64::from_le_bytes(vector.as_chunks().0[index])),
+            Self::Prime => prime::reduce_word(u64::from_le_bytes(vector.as_chunks().0[index])),
         }
     }
 
@@ -100,7 +100,9 @@ impl Field {
     pub fn write_element(self, vector: &mut [u8], index: usize, value: u64) {
         match self {
             Self::Binary => vector[index] = value as u8,
-            Self::Prime => vector.as_chunks_mut().0[index] = prime::reduce(value).to_le_bytes(),
+            Self::Prime => {
+                vector.as_chunks_mut().0[index] = prime::reduce_word(value).to_le_bytes()
+            }
         }
     }
 
@@ -127,8 +129,9 @@ impl Field {
             for (pivot, basis_row) in &basis {
                 let factor = row[*pivot];
                 for (value, &basis_value) in row.iter_mut().zip(basis_row) {
-                    let scaled = self.multiply(*value, basis_row[*pivot]);
-                    *value = self.subtract(scaled, self.multiply(basis_value, factor));
+                    let scaled = self.multiply_elements(*value, basis_row[*pivot]);
+                    *value =
+                        self.subtract_elements(scaled, self.multiply_elements(basis_value, factor));
                 }
             }
             let column_count = row.len();

@@ -61,14 +61,14 @@ pub fn transpose_elements(
 
 /// Sets `output[i] = input[start + i * stride]`, with indices counted in elements.
 pub fn gather_strided(field: Field, output: &mut [u8], input: &[u8], start: usize, stride: usize) {
-    fn gather<T: Copy>(output: &mut [T], input: &[T], start: usize, stride: usize) {
+    fn gather_elements<T: Copy>(output: &mut [T], input: &[T], start: usize, stride: usize) {
         for (index, element) in output.iter_mut().enumerate() {
             *element = input[start + index * stride];
         }
     }
     match field {
-        Field::Binary => gather(output, input, start, stride),
-        Field::Prime => gather(
+        Field::Binary => gather_elements(output, input, start, stride),
+        Field::Prime => gather_elements(
             output.as_chunks_mut::<8>().0,
             input.as_chunks().0,
             start,

@@ -22,7 +22,7 @@ const PRODUCT_BYTES: usize = 8192;
 /// absorbed at the same `(stream, offset)` are hashed as their sum.
 ///
 /// Each row is added to 6 (binary) or 1 (prime) accumulator rows with independent weights, and
-/// `finish` compresses the accumulators with further weights. A nonzero input that is independent
+/// `compute_hash` compresses the accumulators with further weights. A nonzero input that is independent
 /// of the seed hashes to zero with probability at most 2^-48 + 2^-64 (binary) or 2^-59 (prime).
 #[derive(Clone)]
 pub struct LinearHash {
@@ -53,7 +53,7 @@ impl LinearHash {
     }
 
     /// Adds `vector`, weighted as the elements of `stream` from index `offset` on.
-    pub fn absorb(&mut self, stream: u64, offset: usize, vector: &[u8]) {
+    pub fn add_vector(&mut self, stream: u64, offset: usize, vector: &[u8]) {
         let element_bytes = self.field.get_element_size_bytes();
         let mut position = offset * element_bytes;
         let mut remaining = vector;
@@ -85,13 +85,13 @@ impl LinearHash {
                 input_stride: accumulator_count,
                 ..Combination::new(weights, inputs)
             };
-            get_kernels().combine(self.field, &mut outputs, combination);
+            get_kernels().combine_vectors(self.field, &mut outputs, combination);
             position += size_bytes;
             remaining = &remaining[size_bytes..];
         }
     }
 
-    /// Like [`Self::absorb`] in GF(2^8), for an even `offset` and a vector packed by
+    /// Like [`Self::add_vector`] in GF(2^8), for an even `offset` and a vector packed by
     /// [`crate::pack_nibbles`].
     pub fn absorb_nibbles(&mut self, stream: u64, offset: usize, nibbles: &[u8]) {
         assert_eq!(
@@ -109,7 +109,7 @@ impl LinearHash {
         {
             let elements = &mut [0; ROW_BYTES][..2 * part.len()];
             unpack_nibbles(elements, part, 0);
-            self.absorb(stream, offset + 2 * start, elements);
+            self.add_vector(stream, offset + 2 * start, elements);
         }
         let accumulator_count = self.accumulators.len() / ROW_BYTES;
         for (index, right) in rows.chunks(CHUNK_ROW_COUNT * ROW_BYTES / 2).enumerate() {
@@ -141,12 +141,12 @@ impl LinearHash {
             let products = &mut buffer[..left.len()];
             products.fill(0);
             self.field.add_products(products, left, right);
-            self.absorb(stream, offset + index * chunk_elements, products);
+            self.add_vector(stream, offset + index * chunk_elements, products);
         }
     }
 
     /// Returns the hash as a vector of [`Self::OUTPUT_SIZE_BYTES`] bytes.
-    pub fn finish(&self) -> Vec<u8> {
+    pub fn compute_hash(&self) -> Vec<u8> {
         let element_bytes = self.field.get_element_size_bytes();
         let mut output = vec![0; Self::OUTPUT_SIZE_BYTES];
         for (index, element) in output.chunks_exact_mut(element_bytes).enumerate() {

@@ -79,7 +79,7 @@ pub fn add_permuted_rows(
         return;
     }
     let (size, block_length) = (shape.block_size, shape.block_size * shape.row_length);
-    let inverse = field.invert(factor);
+    let inverse = field.invert_element(factor);
     let mut sources = Zeroizing::new(vec![0u32; size]);
     let mut rows = Zeroizing::new(vec![0; block_length]);
     let index_blocks = permutation[1..].chunks_exact(size * INDEX_BYTES);

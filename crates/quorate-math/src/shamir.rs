@@ -87,12 +87,12 @@ pub(crate) fn interpolate_points(
     let multiply_differences = |target: u64| {
         let others = points.iter().filter(|&&point| point != target);
         others.fold(1, |product, &point| {
-            field.multiply(product, field.subtract(target, point))
+            field.multiply_elements(product, field.subtract_elements(target, point))
         })
     };
     let scales: Vec<u64> = points
         .iter()
-        .map(|&point| field.invert(multiply_differences(point)))
+        .map(|&point| field.invert_element(multiply_differences(point)))
         .collect();
     let mut matrix = Vec::new();
     for target in targets {
@@ -100,10 +100,12 @@ pub(crate) fn interpolate_points(
         let mut row = scales.clone();
         let (mut prefix, mut suffix) = (1, 1);
         for (forward, backward) in (0..points.len()).zip((0..points.len()).rev()) {
-            row[forward] = field.multiply(row[forward], prefix);
-            row[backward] = field.multiply(row[backward], suffix);
-            prefix = field.multiply(prefix, field.subtract(target, points[forward]));
-            suffix = field.multiply(suffix, field.subtract(target, points[backward]));
+            row[forward] = field.multiply_elements(row[forward], prefix);
+            row[backward] = field.multiply_elements(row[backward], suffix);
+            prefix =
+                field.multiply_elements(prefix, field.subtract_elements(target, points[forward]));
+            suffix =
+                field.multiply_elements(suffix, field.subtract_elements(target, points[backward]));
         }
         matrix.extend(row);
     }

@@ -11,7 +11,7 @@ impl Field {
 
     /// Computes `output -= input`.
     pub fn subtract_vector(self, output: &mut [u8], input: &[u8]) {
-        self.add_scaled(output, self.negate(1), input);
+        self.add_scaled(output, self.negate_element(1), input);
     }
 
     /// Adds `scalar` to every element of `output`.
@@ -20,7 +20,9 @@ impl Field {
             Self::Binary => output.iter_mut().for_each(|byte| *byte ^= scalar as u8),
             Self::Prime => {
                 for element in output.as_chunks_mut().0 {
-                    *element = self.add(u64::from_le_bytes(*element), scalar).to_le_bytes();
+                    *element = self
+                        .add_elements(u64::from_le_bytes(*element), scalar)
+                        .to_le_bytes();
                 }
             }
         }
@@ -28,7 +30,7 @@ impl Field {
 
     /// Computes `output += coefficient * input`.
     pub fn add_scaled(self, output: &mut [u8], coefficient: u64, input: &[u8]) {
-        get_kernels().combine(
+        get_kernels().combine_vectors(
             self,
             &mut [output],
             Combination::new(&coefficient.to_le_bytes(), &[input]),
@@ -73,7 +75,7 @@ impl Field {
             "coefficient count"
         );
         let coefficients = &self.encode_elements(matrix);
-        get_kernels().combine(
+        get_kernels().combine_vectors(
             self,
             outputs,
             Combination {
@@ -116,7 +118,7 @@ impl Field {
                 let factors = iter_words(row).zip(iter_words(column));
                 prime::add_words(
                     sum,
-                    factors.map(|(left, right)| prime::multiply(left, right)),
+                    factors.map(|(left, right)| prime::multiply_elements(left, right)),
                 );
             }
             return;
@@ -131,7 +133,11 @@ impl Field {
             outputs.extend(output.chunks_exact_mut(row_bytes));
             inputs.clear();
             inputs.extend(right.chunks_exact(row_bytes));
-            get_kernels().combine(self, &mut outputs, Combination::new(coefficients, &inputs));
+            get_kernels().combine_vectors(
+                self,
+                &mut outputs,
+                Combination::new(coefficients, &inputs),
+            );
         }
     }
 
@@ -164,7 +170,11 @@ impl Field {
         for (sums, block) in output.chunks_exact_mut(row_bytes).zip(blocks) {
             inputs.clear();
             inputs.extend(block.chunks_exact(row_bytes));
-            get_kernels().combine(self, &mut [sums], Combination::new(coefficients, &inputs));
+            get_kernels().combine_vectors(
+                self,
+                &mut [sums],
+                Combination::new(coefficients, &inputs),
+            );
         }
     }
 }

@@ -13,16 +13,21 @@ fn create_rng() -> ChaCha8Rng {
 
 #[test]
 fn scalar_arithmetic_matches_known_values() {
-    assert_eq!(Field::Binary.multiply(0x57, 0x83), 0xc1);
-    assert!((1..256).all(|value| Field::Binary.multiply(value, Field::Binary.invert(value)) == 1));
+    assert_eq!(Field::Binary.multiply_elements(0x57, 0x83), 0xc1);
+    assert!((1..256).all(|value| {
+        Field::Binary.multiply_elements(value, Field::Binary.invert_element(value)) == 1
+    }));
     let mut rng = create_rng();
     for _ in 0..1000 {
         let (left, right): (u64, u64) = rng.random();
         let expected = u128::from(left) * u128::from(right) % u128::from(PRIME_MODULUS);
-        assert_eq!(Field::Prime.multiply(left, right), expected as u64);
-        assert_eq!(Field::Prime.multiply(left, Field::Prime.invert(left)), 1);
+        assert_eq!(Field::Prime.multiply_elements(left, right), expected as u64);
         assert_eq!(
-            Field::Prime.add(Field::Prime.subtract(left, right), right),
+            Field::Prime.multiply_elements(left, Field::Prime.invert_element(left)),
+            1
+        );
+        assert_eq!(
+            Field::Prime.add_elements(Field::Prime.subtract_elements(left, right), right),
             left % PRIME_MODULUS
         );
     }
@@ -90,11 +95,14 @@ fn matrix_products_and_axis_sums_match_scalar_arithmetic() {
                         &right,
                         (batch * inner_count + inner) * column_count + column,
                     );
-                    product = field.add(
+                    product = field.add_elements(
                         product,
-                        field.multiply(field.read_element(&left, row * inner_count + inner), value),
+                        field.multiply_elements(
+                            field.read_element(&left, row * inner_count + inner),
+                            value,
+                        ),
                     );
-                    sum = field.add(sum, value);
+                    sum = field.add_elements(sum, value);
                 }
                 assert_eq!(actual, product);
                 assert_eq!(
@@ -217,10 +225,10 @@ fn linear_hash_of_products_cancels_their_values_in_any_pieces() {
         let mut hash = LinearHash::new(field, b"seed");
         hash.absorb_product(4, 13, &left, &right);
         let (head, tail) = negated.split_at(777 * field.get_element_size_bytes());
-        hash.absorb(4, 13 + 777, tail);
-        assert_ne!(hash.finish(), [0; LinearHash::OUTPUT_SIZE_BYTES]);
-        hash.absorb(4, 13, head);
-        assert_eq!(hash.finish(), [0; LinearHash::OUTPUT_SIZE_BYTES]);
+        hash.add_vector(4, 13 + 777, tail);
+        assert_ne!(hash.compute_hash(), [0; LinearHash::OUTPUT_SIZE_BYTES]);
+        hash.add_vector(4, 13, head);
+        assert_eq!(hash.compute_hash(), [0; LinearHash::OUTPUT_SIZE_BYTES]);
     }
 }
 
@@ -231,9 +239,9 @@ fn linear_hash_has_a_distinct_weight_for_each_address() {
         for (seed, stream) in [(b"a", 0), (b"a", 1), (b"b", 0)] {
             for offset in (0..600).chain((1..200).map(|row| row * 1024)) {
                 let mut hash = LinearHash::new(field, seed);
-                hash.absorb(stream, offset, &field.encode_elements(&[1]));
+                hash.add_vector(stream, offset, &field.encode_elements(&[1]));
                 assert!(
-                    weights.insert(hash.finish()),
+                    weights.insert(hash.compute_hash()),
                     "stream {stream}, offset {offset}"
                 );
             }

@@ -66,9 +66,9 @@ fn hashes_are_equal() {
     for (offset, length) in [(0, 0), (2, 10), (250, 10), (256, 512), (700, 40_002)] {
         let [nibbles, elements] = sample_elements(length, &mut rng);
         let [mut expected, mut actual] = [(); 2].map(|()| LinearHash::new(FIELD, b"seed"));
-        expected.absorb(5, offset, &elements);
+        expected.add_vector(5, offset, &elements);
         actual.absorb_nibbles(5, offset, &nibbles);
-        assert_eq!(actual.finish(), expected.finish());
+        assert_eq!(actual.compute_hash(), expected.compute_hash());
     }
 }
 
@@ -76,7 +76,7 @@ fn hashes_are_equal() {
 fn shares_of_bits_are_equal() {
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     let parameters = SharingParameters::new(11, 3).expect("allowed parameters");
-    let dealer = PrssDealer::generate(parameters, &mut rng).expect("a PRSS cluster");
+    let dealer = PrssDealer::generate_seeds(parameters, &mut rng).expect("a PRSS cluster");
     let masked = FIELD.sample_vector(20_000, &mut rng);
     for party in 0..parameters.party_count {
         let keys = dealer.build_party_keys(party).expect("valid party");

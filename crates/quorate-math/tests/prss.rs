@@ -13,8 +13,8 @@ fn list_parameters() -> impl Iterator<Item = SharingParameters> {
 }
 
 fn build_cluster(parameters: SharingParameters) -> (PrssDealer, Vec<PrssKeys>) {
-    let dealer =
-        PrssDealer::generate(parameters, &mut ChaCha8Rng::seed_from_u64(1)).expect("small cluster");
+    let dealer = PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1))
+        .expect("small cluster");
     let keys = (0..parameters.party_count)
         .map(|party| dealer.build_party_keys(party).expect("valid party"))
         .collect();
@@ -25,14 +25,14 @@ fn build_default_cluster() -> (PrssDealer, Vec<PrssKeys>) {
     build_cluster(SharingParameters::new(11, 3).expect("allowed parameters"))
 }
 
-fn generate(size_bytes: usize, fill: impl FnOnce(&mut [u8])) -> Vec<u8> {
+fn generate_bytes(size_bytes: usize, fill: impl FnOnce(&mut [u8])) -> Vec<u8> {
     let mut output = vec![0; size_bytes];
     fill(&mut output);
     output
 }
 
 /// Returns the secrets, and asserts that the shares of all parties have exactly `degree`.
-fn open(
+fn open_secrets(
     field: Field,
     degree: usize,
     keys: &[PrssKeys],
@@ -41,7 +41,7 @@ fn open(
 ) -> Vec<u8> {
     let shares: Vec<_> = keys
         .iter()
-        .map(|keys| generate(size_bytes, |output| fill(keys, output)))
+        .map(|keys| generate_bytes(size_bytes, |output| fill(keys, output)))
         .collect();
     let shares: Vec<_> = shares.iter().map(Vec::as_slice).enumerate().collect();
     assert!(check_degree(field, degree - 1, &shares).is_err());
@@ -52,30 +52,33 @@ fn open(
 fn shares_open_to_the_secrets_of_the_dealer() {
     for parameters in list_parameters() {
         let (dealer, keys) = build_cluster(parameters);
-        let dealer = dealer.derive(b"plan");
-        let keys: Vec<_> = keys.iter().map(|keys| keys.derive(b"plan")).collect();
+        let dealer = dealer.derive_dealer(b"plan");
+        let keys: Vec<_> = keys.iter().map(|keys| keys.derive_keys(b"plan")).collect();
         let degree = parameters.threshold;
         for field in FIELDS {
-            let secrets = open(field, degree, &keys, 1000, |keys, output| {
+            let secrets = open_secrets(field, degree, &keys, 1000, |keys, output| {
                 keys.add_random_elements(field, 7, 99, output)
             });
             assert_eq!(
                 secrets,
-                generate(1000, |output| dealer
+                generate_bytes(1000, |output| dealer
                     .add_secret_elements(field, 7, 99, output))
             );
-            let zeros = open(field, 2 * degree, &keys, 1000, |keys, output| {
+            let zeros = open_secrets(field, 2 * degree, &keys, 1000, |keys, output| {
                 keys.add_zero_shares(field, 7, 99, output)
             });
             assert_eq!(zeros, [0; 1000]);
         }
-        let bits = open(Field::Binary, degree, &keys, 1001, |keys, output| {
+        let bits = open_secrets(Field::Binary, degree, &keys, 1001, |keys, output| {
             keys.add_random_bits(7, 80, output)
         });
-        let packed = generate(126, |output| {
+        let packed = generate_bytes(126, |output| {
             dealer.add_secret_elements(Field::Binary, 7, 10, output)
         });
-        assert_eq!(bits, generate(1001, |output| unpack_bits(output, &packed)));
+        assert_eq!(
+            bits,
+            generate_bytes(1001, |output| unpack_bits(output, &packed))
+        );
     }
 }
 
@@ -84,7 +87,7 @@ fn any_range_equals_that_part_of_the_stream() {
     let (_, keys) = build_default_cluster();
     let keys = &keys[4];
     let check_ranges = |element_bytes: usize, add: &dyn Fn(usize, &mut [u8])| {
-        let whole = generate(140_000 * element_bytes, |output| add(0, output));
+        let whole = generate_bytes(140_000 * element_bytes, |output| add(0, output));
         for (offset, count) in [
             (0, 0),
             (3, 0),
@@ -96,7 +99,7 @@ fn any_range_equals_that_part_of_the_stream() {
             (8000, 9000),
             (65_533, 70_001),
         ] {
-            let part = generate(count * element_bytes, |output| add(offset, output));
+            let part = generate_bytes(count * element_bytes, |output| add(offset, output));
             assert!(
                 part == whole[offset * element_bytes..][..part.len()],
                 "offset {offset}, count {count}"
@@ -118,11 +121,14 @@ fn any_range_equals_that_part_of_the_stream() {
 #[test]
 fn packed_bit_shares_equal_element_shares() {
     let (_, keys) = build_default_cluster();
-    let bits = generate(8000, |output| keys[2].fill_random_bits(9, 16, output));
-    let elements = generate(1000, |output| {
+    let bits = generate_bytes(8000, |output| keys[2].fill_random_bits(9, 16, output));
+    let elements = generate_bytes(1000, |output| {
         keys[2].fill_random_elements(Field::Binary, 9, 2, output)
     });
-    assert_eq!(generate(1000, |output| pack_bits(output, &bits)), elements);
+    assert_eq!(
+        generate_bytes(1000, |output| pack_bits(output, &bits)),
+        elements
+    );
 }
 
 #[test]
@@ -131,20 +137,24 @@ fn unmasked_bits_open_to_the_secret() {
     let secret = Field::Binary.sample_vector(9000, &mut ChaCha8Rng::seed_from_u64(2));
     let mut masked = secret.clone();
     dealer.add_secret_elements(Field::Binary, 6, 0, &mut masked);
-    let bits = open(Field::Binary, 3, &keys, 70_001, |keys, output| {
+    let bits = open_secrets(Field::Binary, 3, &keys, 70_001, |keys, output| {
         output.fill(9);
         keys.fill_unmasked_bits(6, 1003, &masked, output);
     });
-    assert!(bits == generate(72_000, |output| unpack_bits(output, &secret))[1003..71_004]);
+    assert!(bits == generate_bytes(72_000, |output| unpack_bits(output, &secret))[1003..71_004]);
 }
 
 #[test]
 fn streams_and_contexts_do_not_repeat() {
     let (dealer, _) = build_default_cluster();
     let mut words = std::collections::BTreeSet::new();
-    for dealer in [dealer.derive(b"a"), dealer.derive(b"b"), dealer] {
+    for dealer in [
+        dealer.derive_dealer(b"a"),
+        dealer.derive_dealer(b"b"),
+        dealer,
+    ] {
         for stream in [0, 1, 1 << 32, 1 << 63] {
-            let secrets = generate(20_000, |output| {
+            let secrets = generate_bytes(20_000, |output| {
                 dealer.add_secret_elements(Field::Binary, stream, 0, output)
             });
             assert!(
@@ -200,7 +210,7 @@ fn the_missing_seed_masks_all_that_a_coalition_cannot_compute() {
             .unwrap()
             .build_party_keys(party)
             .unwrap();
-        field.decode_elements(&generate(128, |output| {
+        field.decode_elements(&generate_bytes(128, |output| {
             keys.add_random_elements(field, 1, 0, output);
             keys.add_zero_shares(field, 1, 0, output);
         }))
@@ -213,8 +223,9 @@ fn the_missing_seed_masks_all_that_a_coalition_cannot_compute() {
                 let pairs = compute_masks(&seeds, field, party)
                     .into_iter()
                     .zip(compute_masks(&changed, field, party));
-                let difference: Vec<u64> =
-                    pairs.map(|(old, new)| field.subtract(old, new)).collect();
+                let difference: Vec<u64> = pairs
+                    .map(|(old, new)| field.subtract_elements(old, new))
+                    .collect();
                 assert_eq!(
                     difference.iter().all(|&value| value == 0),
                     coalition.contains(party)
@@ -261,9 +272,9 @@ fn shares_match_the_snapshot() {
             .collect();
         let keys = PrssKeys::new(parameters, 1, &seeds)
             .unwrap()
-            .derive(b"snapshot");
+            .derive_keys(b"snapshot");
         for field in FIELDS {
-            hasher.update(&generate(1024, |output| {
+            hasher.update(&generate_bytes(1024, |output| {
                 keys.add_random_elements(field, 0x0123_4567_89ab_cdef, 1000, output);
                 keys.add_zero_shares(field, 5, 0, output);
             }));
@@ -279,7 +290,7 @@ fn bank_keys_hide_their_secrets_from_the_coalitions_that_rely_on_them() {
         let bank = parameters.threshold;
         let compute_secrets = |dealer: &PrssDealer| {
             let dealer = dealer.select_bank_keys(bank);
-            generate(64, |output| {
+            generate_bytes(64, |output| {
                 dealer.add_secret_elements(Field::Binary, 7, 0, output)
             })
         };
@@ -287,7 +298,7 @@ fn bank_keys_hide_their_secrets_from_the_coalitions_that_rely_on_them() {
             .iter()
             .map(|keys| keys.select_bank_keys(bank))
             .collect();
-        let opened = open(
+        let opened = open_secrets(
             Field::Binary,
             parameters.threshold,
             &keys,

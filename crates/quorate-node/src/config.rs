@@ -41,7 +41,7 @@ pub struct NodeConfig {
 
 impl NodeConfig {
     /// Reads and validates the file at `path` and the files that it names.
-    pub(crate) fn load(path: &Path) -> Result<(Self, Membership), ConfigError> {
+    pub(crate) fn load_file(path: &Path) -> Result<(Self, Membership), ConfigError> {
         let mut config: Self = read_toml_file(path)?;
         let base_directory = path.parent().unwrap_or(path);
         let storage = &mut config.storage;
@@ -51,7 +51,7 @@ impl NodeConfig {
         {
             *relative_path = base_directory.join(&relative_path);
         }
-        let membership = config.membership.load(base_directory)?;
+        let membership = config.membership.load_membership(base_directory)?;
         if let Some(address) = config
             .metrics_address
             .filter(|address| !address.ip().is_loopback())

@@ -33,7 +33,7 @@ const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
 ///
 /// It takes over the process: it installs signal handlers, and a panic on any thread aborts.
 pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
-    let (config, membership) = NodeConfig::load(config_path)?;
+    let (config, membership) = NodeConfig::load_file(config_path)?;
     let roster = membership.roster;
     let party = roster.get_party(membership.member).ok_or_else(|| {
         ConfigError::new(
@@ -60,7 +60,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         &(roster.get_fingerprint(), party),
     );
     let storage_sender = sender.clone();
-    let (storage, stored) = Storage::open(&config.storage, owner, move |event| {
+    let (storage, stored) = Storage::open_directory(&config.storage, owner, move |event| {
         storage_sender.send_event(Event::Storage(event));
     })?;
     tracing::info!(
@@ -76,7 +76,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     );
 
     let transport_sender = sender.clone();
-    let endpoint = PartyEndpoint::start(
+    let endpoint = PartyEndpoint::start_listening(
         membership.transport,
         bind_listener(config.listen_address)?,
         move |event| {

@@ -103,7 +103,7 @@ pub(crate) fn check_part_sizes(
 
 impl Bundle {
     /// Masks `values`, which has the packed cleartext of each part of `layout`.
-    pub fn create(
+    pub fn mask_values(
         roster: &Roster,
         identity: &Identity,
         bank: PartyId,
@@ -119,7 +119,7 @@ impl Bundle {
         }
         let context = compute_seed_context(roster, bank, binding);
         let (sealed, seeds) =
-            SealedSeeds::generate(roster, &list_subsets(parameters), context, random)?;
+            SealedSeeds::generate_seeds(roster, &list_subsets(parameters), context, random)?;
         let dealer = PrssDealer::new(parameters, &seeds)?;
         let parts: Vec<Bytes> = (layout.iter().zip(values).zip(0..))
             .map(|((part, values), stream)| {
@@ -148,7 +148,7 @@ impl Bundle {
         })
     }
 
-    /// Returns the header in the form that [`VerifiedHeader::decode`] reads.
+    /// Returns the header in the form that [`VerifiedHeader::decode_header`] reads.
     pub fn encode_header(&self) -> Bytes {
         encode_value(&self.header).into()
     }
@@ -173,7 +173,7 @@ impl VerifiedHeader {
         if signed.signer != bank.into() {
             return Err(BundleError::WrongSigner(bank));
         }
-        let header = signed.verify(roster)?;
+        let header = signed.verify_signature(roster)?;
         if header.binding != binding {
             return Err(BundleError::WrongBinding);
         }
@@ -187,7 +187,7 @@ impl VerifiedHeader {
     }
 
     /// Like [`Self::new`], for the output of [`Bundle::encode_header`].
-    pub fn decode(
+    pub fn decode_header(
         encoded: &[u8],
         roster: &Roster,
         bank: PartyId,
@@ -204,7 +204,7 @@ impl VerifiedHeader {
     }
 
     /// Decrypts and checks the seeds of `party`.
-    pub fn open(
+    pub fn open_seeds(
         &self,
         roster: &Roster,
         identity: &Identity,
@@ -213,7 +213,7 @@ impl VerifiedHeader {
         let parameters = roster.get_parameters();
         let context = compute_seed_context(roster, self.bank, self.header.binding);
         let Masks::Prss(sealed) = &self.header.masks;
-        let seeds = sealed.open(identity, party, &list_subsets(parameters), context)?;
+        let seeds = sealed.open_seeds(identity, party, &list_subsets(parameters), context)?;
         Ok(OpenedBundle {
             bank: self.bank,
             parts: self.header.parts.clone(),

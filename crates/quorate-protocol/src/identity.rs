@@ -42,7 +42,7 @@ impl PublicKeys {
 
 impl Identity {
     /// Generates a new identity.
-    pub fn generate(random: &mut impl CryptoRng) -> Self {
+    pub fn generate_keys(random: &mut impl CryptoRng) -> Self {
         let mut secret = Zeroizing::new([0; 32]);
         random.fill_bytes(secret.as_mut());
         Self::from_secret_bytes(&secret)

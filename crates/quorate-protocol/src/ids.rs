@@ -52,7 +52,7 @@ impl PartySet {
     }
 
     /// Returns the set without `party`.
-    pub fn without(self, party: PartyId) -> Self {
+    pub fn without_party(self, party: PartyId) -> Self {
         Self(self.0 & !Self::get_bit(party))
     }
 

@@ -176,7 +176,7 @@ impl KeySetup {
         let epoch = collection.epoch;
         let contributors = collection.contributions.keys().copied().collect();
         self.outputs.push_back(Output::Send {
-            receivers: self.roster.get_parties().without(self.party) - contributors,
+            receivers: self.roster.get_parties().without_party(self.party) - contributors,
             message: Message::Request { epoch },
         });
     }
@@ -225,7 +225,8 @@ impl KeySetup {
     fn send_contribution(&mut self, receiver: PartyId, epoch: u64) -> Result<(), KeySetupError> {
         let subsets = self.list_subsets(self.party);
         let context = self.compute_context(epoch, self.party);
-        let (seeds, _) = SealedSeeds::generate(&self.roster, &subsets, context, &mut self.random)?;
+        let (seeds, _) =
+            SealedSeeds::generate_seeds(&self.roster, &subsets, context, &mut self.random)?;
         let contribution = Signed::new(
             &self.identity,
             self.party.into(),
@@ -268,14 +269,14 @@ impl KeySetup {
         epoch: u64,
         signed: &Signed<Contribution>,
     ) -> Result<(PartyId, Seeds), KeySetupError> {
-        let contribution = signed.verify(&self.roster)?;
+        let contribution = signed.verify_signature(&self.roster)?;
         let contributor = self.roster.get_party(signed.signer);
         let contributor = contributor.ok_or(KeySetupError::Malformed)?;
         let subsets = self.list_subsets(contributor);
         let context = self.compute_context(epoch, contributor);
         let seeds = contribution
             .seeds
-            .open(&self.identity, self.party, &subsets, context)?;
+            .open_seeds(&self.identity, self.party, &subsets, context)?;
         Ok((contributor, seeds))
     }
 

@@ -78,7 +78,7 @@ impl Party {
             engine,
             directory,
         } = config;
-        let peers = roster.get_parties().without(party);
+        let peers = roster.get_parties().without_party(party);
         let mut outbox = Outbox::default();
         let mut context = Context {
             now,
@@ -354,7 +354,7 @@ impl Party {
                     frame,
                 },
             );
-            direct_receivers = direct_receivers.without(target);
+            direct_receivers = direct_receivers.without_party(target);
         }
         direct_receivers
     }

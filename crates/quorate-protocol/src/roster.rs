@@ -101,7 +101,7 @@ impl Roster {
     }
 
     /// Generates all identities of a local cluster: `bank-01` onwards, then `risk-desk`.
-    pub fn generate(
+    pub fn generate_local(
         parameters: SharingParameters,
         random: &mut impl CryptoRng,
     ) -> (Self, Vec<Identity>) {
@@ -110,7 +110,7 @@ impl Roster {
             .map(|party| party.to_string())
             .chain(["risk-desk".to_owned()])
             .map(|name| {
-                let identity = Identity::generate(random);
+                let identity = Identity::generate_keys(random);
                 let keys = identity.get_public_keys();
                 (Member { name, keys }, identity)
             })
@@ -183,7 +183,7 @@ impl Roster {
 
 impl Member {
     /// Checks the name and the keys.
-    pub fn validate(&self) -> Result<(), RosterError> {
+    pub fn validate_fields(&self) -> Result<(), RosterError> {
         validate_member(self).map(drop)
     }
 }

@@ -190,7 +190,7 @@ impl Router {
             return PartySet::default();
         }
         self.next_heartbeat_at = now + self.heartbeat_interval;
-        PartySet::with_all(self.peers.len()).without(self.party)
+        PartySet::with_all(self.peers.len()).without_party(self.party)
     }
 
     /// Returns this party's report, and those that `receiver` does not get directly.
@@ -205,7 +205,8 @@ impl Router {
         let direct_parties = receiver_report
             .map(|report| report.heard_parties)
             .unwrap_or_default();
-        let other_parties = PartySet::with_all(self.peers.len()).without(receiver) - direct_parties;
+        let other_parties =
+            PartySet::with_all(self.peers.len()).without_party(receiver) - direct_parties;
         let other_reports = other_parties
             .iter()
             .filter_map(|party| self.get_report(now, party));
@@ -337,7 +338,10 @@ mod tests {
         let (routers, now) = run_routers(|sender, receiver| receiver != 1 || sender == 2);
         let relaying = routers[0].get_relaying(now);
         assert_eq!(relaying.relayed_peers, PartySet::from_iter([PartyId(1)]));
-        assert_eq!(relaying.clique, PartySet::with_all(4).without(PartyId(1)));
+        assert_eq!(
+            relaying.clique,
+            PartySet::with_all(4).without_party(PartyId(1))
+        );
     }
 
     #[test]

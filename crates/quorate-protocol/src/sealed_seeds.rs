@@ -38,7 +38,7 @@ pub enum SeedError {
 
 impl SealedSeeds {
     /// Draws a seed for each of `subsets`, and returns the sealed and the plain seeds.
-    pub fn generate(
+    pub fn generate_seeds(
         roster: &Roster,
         subsets: &[Subset],
         context: Digest,
@@ -50,7 +50,12 @@ impl SealedSeeds {
         for (party, member) in roster.get_parties().iter().zip(roster.get_members()) {
             let mut plaintext = Zeroizing::new(Vec::with_capacity(size_of_val(seeds.as_slice())));
             plaintext.extend(select_held(subsets, &seeds, party).flatten());
-            ciphertexts.push(Sealed::seal(&member.keys, context, &plaintext, random)?);
+            ciphertexts.push(Sealed::seal_plaintext(
+                &member.keys,
+                context,
+                &plaintext,
+                random,
+            )?);
         }
         let sealed = Self {
             ciphertexts,
@@ -60,7 +65,7 @@ impl SealedSeeds {
     }
 
     /// Returns the seeds of those of `subsets` that do not contain `party`.
-    pub fn open(
+    pub fn open_seeds(
         &self,
         identity: &Identity,
         party: PartyId,
@@ -70,7 +75,7 @@ impl SealedSeeds {
         let ciphertext = self.ciphertexts.get(party.to_index());
         let plaintext = ciphertext
             .ok_or(SeedError::WrongCount)?
-            .open(identity, context)?;
+            .open_ciphertext(identity, context)?;
         let expected_hashes: Vec<_> = select_held(subsets, &self.seed_hashes, party).collect();
         if self.seed_hashes.len() != subsets.len()
             || plaintext.len() != expected_hashes.len() * size_of::<PrssSeed>()
@@ -114,16 +119,16 @@ mod tests {
     fn every_holder_detects_a_seed_that_differs_from_its_hash() {
         let mut random = ChaCha20Rng::seed_from_u64(1);
         let parameters = SharingParameters::new(5, 2).unwrap();
-        let (roster, identities) = Roster::generate(parameters, &mut random);
+        let (roster, identities) = Roster::generate_local(parameters, &mut random);
         let subsets = list_subsets(parameters);
         let context = Digest::default();
         let (mut sealed, _) =
-            SealedSeeds::generate(&roster, &subsets, context, &mut random).unwrap();
+            SealedSeeds::generate_seeds(&roster, &subsets, context, &mut random).unwrap();
         sealed.seed_hashes[3][0] ^= 1;
         for (party, identity) in roster.get_parties().iter().zip(&identities) {
             let is_holder = !subsets[3].contains(party.to_index());
             assert_eq!(
-                sealed.open(identity, party, &subsets, context).err(),
+                sealed.open_seeds(identity, party, &subsets, context).err(),
                 is_holder.then_some(SeedError::HashMismatch)
             );
         }

@@ -38,7 +38,7 @@ pub enum SealingError {
 
 impl Sealed {
     /// Encrypts `plaintext` to `recipient`. It opens only under the same `context`.
-    pub fn seal(
+    pub fn seal_plaintext(
         recipient: &PublicKeys,
         context: Digest,
         plaintext: &[u8],
@@ -62,7 +62,7 @@ impl Sealed {
     }
 
     /// Decrypts with the recipient's `identity`.
-    pub fn open(
+    pub fn open_ciphertext(
         &self,
         identity: &Identity,
         context: Digest,

@@ -12,7 +12,7 @@ pub trait Signable: Serialize {
     const CONTEXT: &'static str;
 }
 
-/// A signed value. Deserialization does not verify it; [`Signed::verify`] does.
+/// A signed value. Deserialization does not verify it; [`Signed::verify_signature`] does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signed<T> {
     /// The member that claims to have signed.
@@ -34,7 +34,7 @@ impl<T: Signable> Signed<T> {
     }
 
     /// Returns the value if `signer` signed it.
-    pub fn verify(&self, roster: &Roster) -> Result<&T, SignatureError> {
+    pub fn verify_signature(&self, roster: &Roster) -> Result<&T, SignatureError> {
         let content = (self.signer, &self.value);
         roster.verify_value(self.signer, T::CONTEXT, &content, &self.signature)?;
         Ok(&self.value)

@@ -38,9 +38,9 @@ fn get_values() -> [Vec<u8>; 4] {
 fn create_bundle() -> (Roster, Vec<Identity>, Bundle) {
     let mut random = ChaCha20Rng::seed_from_u64(1);
     let parameters = SharingParameters::new(11, 3).expect("the parameters are allowed");
-    let (roster, identities) = Roster::generate(parameters, &mut random);
+    let (roster, identities) = Roster::generate_local(parameters, &mut random);
     let identity = &identities[BANK.to_index()];
-    let bundle = Bundle::create(
+    let bundle = Bundle::mask_values(
         &roster,
         identity,
         BANK,
@@ -60,13 +60,14 @@ fn create_bundle() -> (Roster, Vec<Identity>, Bundle) {
 fn the_shares_of_all_parties_are_a_sharing_of_the_input() {
     let (roster, identities, bundle) = create_bundle();
     let header =
-        VerifiedHeader::decode(&bundle.encode_header(), &roster, BANK, BINDING, &LAYOUT).unwrap();
+        VerifiedHeader::decode_header(&bundle.encode_header(), &roster, BANK, BINDING, &LAYOUT)
+            .unwrap();
     for (index, layout) in LAYOUT.iter().enumerate() {
         let is_bits = layout.kind == InputKind::Bits;
         let field = if is_bits { Field::Binary } else { Field::Prime };
         let compute_shares = |party: PartyId| {
             let opened = header
-                .open(&roster, &identities[party.to_index()], party)
+                .open_seeds(&roster, &identities[party.to_index()], party)
                 .unwrap();
             let part = opened
                 .open_part(index, bundle.parts[index].clone())
@@ -98,7 +99,7 @@ fn a_header_is_refused_for_another_bank_binding_or_layout() {
     let (roster, _, bundle) = create_bundle();
     let header = bundle.encode_header();
     let get_error = |bank, binding, layout| {
-        VerifiedHeader::decode(&header, &roster, bank, binding, layout).err()
+        VerifiedHeader::decode_header(&header, &roster, bank, binding, layout).err()
     };
     assert_eq!(get_error(BANK, BINDING, &LAYOUT), None);
     assert_eq!(
@@ -122,7 +123,9 @@ fn a_corrupted_header_is_refused() {
     for index in (0..header.len()).step_by(97) {
         let mut corrupted = header.to_vec();
         corrupted[index] ^= 1;
-        assert!(VerifiedHeader::decode(&corrupted, &roster, BANK, BINDING, &LAYOUT).is_err());
+        assert!(
+            VerifiedHeader::decode_header(&corrupted, &roster, BANK, BINDING, &LAYOUT).is_err()
+        );
     }
 }
 

@@ -43,7 +43,8 @@ impl Cluster {
     fn new() -> Self {
         let parameters =
             SharingParameters::new(PARTY_COUNT, THRESHOLD).expect("the pair is allowed");
-        let (roster, identities) = Roster::generate(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+        let (roster, identities) =
+            Roster::generate_local(parameters, &mut ChaCha8Rng::seed_from_u64(1));
         let keys = (roster.get_parties().iter().zip(&identities))
             .map(|(party, identity)| PairwiseKeys::new(&roster, identity, party))
             .collect();
@@ -81,7 +82,7 @@ impl Cluster {
             &self.identities[BANK.to_index()],
             &mut ChaCha8Rng::seed_from_u64(2),
         );
-        DealtBundle::create(
+        DealtBundle::share_values(
             &self.roster,
             identity,
             BANK,
@@ -356,7 +357,7 @@ fn recovery_yields_the_receivers_share_and_masks_each_piece() {
     }
     for invalid_helpers in [
         PartySet::with_all(THRESHOLD + 1),
-        helpers.without(PartyId(0)),
+        helpers.without_party(PartyId(0)),
     ] {
         assert!(
             ShareRecovery::new(parameters, &"item", Field::Prime, receiver, invalid_helpers)

@@ -19,7 +19,7 @@ impl Signable for Vote {
 
 fn generate_roster() -> (Roster, Vec<Identity>) {
     let parameters = SharingParameters::new(3, 1).expect("the parameters are allowed");
-    Roster::generate(parameters, &mut ChaCha20Rng::seed_from_u64(1))
+    Roster::generate_local(parameters, &mut ChaCha20Rng::seed_from_u64(1))
 }
 
 #[test]
@@ -52,14 +52,14 @@ fn an_exported_identity_is_restored_and_never_printed() {
 fn a_signature_is_bound_to_its_signer_value_and_context() {
     let (roster, identities) = generate_roster();
     let signed = Signed::new(&identities[1], MemberId(1), Vote(5));
-    assert!(signed.verify(&roster).is_ok());
+    assert!(signed.verify_signature(&roster).is_ok());
     for signer in [MemberId(0), MemberId(99)] {
         assert!(
             Signed {
                 signer,
                 ..signed.clone()
             }
-            .verify(&roster)
+            .verify_signature(&roster)
             .is_err()
         );
     }
@@ -68,7 +68,7 @@ fn a_signature_is_bound_to_its_signer_value_and_context() {
             value: Vote(6),
             ..signed.clone()
         }
-        .verify(&roster)
+        .verify_signature(&roster)
         .is_err()
     );
     let content = (signed.signer, &signed.value);
@@ -82,11 +82,17 @@ fn a_sealed_value_opens_only_for_its_recipient_and_context() {
     let context = Digest::from_bytes(b"context");
     let recipient = identities[0].get_public_keys();
     let mut random = ChaCha20Rng::seed_from_u64(2);
-    let sealed = Sealed::seal(&recipient, context, b"secret", &mut random).unwrap();
-    assert_eq!(*sealed.open(&identities[0], context).unwrap(), b"secret");
+    let sealed = Sealed::seal_plaintext(&recipient, context, b"secret", &mut random).unwrap();
+    assert_eq!(
+        *sealed.open_ciphertext(&identities[0], context).unwrap(),
+        b"secret"
+    );
     let expected = Err(SealingError::InvalidCiphertext);
-    assert_eq!(sealed.open(&identities[1], context), expected);
-    assert_eq!(sealed.open(&identities[0], Digest::default()), expected);
+    assert_eq!(sealed.open_ciphertext(&identities[1], context), expected);
+    assert_eq!(
+        sealed.open_ciphertext(&identities[0], Digest::default()),
+        expected
+    );
 }
 
 #[test]

@@ -21,7 +21,8 @@ struct Cluster {
 impl Cluster {
     fn new(party_count: usize, threshold: usize) -> Self {
         let parameters = SharingParameters::new(party_count, threshold).expect("allowed");
-        let (roster, identities) = Roster::generate(parameters, &mut ChaCha20Rng::seed_from_u64(1));
+        let (roster, identities) =
+            Roster::generate_local(parameters, &mut ChaCha20Rng::seed_from_u64(1));
         Self {
             roster: Arc::new(roster),
             identities: identities.into_iter().map(Arc::new).collect(),
@@ -44,7 +45,7 @@ impl Cluster {
             setup.request_epoch(Timestamp(0), epoch);
             setup.handle_tick(
                 Timestamp(0) + Duration::from_millis(20),
-                quorum.without(party),
+                quorum.without_party(party),
             );
             while let Some(output) = setup.poll_output() {
                 match output {

@@ -105,9 +105,9 @@ impl Cluster {
             parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
         }
         let parameters = parameters.expect("the parameters are allowed");
-        let (roster, identities) = Roster::generate(parameters, random);
+        let (roster, identities) = Roster::generate_local(parameters, random);
         let roster = Arc::new(roster);
-        let dealer = PrssDealer::generate(parameters, random).expect("a small cluster");
+        let dealer = PrssDealer::generate_seeds(parameters, random).expect("a small cluster");
         let parties = (roster.get_parties().iter().zip(identities)).map(|(party, identity)| {
             let pairwise_keys = Arc::new(PairwiseKeys::new(&roster, &identity, party));
             let keys = (dealer.build_party_keys(party.to_index())).expect("a valid party");
@@ -150,7 +150,7 @@ impl Cluster {
         let amounts = Vec::from_iter(0..COUNTERPARTY_COUNT as i64);
         let parts = (report.encode_input(&amounts, random)).expect("valid amounts");
         for (part, (layout, data)) in report.get_input_layout().iter().zip(parts).enumerate() {
-            let dealer = PrssDealer::generate(parameters, random).expect("a small cluster");
+            let dealer = PrssDealer::generate_seeds(parameters, random).expect("a small cluster");
             let masked = Bytes::from(mask_input(layout.kind, &data, &dealer, 0));
             for (index, party) in self.parties.iter_mut().enumerate() {
                 let keys = Arc::new(dealer.build_party_keys(index).expect("a valid party"));
@@ -162,7 +162,7 @@ impl Cluster {
 
     fn update_engine(&mut self, party: PartyId, update: impl FnOnce(&mut Engine, &mut Context)) {
         let Party { engine, outbox, .. } = &mut self.parties[party.to_index()];
-        let peers = PartySet::with_all(PARTY_COUNT).without(party);
+        let peers = PartySet::with_all(PARTY_COUNT).without_party(party);
         let mut context = Context {
             now: self.now,
             party,

@@ -57,11 +57,12 @@ pub fn corrupt_response(
         0,
         party,
     );
-    if let Ok(share) = result.share.open(recipient, context) {
+    if let Ok(share) = result.share.open_ciphertext(recipient, context) {
         let mut share = Bytes::copy_from_slice(&share);
         flip_bit(&mut share, BLOB_PROBABILITY, random);
-        result.share = Sealed::seal(&recipient.get_public_keys(), context, &share, random)
-            .expect("the key is valid");
+        result.share =
+            Sealed::seal_plaintext(&recipient.get_public_keys(), context, &share, random)
+                .expect("the key is valid");
     }
 }
 

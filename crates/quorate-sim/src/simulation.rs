@@ -65,7 +65,7 @@ impl Simulation {
     /// Starts all parties with empty disks.
     pub fn new(config: ClusterConfig, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let (roster, identities) = Roster::generate(config.parameters, &mut random);
+        let (roster, identities) = Roster::generate_local(config.parameters, &mut random);
         let build_machine = |party| {
             let disk = Disk::new(party, config.planted_bug, ChaCha8Rng::from_rng(&mut random));
             Machine::new(

@@ -131,9 +131,11 @@ async fn run_party(options: Options, party: usize) -> anyhow::Result<()> {
     let (sender, events) = unbounded_channel();
     let started_at = Instant::now();
     let mut probe = Probe {
-        endpoint: PartyEndpoint::start(config, listener, move |event| drop(sender.send(event)))?,
+        endpoint: PartyEndpoint::start_listening(config, listener, move |event| {
+            drop(sender.send(event))
+        })?,
         events,
-        peers: PartySet::with_all(options.parties).without(PartyId(party as u8)),
+        peers: PartySet::with_all(options.parties).without_party(PartyId(party as u8)),
         latencies: latencies.collect(),
     };
     while !probe

@@ -58,7 +58,7 @@ struct ClientState {
 
 impl ClientEndpoint {
     /// Starts to dial every party. Must be called inside a tokio runtime.
-    pub fn start(
+    pub fn start_dialing(
         config: TransportConfig,
     ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
         let (connector, shutdown) = Connector::new(config)?;

@@ -96,7 +96,7 @@ impl ConfigError {
 
 impl MembershipConfig {
     /// Reads and cross-checks the files. Relative paths start at `base_directory`.
-    pub fn load(&self, base_directory: &Path) -> Result<Membership, ConfigError> {
+    pub fn load_membership(&self, base_directory: &Path) -> Result<Membership, ConfigError> {
         let identity_path = base_directory.join(&self.identity_file);
         let roster_path = base_directory.join(&self.roster_file);
         let identity = read_identity_file(&identity_path)?;
@@ -261,7 +261,8 @@ mod tests {
 
     fn create_files(directory: &Path) -> MembershipConfig {
         let parameters = SharingParameters::new(3, 1).unwrap();
-        let (roster, identities) = Roster::generate(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+        let (roster, identities) =
+            Roster::generate_local(parameters, &mut ChaCha8Rng::seed_from_u64(1));
         let addresses = (1..=3)
             .map(|number| (format!("bank-0{number}"), format!("127.0.0.1:{number}")))
             .collect();
@@ -275,7 +276,7 @@ mod tests {
     }
 
     fn get_error(config: &MembershipConfig, directory: &Path) -> String {
-        config.load(directory).err().unwrap().to_string()
+        config.load_membership(directory).err().unwrap().to_string()
     }
 
     #[test]
@@ -285,7 +286,7 @@ mod tests {
         config
             .address_overrides
             .insert("bank-03".into(), "127.0.0.1:9".into());
-        let membership = config.load(directory.path()).unwrap();
+        let membership = config.load_membership(directory.path()).unwrap();
         assert_eq!(membership.member, MemberId(1));
         assert_eq!(
             membership.transport.party_addresses,

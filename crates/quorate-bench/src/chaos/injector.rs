@@ -189,7 +189,12 @@ impl Run {
         random: &mut impl Rng,
     ) -> anyhow::Result<LinkChanges> {
         let member = party.into();
-        let peers = self.testbed.cluster.get_parties().without(party).iter();
+        let peers = self
+            .testbed
+            .cluster
+            .get_parties()
+            .without_party(party)
+            .iter();
         let cut = |selection| (selection, LinkChange::Cut);
         let all_links = select_link(member, None, false);
         Ok(match (kind, random.random()) {

@@ -15,7 +15,7 @@ use crate::stage::{
 /// Records vector operations and compiles them.
 ///
 /// A [`NodeId`] from a builder is valid only as an argument to the same builder. The builder does
-/// not check lengths; [`Stage::validate`] and [`Release::validate`] check what it compiles.
+/// not check lengths; [`Stage::validate_graph`] and [`Release::validate_graph`] check what it compiles.
 #[derive(Debug)]
 pub struct Builder {
     graph: Graph,
@@ -95,9 +95,10 @@ impl Builder {
         let terms = self.graph.simplify_terms(terms);
         let field = self.graph.field;
         let constant = terms.iter().try_fold(0, |sum, &term| match term {
-            Term::Scaled(scalar, id) => {
-                Some(field.add(sum, field.multiply(scalar, self.graph.get_constant(id)?)))
-            }
+            Term::Scaled(scalar, id) => Some(field.add_elements(
+                sum,
+                field.multiply_elements(scalar, self.graph.get_constant(id)?),
+            )),
             _ => None,
         });
         match (constant, terms.as_slice()) {
@@ -115,7 +116,7 @@ impl Builder {
 
     /// Returns `1 - bits`, in either field.
     pub fn complement_bits(&mut self, bits: NodeId) -> NodeId {
-        let (length, minus_one) = (self.get_length(bits), self.graph.field.negate(1));
+        let (length, minus_one) = (self.get_length(bits), self.graph.field.negate_element(1));
         let one = self.create_constant(1, length);
         self.sum_terms(
             length,

@@ -108,7 +108,7 @@ fn expand_terms(graph: &Graph, terms: &[Term], is_merged: &[bool]) -> Vec<Term> 
                     .unwrap_or_default();
                 expanded.extend(inner_terms.iter().map(|&inner| match inner {
                     Term::Scaled(factor, id) => {
-                        Term::Scaled(graph.field.multiply(scalar, factor), id)
+                        Term::Scaled(graph.field.multiply_elements(scalar, factor), id)
                     }
                     product => product,
                 }));

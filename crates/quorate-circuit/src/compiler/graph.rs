@@ -226,7 +226,7 @@ impl Graph {
         for run in multiples.chunk_by(|left, right| left.0 == right.0) {
             let scalar = run
                 .iter()
-                .fold(0, |sum, &(_, scalar)| self.field.add(sum, scalar));
+                .fold(0, |sum, &(_, scalar)| self.field.add_elements(sum, scalar));
             if scalar != 0 && self.get_constant(run[0].0) != Some(0) {
                 products.push(Term::Scaled(scalar, run[0].0));
             }

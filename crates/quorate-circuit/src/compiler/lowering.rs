@@ -165,7 +165,7 @@ impl<'a> Lowering<'a> {
             .iter()
             .map(|&term| map_term(term, |id| self.get_node(id)));
         let mut terms: Vec<Term> = terms.collect();
-        let minus_one = self.graph.field.negate(1);
+        let minus_one = self.graph.field.negate_element(1);
         let [_, opened] =
             self.push_self_referring_opening(vertex.layer / 2 - 1, vertex.length, |mask| {
                 terms.push(Term::Scaled(minus_one, mask));
@@ -182,7 +182,7 @@ impl<'a> Lowering<'a> {
         let [mask, opened] =
             self.push_self_referring_opening(0, length, |mask| vec![Term::Product(mask, mask)]);
         let one = self.push_node(Operation::Constant(1), length);
-        let half = Term::Scaled(field.invert(2), one);
+        let half = Term::Scaled(field.invert_element(2), one);
         let square = self.push_sum(vec![Term::Scaled(4, opened), Term::Scaled(1, one)], length);
         let inverse_root = Operation::Map {
             source: square,
@@ -192,7 +192,7 @@ impl<'a> Lowering<'a> {
         let root = self.push_sum(vec![Term::Product(inverse_root, square)], length);
         let residual = vec![
             Term::Product(inverse_root, root),
-            Term::Scaled(field.negate(1), one),
+            Term::Scaled(field.negate_element(1), one),
         ];
         let residual = self.push_sum(residual, length);
         self.zero_assertions.push(residual);
@@ -282,7 +282,7 @@ impl<'a> Lowering<'a> {
     fn add_opening_result(&mut self, sum: &mut SumForms, opening: OpeningId, vertex: &Vertex) {
         let opened = Term::Scaled(1, self.push_node(Operation::Opened(opening), vertex.length));
         let mask = self.push_node(Operation::Mask(opening), vertex.length);
-        let mask = Term::Scaled(self.graph.field.negate(1), mask);
+        let mask = Term::Scaled(self.graph.field.negate_element(1), mask);
         sum.whole.extend([opened, mask]);
         sum.old.push(mask);
         if self.openings[opening.0 as usize].round == vertex.layer / 2 {

@@ -26,15 +26,16 @@ fn create_random_term(
     [(left, x), (right, y)]: [Tracked; 2],
     rng: &mut ChaCha8Rng,
 ) -> (Term, [u64; LENGTH]) {
-    let multiply = |left, right| field.multiply(left, right);
+    let multiply = |left, right| field.multiply_elements(left, right);
     match rng.random_range(0..5) {
         0 => (
             Term::Product(left, right),
             std::array::from_fn(|i| multiply(x[i], y[i])),
         ),
         1 => {
-            let get_cell =
-                |i: usize| field.add(multiply(x[i & 2], y[i & 1]), multiply(x[i | 1], y[i | 2]));
+            let get_cell = |i: usize| {
+                field.add_elements(multiply(x[i & 2], y[i & 1]), multiply(x[i | 1], y[i | 2]))
+            };
             (
                 Term::MatrixProduct(left, right, SHAPE),
                 std::array::from_fn(get_cell),
@@ -82,7 +83,7 @@ fn create_random_value(
             let joined = builder.concatenate_values(&[left, right]);
             (
                 builder.sum_axis(joined, 2, LENGTH),
-                std::array::from_fn(|i| field.add(x[i], y[i])),
+                std::array::from_fn(|i| field.add_elements(x[i], y[i])),
             )
         }
         _ => {
@@ -90,7 +91,7 @@ fn create_random_value(
             for _ in 0..rng.random_range(1..4) {
                 let (term, elements) = create_random_term(field, operands, rng);
                 terms.push(term);
-                sum = std::array::from_fn(|i| field.add(sum[i], elements[i]));
+                sum = std::array::from_fn(|i| field.add_elements(sum[i], elements[i]));
                 operands = choose_operands(rng);
             }
             (builder.sum_terms(LENGTH, terms), sum)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Notation;
 use super::shape::{count_elements, validate_shape};
-use super::typing::ensure;
+use super::typing::check_condition;
 use crate::integer::{MAX_DIFFERENCE, MAX_MAGNITUDE};
 
 const MAX_DECIMAL_PLACE_COUNT: u8 = 18;
@@ -41,14 +41,14 @@ impl ArrayType {
     }
 
     pub(super) fn require_bits(&self, role: &str) -> Result<(), String> {
-        ensure(self.minimum >= 0 && self.maximum <= 1, || {
+        check_condition(self.minimum >= 0 && self.maximum <= 1, || {
             format!("{role} ranges over {:?}, expected [0, 1]", self.get_range())
         })
     }
 
     pub(super) fn validate_notation(&self, notation: Notation) -> Result<(), String> {
         match notation {
-            Notation::Decimal(count) => ensure(count <= MAX_DECIMAL_PLACE_COUNT, || {
+            Notation::Decimal(count) => check_condition(count <= MAX_DECIMAL_PLACE_COUNT, || {
                 format!("{count} decimal places, expected at most {MAX_DECIMAL_PLACE_COUNT}")
             }),
             Notation::Hexadecimal => self.require_bits("a hexadecimal array"),
@@ -58,7 +58,7 @@ impl ArrayType {
     pub(super) fn new(shape: Vec<usize>, [minimum, maximum]: Bounds) -> Result<Self, String> {
         validate_shape(&shape)?;
         let limit = i128::from(MAX_MAGNITUDE);
-        ensure(-limit <= minimum && maximum <= limit, || {
+        check_condition(-limit <= minimum && maximum <= limit, || {
             format!(
                 "the result could overflow: it ranges over [{minimum}, {maximum}], expected at most \
                  2^60-1 in absolute value"
@@ -92,7 +92,7 @@ impl ArrayType {
 
     pub(super) fn require_comparable(&self, other: &Self) -> Result<(), String> {
         let difference = self.get_max_difference(other);
-        ensure(difference <= MAX_DIFFERENCE, || {
+        check_condition(difference <= MAX_DIFFERENCE, || {
             format!(
                 "the comparison could overflow: elements differ by up to {difference}, expected less than 2^59"
             )
@@ -103,7 +103,7 @@ impl ArrayType {
         let mut seen_axes = BTreeSet::new();
         axes.iter().try_for_each(|&axis| {
             self.get_axis_length(axis)?;
-            ensure(seen_axes.insert(axis), || {
+            check_condition(seen_axes.insert(axis), || {
                 format!("axis {axis} is repeated")
             })
         })

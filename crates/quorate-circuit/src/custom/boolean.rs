@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::typing::ensure;
+use super::typing::check_condition;
 
 /// The most gates of one circuit, and the most input wires.
 pub const MAX_GATE_COUNT: usize = 1 << 20;
@@ -52,9 +52,9 @@ impl BooleanCircuit {
             .fold(0, usize::saturating_add)
     }
 
-    pub(super) fn validate(&self) -> Result<(), String> {
+    pub(super) fn validate_wires(&self) -> Result<(), String> {
         let (input_count, gate_count) = (self.count_input_wires(), self.gates.len());
-        ensure(
+        check_condition(
             (1..=MAX_GATE_COUNT).contains(&input_count) && gate_count <= MAX_GATE_COUNT,
             || {
                 format!(
@@ -63,13 +63,13 @@ impl BooleanCircuit {
             },
         )?;
         for (index, gate) in self.gates.iter().enumerate() {
-            ensure(
+            check_condition(
                 gate.iter_operands().all(|wire| wire < input_count + index),
                 || format!("gate {index} reads a wire that is not defined before it"),
             )?;
         }
         let is_defined = |&wire: &u32| (wire as usize) < input_count + gate_count;
-        ensure(
+        check_condition(
             self.outputs
                 .iter()
                 .all(|wires| !wires.is_empty() && wires.iter().all(is_defined)),

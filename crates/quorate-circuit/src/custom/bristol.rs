@@ -1,6 +1,6 @@
 //! Reads circuits in the Bristol Fashion format.
 
-use super::typing::ensure;
+use super::typing::check_condition;
 use super::{BooleanCircuit, Gate, MAX_GATE_COUNT};
 use crate::ProgramError;
 
@@ -27,7 +27,7 @@ fn parse_lines<'a>(lines: &mut impl Iterator<Item = &'a str>) -> Result<BooleanC
     let [gate_count, wire_count] = read_header()?[..] else {
         return Err("expected the number of gates and the number of wires".into());
     };
-    ensure(wire_count <= MAX_GATE_COUNT, || {
+    check_condition(wire_count <= MAX_GATE_COUNT, || {
         format!("{wire_count} wires, expected at most {MAX_GATE_COUNT}")
     })?;
     let input_widths = parse_widths(&read_header()?, wire_count)?;
@@ -45,7 +45,7 @@ fn parse_lines<'a>(lines: &mut impl Iterator<Item = &'a str>) -> Result<BooleanC
         parser.parse_gate(line)?;
         line_count += 1;
     }
-    ensure(line_count == gate_count, || {
+    check_condition(line_count == gate_count, || {
         format!("the file has {line_count} gates, and its header says {gate_count}")
     })?;
     let mut output_wires = wire_count - output_widths.iter().sum::<usize>()..;
@@ -65,7 +65,7 @@ fn parse_lines<'a>(lines: &mut impl Iterator<Item = &'a str>) -> Result<BooleanC
         gates: parser.gates,
         outputs,
     };
-    circuit.validate()?;
+    circuit.validate_wires()?;
     Ok(circuit)
 }
 
@@ -144,7 +144,7 @@ impl Parser {
             self.write_wire(output, (self.input_count + self.gates.len()) as u32)?;
             self.gates.push(gate);
         }
-        ensure(self.gates.len() <= MAX_GATE_COUNT, || {
+        check_condition(self.gates.len() <= MAX_GATE_COUNT, || {
             format!("more than {MAX_GATE_COUNT} gates")
         })
     }

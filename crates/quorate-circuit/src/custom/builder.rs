@@ -83,7 +83,7 @@ impl ProgramBuilder {
 
     /// Appends an output with any notation.
     pub fn push_output(&mut self, output: Output) -> Outcome<()> {
-        output.validate(&self.table)?;
+        output.validate_value(&self.table)?;
         self.outputs.push(output);
         Ok(())
     }

@@ -73,7 +73,7 @@ fn check_limit<Count: Ord + std::fmt::Display>(
     count: Count,
     limit: Count,
 ) -> Result<(), String> {
-    super::typing::ensure(count <= limit, || {
+    super::typing::check_condition(count <= limit, || {
         format!("the program needs {count} {subject}, expected at most {limit}")
     })
 }

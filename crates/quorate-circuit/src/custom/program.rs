@@ -8,7 +8,7 @@ use quorate_math::{Field, MAX_PARTY_COUNT};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::lowering::plan_stages;
-use super::typing::{TypeTable, ensure, validate_name};
+use super::typing::{TypeTable, check_condition, validate_name};
 use super::{ArrayType, Definition, Input, Operation, Output};
 use crate::planner::StagePlan;
 use crate::{ProgramContext, ProgramError};
@@ -106,7 +106,7 @@ impl CustomProgram {
 
     /// Returns the plan of the stages, if `context` includes every bank that has no defaults.
     pub(crate) fn get_plan(&self, context: &ProgramContext) -> Result<&StagePlan, ProgramError> {
-        context.validate()?;
+        context.validate_banks()?;
         self.require_inputs(|bank| context.included_banks.contains(&bank))?;
         Ok(&self.plan)
     }
@@ -149,7 +149,7 @@ impl Interface {
         for (index, operation) in operations.iter().enumerate() {
             table.push_operation(operation)?;
             if has_circuit {
-                ensure(!operation.is_arithmetic(), || {
+                check_condition(!operation.is_arithmetic(), || {
                     "a program with a circuit computes only on bits".into()
                 })
                 .and_then(|()| {
@@ -171,7 +171,7 @@ impl Interface {
         }
         outputs
             .iter()
-            .try_for_each(|output| output.validate(&table))?;
+            .try_for_each(|output| output.validate_value(&table))?;
         let recipients: BTreeSet<_> = outputs
             .iter()
             .flat_map(|output| &output.recipients)
@@ -210,7 +210,7 @@ impl Interface {
     fn validate_transfers(&self) -> Result<(), String> {
         let limit = MAX_TRANSFERRED_ELEMENT_COUNT;
         require_count("recipients", self.recipients.len(), MAX_RECIPIENT_COUNT)?;
-        ensure(
+        check_condition(
             self.bank_inputs.iter().any(|inputs| !inputs.is_empty()),
             || "there is no input".into(),
         )?;
@@ -239,7 +239,7 @@ impl Interface {
 }
 
 impl Output {
-    pub(super) fn validate(&self, table: &TypeTable) -> Result<(), ProgramError> {
+    pub(super) fn validate_value(&self, table: &TypeTable) -> Result<(), ProgramError> {
         validate_name(&self.name)
             .and_then(|()| table.get_type(self.array)?.validate_notation(self.notation))
             .and_then(|()| require_count("recipients", self.recipients.len(), MAX_RECIPIENT_COUNT))
@@ -275,14 +275,14 @@ fn validate_counts(definition: &Definition) -> Result<(), String> {
 
 /// The roster has the final say. This check keeps a name from altering the text that shows it.
 fn validate_member_name(name: &str) -> Result<(), String> {
-    ensure(
+    check_condition(
         !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_graphic()),
         || format!("{name:?} is not the name of a member"),
     )
 }
 
 fn require_count(subject: &str, count: usize, limit: usize) -> Result<(), String> {
-    ensure((1..=limit).contains(&count), || {
+    check_condition((1..=limit).contains(&count), || {
         format!("{count} {subject}, expected 1 to {limit}")
     })
 }
@@ -293,7 +293,7 @@ fn require_distinct<'a>(
 ) -> Result<(), String> {
     let mut seen_names = BTreeSet::new();
     names.try_for_each(|name| {
-        ensure(seen_names.insert(name), || {
+        check_condition(seen_names.insert(name), || {
             format!("the {subject} name {name:?} is repeated")
         })
     })

@@ -43,7 +43,7 @@ impl TypeTable {
                 ref values,
             } => {
                 validate_shape(shape)?;
-                ensure(values.len() == count_elements(shape), || {
+                check_condition(values.len() == count_elements(shape), || {
                     format!("{} values do not fill the shape {shape:?}", values.len())
                 })?;
                 ArrayType::new(
@@ -114,7 +114,7 @@ impl TypeTable {
             Operation::Reshape { operand, ref shape } => {
                 let operand = self.get_type(operand)?;
                 let result = operand.with_shape(shape.clone())?;
-                ensure(
+                check_condition(
                     result.get_element_count() == operand.get_element_count(),
                     || {
                         format!(
@@ -128,7 +128,7 @@ impl TypeTable {
             Operation::Broadcast { operand, ref shape } => {
                 let operand = self.get_type(operand)?;
                 let result = operand.with_shape(shape.clone())?;
-                ensure(broadcast_shapes(&operand.shape, shape)? == *shape, || {
+                check_condition(broadcast_shapes(&operand.shape, shape)? == *shape, || {
                     format!(
                         "the shape {:?} does not broadcast to {shape:?}",
                         operand.shape
@@ -139,7 +139,7 @@ impl TypeTable {
             Operation::Transpose { operand, ref axes } => {
                 let operand = self.get_type(operand)?;
                 operand.require_distinct_axes(axes)?;
-                ensure(axes.len() == operand.shape.len(), || {
+                check_condition(axes.len() == operand.shape.len(), || {
                     format!(
                         "axes is {axes:?}, expected every axis of the shape {:?}",
                         operand.shape
@@ -156,7 +156,7 @@ impl TypeTable {
             } => {
                 let operand = self.get_type(operand)?;
                 let length = operand.get_axis_length(axis)?;
-                ensure(start < end && end <= length && step > 0, || {
+                check_condition(start < end && end <= length && step > 0, || {
                     format!(
                         "{start}..{end} with step {step} is not a non-empty part of 0..{length}"
                     )
@@ -195,7 +195,7 @@ impl TypeTable {
             ..
         } = input;
         validate_name(name)?;
-        ensure(minimum <= maximum, || {
+        check_condition(minimum <= maximum, || {
             format!("the range [{minimum}, {maximum}] is empty")
         })?;
         let supplied = ArrayType::new(input.shape.clone(), [*minimum, *maximum].map(i128::from))?;
@@ -221,7 +221,7 @@ impl TypeTable {
             let length = operand.get_axis_length(axis)?;
             let mut shape = operand.shape.clone();
             shape[axis] = result.shape[axis];
-            ensure(shape == result.shape, || {
+            check_condition(shape == result.shape, || {
                 format!(
                     "the shapes {:?} and {:?} differ outside axis {axis}",
                     result.shape, operand.shape
@@ -241,8 +241,8 @@ impl TypeTable {
         circuit: &BooleanCircuit,
         operands: &[Array],
     ) -> Result<ArrayType, String> {
-        circuit.validate()?;
-        ensure(operands.len() == circuit.input_widths.len(), || {
+        circuit.validate_wires()?;
+        check_condition(operands.len() == circuit.input_widths.len(), || {
             format!(
                 "{} operands, expected {}",
                 operands.len(),
@@ -285,7 +285,7 @@ pub(super) fn validate_name(name: &str) -> Result<(), String> {
     let is_valid = name.len() <= MAX_NAME_BYTES
         && name.starts_with(|first: char| first.is_ascii_lowercase())
         && name.bytes().all(is_allowed);
-    ensure(is_valid, || {
+    check_condition(is_valid, || {
         format!(
             "the name is {name:?}, expected up to {MAX_NAME_BYTES} lower-case letters, digits and \
              underscores that start with a letter"
@@ -293,7 +293,10 @@ pub(super) fn validate_name(name: &str) -> Result<(), String> {
     })
 }
 
-pub(super) fn ensure(condition: bool, describe: impl FnOnce() -> String) -> Result<(), String> {
+pub(super) fn check_condition(
+    condition: bool,
+    describe: impl FnOnce() -> String,
+) -> Result<(), String> {
     if condition { Ok(()) } else { Err(describe()) }
 }
 
@@ -321,12 +324,12 @@ fn infer_binary(
 }
 
 fn infer_division(operand: &ArrayType, divisor: i64) -> Result<ArrayType, String> {
-    ensure((1..=MAX_DIVISOR).contains(&divisor), || {
+    check_condition((1..=MAX_DIVISOR).contains(&divisor), || {
         format!("the divisor is {divisor}, expected 1 to 2^59")
     })?;
     let span = operand.maximum.abs_diff(operand.minimum)
         + operand.minimum.rem_euclid(divisor).unsigned_abs();
-    ensure(span <= MAX_SPAN, || {
+    check_condition(span <= MAX_SPAN, || {
         format!(
             "the division could overflow: the operand ranges over {:?}, expected a range narrower than 2^60",
             operand.get_range()
@@ -365,7 +368,7 @@ fn validate_top_k(operand: &ArrayType, count: usize, max_count: usize) -> Result
         ));
     };
     let max_count = max_count.min(length);
-    ensure((1..=max_count).contains(&count), || {
+    check_condition((1..=max_count).contains(&count), || {
         format!("count is {count}, expected 1 to {max_count}")
     })?;
     operand.require_comparable(operand)?;

@@ -31,7 +31,8 @@ impl MaskedCounts {
         let length = builder.get_length(value);
         let mask_bits = sample_mask_bits(builder, length);
         let mask = compose_bits(builder, &mask_bits);
-        let half_mask = builder.sum_terms(length, [Term::Scaled(Field::Prime.invert(2), mask)]);
+        let half_mask =
+            builder.sum_terms(length, [Term::Scaled(Field::Prime.invert_element(2), mask)]);
         let opened = builder.publish_masked(value, half_mask);
         Self {
             value: combine_values(builder, &[(1, opened), (-1, half_mask)], 0),

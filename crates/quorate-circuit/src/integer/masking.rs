@@ -189,7 +189,7 @@ impl Digit {
             summands.push((-(1 << index), bit));
         }
         let scaled_carry = combine_values(builder, &summands, 0);
-        let term = Term::Scaled(Field::Prime.invert(radix as u64), scaled_carry);
+        let term = Term::Scaled(Field::Prime.invert_element(radix as u64), scaled_carry);
         builder.sum_terms(builder.get_length(carry), [term])
     }
 

@@ -127,7 +127,7 @@ impl Stage {
         bit_shares: BitShares,
         input_sizes_bytes: &BTreeMap<InputId, usize>,
     ) -> Vec<usize> {
-        if self.validate().is_err() {
+        if self.validate_graph().is_err() {
             return Vec::new();
         }
         let schedule = Schedule::from_stage(self, bit_shares);

@@ -90,7 +90,7 @@ pub struct Machine {
 impl Machine {
     /// Validates `stage` against the secrets of `source`, and schedules it.
     pub fn new(stage: Arc<Stage>, source: &impl Backend) -> Result<Self, StageError> {
-        stage.validate()?;
+        stage.validate_graph()?;
         validate_secrets(stage.field, &stage.nodes, source)?;
         if let Some(id) = stage
             .retained
@@ -202,7 +202,7 @@ pub fn evaluate_view(
     view: usize,
     source: &mut impl SecretSource,
 ) -> Result<Vec<u8>, StageError> {
-    release.validate()?;
+    release.validate_graph()?;
     validate_secrets(release.field, &release.nodes, source)?;
     let node = release
         .views

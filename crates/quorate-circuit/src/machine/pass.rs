@@ -81,7 +81,7 @@ fn split_opening(graph: &mut Graph, id: OpeningId, opening: &Opening, passes: &m
         (mask, opened) = (graph.push_value(opening.length, Kind::Pack(mask)), wire);
     }
     let mut terms = graph.resolve_terms(&opening.terms);
-    let minus_one = graph.field.negate(1);
+    let minus_one = graph.field.negate_element(1);
     let is_negated_mask = |term: &Term| matches!(*term, Term::Scaled(scalar, id) if (scalar, id) == (minus_one, mask));
     match terms.iter().position(is_negated_mask) {
         // A publication cancels its own mask, which then need not be computed.

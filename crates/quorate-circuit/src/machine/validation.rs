@@ -88,7 +88,7 @@ pub enum Defect {
 
 impl Stage {
     /// Checks shapes, round dependencies and the degree of every local product.
-    pub fn validate(&self) -> Result<(), StageError> {
+    pub fn validate_graph(&self) -> Result<(), StageError> {
         if self.openings.is_empty() {
             return Err(StageError::NoOpening);
         }
@@ -108,7 +108,7 @@ impl Stage {
 
 impl Release {
     /// Checks shapes and the degree of every product.
-    pub fn validate(&self) -> Result<(), StageError> {
+    pub fn validate_graph(&self) -> Result<(), StageError> {
         let is_input = |node: &Node| {
             matches!(
                 node.operation,

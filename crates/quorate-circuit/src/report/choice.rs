@@ -94,7 +94,7 @@ mod tests {
     ) -> (TopKAlgorithm, Option<u8>) {
         parameters
             .select_algorithm(SharingParameters::with_default_threshold(party_count).unwrap());
-        parameters.validate().unwrap();
+        parameters.validate_limits().unwrap();
         (parameters.algorithm, parameters.shuffle_stage_count)
     }
 

@@ -10,7 +10,7 @@ use super::radix;
 use crate::{InputPart, ProgramError};
 
 impl ReportParameters {
-    /// Returns the parts of every bank's input. The parameters must have passed [`Self::validate`].
+    /// Returns the parts of every bank's input. The parameters must have passed [`Self::validate_limits`].
     pub fn get_input_layout(&self) -> Vec<InputPart> {
         match self.algorithm {
             TopKAlgorithm::Shuffle => Layout::new(self).get_parts(),
@@ -27,7 +27,7 @@ impl ReportParameters {
         amounts_hundredths: &[i64],
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<Zeroizing<Vec<u8>>>, ProgramError> {
-        self.validate()?;
+        self.validate_limits()?;
         if amounts_hundredths.len() != self.counterparty_count {
             return Err(ProgramError::InvalidInput(format!(
                 "{} amounts, expected {}",

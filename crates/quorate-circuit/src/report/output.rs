@@ -27,7 +27,7 @@ impl ReportParameters {
         view: ReportView,
         elements: &[u8],
     ) -> Result<Vec<ReportRow>, ProgramError> {
-        self.validate()?;
+        self.validate_limits()?;
         let rows = match self.algorithm {
             TopKAlgorithm::Shuffle => self.decode_rows(view, elements),
             TopKAlgorithm::RadixSelect => radix::decode_rows(self, view, elements),

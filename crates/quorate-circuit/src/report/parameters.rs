@@ -92,7 +92,7 @@ impl ReportParameters {
     }
 
     /// Checks the parameters against the limits.
-    pub fn validate(&self) -> Result<(), ProgramError> {
+    pub fn validate_limits(&self) -> Result<(), ProgramError> {
         let refuse = |cause: String| Err(ProgramError::InvalidParameters(cause));
         let row_count = self.counterparty_count;
         if !(1..=MAX_COUNTERPARTY_COUNT).contains(&row_count) {

@@ -18,7 +18,7 @@ pub(super) struct Permuters {
 }
 
 impl Permuters {
-    pub fn select(context: &ProgramContext) -> Result<Self, ProgramError> {
+    pub fn select_banks(context: &ProgramContext) -> Result<Self, ProgramError> {
         let fresh_banks = Subset::from_members(context.fresh_banks.iter().copied());
         let is_usable = |&bank: &usize| {
             context.is_dealt
@@ -74,7 +74,7 @@ mod tests {
             for fresh_banks in (0..1 << party_count).map(Subset) {
                 let context =
                     ProgramContext::with_fresh_banks(threshold, fresh_banks.iter_members());
-                let Ok(permuters) = Permuters::select(&context) else {
+                let Ok(permuters) = Permuters::select_banks(&context) else {
                     assert!(context.fresh_banks.len() < threshold + 2, "{context:?}");
                     continue;
                 };
@@ -102,6 +102,6 @@ mod tests {
             subset: None,
             banks: vec![1, 2, 3],
         };
-        assert_eq!(Permuters::select(&context), Ok(expected));
+        assert_eq!(Permuters::select_banks(&context), Ok(expected));
     }
 }

@@ -43,7 +43,7 @@ pub(super) fn plan_stages(
     parameters: &ReportParameters,
     context: &ProgramContext,
 ) -> Result<StagePlan, ProgramError> {
-    context.validate()?;
+    context.validate_banks()?;
     let mut planner = Planner::new(Field::Prime);
     let totals = sum_amounts(
         &mut planner,

@@ -59,7 +59,7 @@ impl<'a> Report<'a> {
         layout: &'a Layout,
         context: &'a ProgramContext,
     ) -> Result<Self, ProgramError> {
-        context.validate()?;
+        context.validate_banks()?;
         let included_banks = &context.included_banks;
         let late_count = usize::from(context.phase == Phase::Preparation);
         let key_bit_count = count_key_bits(layout, included_banks.len() + late_count);
@@ -67,7 +67,7 @@ impl<'a> Report<'a> {
             parameters,
             layout,
             banks: included_banks,
-            permuters: Permuters::select(context)?,
+            permuters: Permuters::select_banks(context)?,
             phase: &context.phase,
             key_bit_count,
         })

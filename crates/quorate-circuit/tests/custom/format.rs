@@ -79,7 +79,7 @@ fn a_corrupted_encoding_is_refused_or_has_valid_stages() -> TestResult {
             };
             accepted_count += 1;
             match program.build_step(&create_context(vec![0, 1, 2]), &[])? {
-                quorate_circuit::stage::Step::Stage(stage) => stage.validate()?,
+                quorate_circuit::stage::Step::Stage(stage) => stage.validate_graph()?,
                 quorate_circuit::stage::Step::Release(_) => panic!("the program has no stage"),
             }
         }

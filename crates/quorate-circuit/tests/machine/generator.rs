@@ -99,7 +99,7 @@ impl Generator {
         let mask = self.push_node(Operation::Mask(id), vec![0; sum.len()]);
         let terms = vec![
             Term::Scaled(1, opened),
-            Term::Scaled(self.stage.field.negate(1), mask),
+            Term::Scaled(self.stage.field.negate_element(1), mask),
         ];
         let result = self.push_node(Operation::Sum(terms), sum);
         self.candidates.extend([(result, true); 8]);

@@ -44,14 +44,16 @@ impl Reference {
     fn compute_term(&self, term: Term, index: usize) -> u64 {
         let get = |node, index: usize| self.get_elements(node)[index];
         match term {
-            Term::Scaled(scalar, node) => self.field.multiply(scalar, get(node, index)),
-            Term::Product(left, right) => self.field.multiply(get(left, index), get(right, index)),
+            Term::Scaled(scalar, node) => self.field.multiply_elements(scalar, get(node, index)),
+            Term::Product(left, right) => self
+                .field
+                .multiply_elements(get(left, index), get(right, index)),
             Term::MatrixProduct(left, right, shape) => {
                 let (row, column) = (index / shape.column_count, index % shape.column_count);
                 let first_right_row = row / shape.row_count * shape.inner_count;
                 self.add_all((0..shape.inner_count).map(|inner| {
                     let right_index = (first_right_row + inner) * shape.column_count + column;
-                    self.field.multiply(
+                    self.field.multiply_elements(
                         get(left, row * shape.inner_count + inner),
                         get(right, right_index),
                     )
@@ -62,7 +64,7 @@ impl Reference {
     }
 
     fn add_all(&self, summands: impl Iterator<Item = u64>) -> u64 {
-        summands.fold(0, |sum, summand| self.field.add(sum, summand))
+        summands.fold(0, |sum, summand| self.field.add_elements(sum, summand))
     }
 }
 

@@ -106,7 +106,7 @@ fn malformed_nodes_are_refused() {
     ];
     for (operation, defect) in cases {
         assert_eq!(
-            build_stage(operation).validate(),
+            build_stage(operation).validate_graph(),
             Err(StageError::Node(1, defect))
         );
     }
@@ -116,9 +116,9 @@ fn malformed_nodes_are_refused() {
 fn malformed_openings_and_outputs_are_refused() {
     let assert_refused = |change: fn(&mut Stage), error| {
         let mut stage = build_stage(Operation::Opened(OpeningId(0)));
-        assert_eq!(stage.validate(), Ok(()));
+        assert_eq!(stage.validate_graph(), Ok(()));
         change(&mut stage);
-        assert_eq!(stage.validate(), Err(error));
+        assert_eq!(stage.validate_graph(), Err(error));
     };
     assert_refused(|stage| stage.openings.clear(), StageError::NoOpening);
     assert_refused(

@@ -243,7 +243,7 @@ fn arbitrary_revealed_bytes_give_valid_steps_or_an_error() -> TestResult {
         let job = Job::new(parameters, 3, 1, draw_heavy_tail, 1)?;
         let (program, mut revealed) = (job.get_program(), Vec::new());
         while let Ok(Step::Stage(stage)) = program.build_step(&job.context, &revealed) {
-            stage.validate()?;
+            stage.validate_graph()?;
             let bit_count: usize = stage
                 .openings
                 .iter()
@@ -300,7 +300,7 @@ fn values_outside_the_limits_are_refused() {
         },
     ] {
         assert!(matches!(
-            parameters.validate(),
+            parameters.validate_limits(),
             Err(ProgramError::InvalidParameters(_))
         ));
     }

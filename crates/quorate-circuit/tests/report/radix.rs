@@ -85,7 +85,7 @@ fn a_malformed_view_and_too_many_ordered_rows_are_refused() {
         has_ranks_view: true,
         ..create_parameters(5000, 1025)
     };
-    assert!(parameters.validate().is_err());
+    assert!(parameters.validate_limits().is_err());
 }
 
 #[test]

@@ -46,7 +46,8 @@ impl Cluster {
         directory: DirectoryConfig,
     ) -> Self {
         let parameters = SharingParameters::new(party_count, threshold).unwrap();
-        let (roster, identities) = Roster::generate(parameters, &mut ChaCha20Rng::seed_from_u64(0));
+        let (roster, identities) =
+            Roster::generate_local(parameters, &mut ChaCha20Rng::seed_from_u64(0));
         let (roster, identities) = (
             Arc::new(roster),
             Vec::from_iter(identities.into_iter().map(Arc::new)),

@@ -77,7 +77,10 @@ impl World {
             self.now,
             seed,
         ));
-        for peer in PartySet::with_all(self.nodes.len()).without(id).iter() {
+        for peer in PartySet::with_all(self.nodes.len())
+            .without_party(id)
+            .iter()
+        {
             self.run_party(peer, |party, now| {
                 party.handle_connection_change(now, id, true)
             });

@@ -27,7 +27,7 @@ impl SimdLevel {
     }
 
     /// Returns the highest supported level that does not exceed the level named `cap`.
-    pub(super) fn select(cap: Option<&str>) -> Self {
+    pub(super) fn select_supported(cap: Option<&str>) -> Self {
         let cap = Self::ALL
             .into_iter()
             .find(|level| cap.is_some_and(|name| name.eq_ignore_ascii_case(level.get_name())));

@@ -95,7 +95,7 @@ pub(crate) struct Kernels(SimdLevel);
 /// Returns the kernels of [`get_simd_level`].
 pub(crate) fn get_kernels() -> Kernels {
     static KERNELS: LazyLock<Kernels> = LazyLock::new(|| {
-        Kernels(SimdLevel::select(
+        Kernels(SimdLevel::select_supported(
             std::env::var("QUORATE_SIMD").ok().as_deref(),
         ))
     });
@@ -129,7 +129,12 @@ macro_rules! dispatch {
 #[allow(unsafe_code)]
 impl Kernels {
     /// Computes a linear combination of the inputs for each output.
-    pub(crate) fn combine(self, field: Field, outputs: &mut [&mut [u8]], combination: Combination) {
+    pub(crate) fn combine_vectors(
+        self,
+        field: Field,
+        outputs: &mut [&mut [u8]],
+        combination: Combination,
+    ) {
         let Some(size_bytes) = outputs.first().map(|output| output.len()) else {
             return;
         };
@@ -156,9 +161,9 @@ impl Kernels {
             && x86::ifma::is_suitable(outputs, &combination)
         {
             // SAFETY: the level implies AVX-512F, and `is_suitable` has detected IFMA.
-            return unsafe { x86::ifma::combine(outputs, combination) };
+            return unsafe { x86::ifma::combine_vectors(outputs, combination) };
         }
-        dispatch!(self, combine(field, outputs, combination));
+        dispatch!(self, combine_vectors(field, outputs, combination));
     }
 
     /// Squares each of the prime field's `elements`, `squaring_count` times in a row.

@@ -7,7 +7,7 @@ use super::{Combination, NibbleProduct};
 use crate::keystream::{AesKey, GROUP_BYTES, KeystreamPosition};
 use crate::{Field, binary, prime};
 
-pub(super) fn combine(field: Field, outputs: &mut [&mut [u8]], combination: Combination) {
+pub(super) fn combine_vectors(field: Field, outputs: &mut [&mut [u8]], combination: Combination) {
     for (row, output) in outputs.iter_mut().enumerate() {
         if !combination.is_accumulating {
             output.fill(0);
@@ -20,7 +20,7 @@ pub(super) fn combine(field: Field, outputs: &mut [&mut [u8]], combination: Comb
             match field {
                 Field::Binary => {
                     for (sum, &value) in output.iter_mut().zip(*input) {
-                        *sum ^= binary::multiply(coefficient as u8, value);
+                        *sum ^= binary::multiply_elements(coefficient as u8, value);
                     }
                 }
                 Field::Prime => {
@@ -36,15 +36,15 @@ pub(super) fn combine(field: Field, outputs: &mut [&mut [u8]], combination: Comb
 }
 
 fn add_prime_product(sum: &mut [u8; 8], left: [u8; 8], right: [u8; 8]) {
-    let product = prime::multiply(u64::from_le_bytes(left), u64::from_le_bytes(right));
-    *sum = prime::add(u64::from_le_bytes(*sum), product).to_le_bytes();
+    let product = prime::multiply_elements(u64::from_le_bytes(left), u64::from_le_bytes(right));
+    *sum = prime::add_elements(u64::from_le_bytes(*sum), product).to_le_bytes();
 }
 
 pub(super) fn add_products(field: Field, output: &mut [u8], left: &[u8], right: &[u8]) {
     match field {
         Field::Binary => {
             for (sum, (&left, &right)) in output.iter_mut().zip(left.iter().zip(right)) {
-                *sum ^= binary::multiply(left, right);
+                *sum ^= binary::multiply_elements(left, right);
             }
         }
         Field::Prime => {
@@ -58,9 +58,9 @@ pub(super) fn add_products(field: Field, output: &mut [u8], left: &[u8], right: 
 
 pub(super) fn square_elements(elements: &mut [u8], squaring_count: u32) {
     for element in elements.as_chunks_mut().0 {
-        let value = prime::reduce(u64::from_le_bytes(*element));
+        let value = prime::reduce_word(u64::from_le_bytes(*element));
         *element = (0..squaring_count)
-            .fold(value, |value, _| prime::multiply(value, value))
+            .fold(value, |value, _| prime::multiply_elements(value, value))
             .to_le_bytes();
     }
 }
@@ -70,7 +70,7 @@ pub(super) fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
         *packed ^= bits
             .iter()
             .rev()
-            .fold(0, |sum, bit| binary::double(sum) ^ bit);
+            .fold(0, |sum, bit| binary::multiply_by_x(sum) ^ bit);
     }
 }
 
@@ -119,7 +119,7 @@ pub(super) fn add_nibble_matrix_product(output: &mut [u8], product: NibbleProduc
         ..Combination::new(product.left, &inputs)
     };
     let mut outputs = Vec::from_iter(output.chunks_mut(product.column_count));
-    combine(Field::Binary, &mut outputs, combination);
+    combine_vectors(Field::Binary, &mut outputs, combination);
 }
 
 pub(super) fn add_nibble_products(output: &mut [u8], left: &[u8], right: &[u8]) {
@@ -127,7 +127,8 @@ pub(super) fn add_nibble_products(output: &mut [u8], left: &[u8], right: &[u8]) 
         for shift in [0, 4] {
             let [left, right] = [left, right]
                 .map(|pair| binary::SUBFIELD_ELEMENTS[usize::from(pair >> shift & 0x0f)]);
-            *sum ^= (binary::get_subfield_index(binary::multiply(left, right)) << shift) as u8;
+            *sum ^=
+                (binary::get_subfield_index(binary::multiply_elements(left, right)) << shift) as u8;
         }
     }
 }

@@ -84,7 +84,7 @@ fn combinations_match() {
                 (combination.output_stride, combination.input_stride) = (1, output_count);
             }
             let mut slices: Vec<_> = outputs.iter_mut().map(Vec::as_mut_slice).collect();
-            kernels.combine(field, &mut slices, combination);
+            kernels.combine_vectors(field, &mut slices, combination);
             outputs.concat()
         });
     }
@@ -95,7 +95,7 @@ fn sums_with_signed_powers_of_two_match() {
     compare_levels(500, |kernels, rng| {
         let size_bytes = sample_size_bytes(rng, Field::Prime);
         let sample_coefficient = |_| match (1 << rng.random_range(0..61), rng.random()) {
-            (power, true) => Field::Prime.negate(power),
+            (power, true) => Field::Prime.negate_element(power),
             (power, false) => power,
         };
         let coefficients: Vec<u64> = (0..3).map(sample_coefficient).collect();
@@ -104,7 +104,7 @@ fn sums_with_signed_powers_of_two_match() {
         let inputs = [&first[..], &second, &vec![0xff; size_bytes]];
         let mut combination = Combination::new(&coefficients, &inputs);
         combination.is_accumulating = rng.random();
-        kernels.combine(Field::Prime, &mut [&mut output], combination);
+        kernels.combine_vectors(Field::Prime, &mut [&mut output], combination);
         output
     });
 }
@@ -133,7 +133,7 @@ fn large_prime_matrices_match_up_to_the_greatest_limbs() {
         let mut outputs = sample_operand(output_count * size_bytes);
         let inputs: Vec<_> = inputs.chunks(size_bytes).collect();
         let mut slices: Vec<_> = outputs.chunks_mut(size_bytes).collect();
-        kernels.combine(
+        kernels.combine_vectors(
             Field::Prime,
             &mut slices,
             Combination::new(&coefficients, &inputs),
@@ -174,7 +174,7 @@ fn large_combinations_and_sums_match() {
         }
         let mut outputs = sample_bytes(rng, output_count * size_bytes);
         let mut slices: Vec<_> = outputs.chunks_mut(size_bytes).collect();
-        kernels.combine(Field::Binary, &mut slices, combination);
+        kernels.combine_vectors(Field::Binary, &mut slices, combination);
         outputs
     });
 }
@@ -321,7 +321,13 @@ fn counter_fields_do_not_overlap() {
 
 #[test]
 fn level_name_caps_the_selection() {
-    assert_eq!(SimdLevel::select(Some("portable")), SimdLevel::Portable);
-    assert!(SimdLevel::select(Some("AVX2")) <= SimdLevel::Avx2);
-    assert_eq!(SimdLevel::select(Some("avx512")), SimdLevel::select(None));
+    assert_eq!(
+        SimdLevel::select_supported(Some("portable")),
+        SimdLevel::Portable
+    );
+    assert!(SimdLevel::select_supported(Some("AVX2")) <= SimdLevel::Avx2);
+    assert_eq!(
+        SimdLevel::select_supported(Some("avx512")),
+        SimdLevel::select_supported(None)
+    );
 }

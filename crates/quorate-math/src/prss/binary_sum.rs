@@ -55,7 +55,7 @@ impl BinarySum {
     pub(super) fn add_elements(&self, stream: u64, offset: usize, output: &mut [u8]) {
         for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset, output.len()) {
             self.visit_planes(&chunk, None, |planes| {
-                get_kernels().combine(
+                get_kernels().combine_vectors(
                     Field::Binary,
                     &mut [&mut output[chunk.output_range.clone()]],
                     Combination::new(&BASIS, &planes),

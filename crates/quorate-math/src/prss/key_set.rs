@@ -43,7 +43,7 @@ impl KeySet {
     }
 
     /// Like [`Self::new`], for seeds that the caller supplied.
-    pub(super) fn validate(
+    pub(super) fn from_supplied_seeds(
         parameters: SharingParameters,
         subsets: Vec<Subset>,
         seeds: &[PrssSeed],
@@ -65,7 +65,7 @@ impl KeySet {
         self.subsets.iter().copied().zip(self.seeds.iter())
     }
 
-    pub(super) fn derive(&self, context: &[u8]) -> Arc<Self> {
+    pub(super) fn derive_keys(&self, context: &[u8]) -> Arc<Self> {
         let context_key = blake3::derive_key("quorate prss derived seed v1", context);
         let seeds = self
             .seeds

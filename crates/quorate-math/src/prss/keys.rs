@@ -55,7 +55,7 @@ impl PrssKeys {
         if party >= parameters.party_count {
             return Err(PrssError::InvalidParty(party));
         }
-        let random = KeySet::validate(
+        let random = KeySet::from_supplied_seeds(
             parameters,
             list_held_subsets(parameters, party),
             seeds,
@@ -100,9 +100,9 @@ impl PrssKeys {
     }
 
     /// Returns keys that are independent of these and of those of every other `context`.
-    pub fn derive(&self, context: &[u8]) -> Self {
+    pub fn derive_keys(&self, context: &[u8]) -> Self {
         Self {
-            random: self.random.derive(context),
+            random: self.random.derive_keys(context),
             zero: OnceLock::new(),
             ..*self
         }
@@ -222,7 +222,7 @@ impl PrssDealer {
     pub fn new(parameters: SharingParameters, seeds: &[PrssSeed]) -> Result<Self, PrssError> {
         Ok(Self {
             parameters,
-            random: KeySet::validate(
+            random: KeySet::from_supplied_seeds(
                 parameters,
                 list_subsets(parameters),
                 seeds,
@@ -232,7 +232,7 @@ impl PrssDealer {
     }
 
     /// Draws fresh seeds.
-    pub fn generate(
+    pub fn generate_seeds(
         parameters: SharingParameters,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, PrssError> {
@@ -254,11 +254,11 @@ impl PrssDealer {
         PrssKeys::new(self.parameters, party, &self.get_party_seeds(party))
     }
 
-    /// Returns the dealer of the keys that [`PrssKeys::derive`] returns for `context`.
-    pub fn derive(&self, context: &[u8]) -> Self {
+    /// Returns the dealer of the keys that [`PrssKeys::derive_keys`] returns for `context`.
+    pub fn derive_dealer(&self, context: &[u8]) -> Self {
         Self {
             parameters: self.parameters,
-            random: self.random.derive(context),
+            random: self.random.derive_keys(context),
         }
     }
 

@@ -29,13 +29,13 @@ impl PrimeSum {
     /// parties that integer is at most 12!.
     pub(super) fn new(seeds: &[PrssSeed], coefficients: &[u64], common_factor: u64) -> Self {
         let field = Field::Prime;
-        let inverse_factor = field.invert(common_factor);
+        let inverse_factor = field.invert_element(common_factor);
         let mut weights = Vec::new();
         let mut batches = Vec::new();
         let (mut batch_start, mut batch_weight) = (0, 0);
         for (index, &coefficient) in coefficients.iter().enumerate() {
-            let weight = field.multiply(coefficient, inverse_factor);
-            let magnitude = weight.min(field.negate(weight));
+            let weight = field.multiply_elements(coefficient, inverse_factor);
+            let magnitude = weight.min(field.negate_element(weight));
             assert!(
                 magnitude < MAX_BATCH_WEIGHT,
                 "weight {magnitude} does not fit i32"
@@ -56,7 +56,10 @@ impl PrimeSum {
             keys: seeds.iter().copied().map(AesKey::new).collect(),
             weights,
             batches,
-            half_factors: [common_factor, field.multiply(common_factor, 1 << 32)],
+            half_factors: [
+                common_factor,
+                field.multiply_elements(common_factor, 1 << 32),
+            ],
         }
     }
 

@@ -45,9 +45,9 @@ impl Subset {
     pub fn compute_random_coefficient(self, field: Field, point: u64) -> u64 {
         let value = self.evaluate_vanishing_polynomial(field, point);
         match field {
-            Field::Binary => field.multiply(
+            Field::Binary => field.multiply_elements(
                 value,
-                field.invert(self.evaluate_vanishing_polynomial(field, 0)),
+                field.invert_element(self.evaluate_vanishing_polynomial(field, 0)),
             ),
             Field::Prime => value,
         }
@@ -56,14 +56,14 @@ impl Subset {
     /// Evaluates at `point` the polynomial that weights this (2t-1)-subset's keystream in a
     /// sharing of zero.
     pub fn compute_zero_coefficient(self, field: Field, point: u64) -> u64 {
-        field.multiply(point, self.evaluate_vanishing_polynomial(field, point))
+        field.multiply_elements(point, self.evaluate_vanishing_polynomial(field, point))
     }
 
     pub(super) fn evaluate_vanishing_polynomial(self, field: Field, point: u64) -> u64 {
         self.iter_members().fold(1, |product, member| {
-            field.multiply(
+            field.multiply_elements(
                 product,
-                field.subtract(field.get_evaluation_point(member), point),
+                field.subtract_elements(field.get_evaluation_point(member), point),
             )
         })
     }

@@ -25,7 +25,7 @@ pub(super) struct BlobFiles {
 
 impl BlobFiles {
     /// Lists the blobs and removes the temporary files of interrupted writes.
-    pub(super) fn open(
+    pub(super) fn open_directory(
         config: &StorageConfig,
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, BTreeSet<BlobName>), StorageError> {

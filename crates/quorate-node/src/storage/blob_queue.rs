@@ -47,7 +47,7 @@ struct Writers {
 
 impl BlobQueue {
     /// Starts the threads.
-    pub(super) fn start(files: BlobFiles, sink: EventSink) -> io::Result<Arc<Self>> {
+    pub(super) fn start_threads(files: BlobFiles, sink: EventSink) -> io::Result<Arc<Self>> {
         let start_writers = |name| {
             PriorityPool::new(name, WRITE_THREAD_COUNT).map(|pool| Writers {
                 pool,

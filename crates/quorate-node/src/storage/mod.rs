@@ -103,7 +103,7 @@ impl Storage {
     ///
     /// `owner` identifies the cluster and the party; files of another owner are refused.
     /// `handle_event` is called on the storage threads and must not block.
-    pub fn open(
+    pub fn open_directory(
         config: &StorageConfig,
         owner: Digest,
         handle_event: impl Fn(StorageEvent) + Send + Sync + 'static,
@@ -115,12 +115,14 @@ impl Storage {
 
         let sink: EventSink = Arc::new(handle_event);
         let statistics = Arc::<StorageStatistics>::default();
-        let (record_store, mut stored) = RecordStore::open(config, owner, Arc::clone(&statistics))?;
-        let (blob_files, blob_names) = BlobFiles::open(config, Arc::clone(&statistics))?;
+        let (record_store, mut stored) =
+            RecordStore::open_directory(config, owner, Arc::clone(&statistics))?;
+        let (blob_files, blob_names) = BlobFiles::open_directory(config, Arc::clone(&statistics))?;
         stored.blobs = blob_names;
         let storage = Self {
-            records: RecordWriter::start(record_store, Arc::clone(&sink)).with_path(directory)?,
-            blobs: BlobQueue::start(blob_files, sink).with_path(directory)?,
+            records: RecordWriter::start_thread(record_store, Arc::clone(&sink))
+                .with_path(directory)?,
+            blobs: BlobQueue::start_threads(blob_files, sink).with_path(directory)?,
             statistics,
             _directory_lock: directory_lock,
         };

@@ -53,7 +53,7 @@ struct Tail {
 
 impl RecordLog {
     /// Loads the longest valid prefix of the log at `path`, and makes it durable.
-    pub(super) fn open(
+    pub(super) fn open_file(
         path: PathBuf,
         owner: Digest,
         statistics: Arc<StorageStatistics>,

@@ -42,13 +42,13 @@ pub(super) struct RecordStore {
 
 impl RecordStore {
     /// Loads the records, judges their condition and takes a new incarnation.
-    pub(super) fn open(
+    pub(super) fn open_directory(
         config: &StorageConfig,
         owner: Digest,
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, StoredState), StorageError> {
         let (directory, state_path) = (&config.data_directory, &config.state_file);
-        let (mut state_file, loaded) = StateFile::open(state_path, owner)?;
+        let (mut state_file, loaded) = StateFile::open_file(state_path, owner)?;
         let canonical_directory = directory.canonicalize().with_path(directory)?;
         if state_path
             .canonicalize()
@@ -57,7 +57,7 @@ impl RecordStore {
         {
             return Err(StorageError::StateInsideData(state_path.clone()));
         }
-        let log = RecordLog::open(
+        let log = RecordLog::open_file(
             directory.join(LOG_FILE_NAME),
             owner,
             Arc::clone(&statistics),
@@ -170,7 +170,7 @@ pub(super) struct RecordWriter {
 
 impl RecordWriter {
     /// Starts the thread.
-    pub(super) fn start(store: RecordStore, sink: EventSink) -> io::Result<Self> {
+    pub(super) fn start_thread(store: RecordStore, sink: EventSink) -> io::Result<Self> {
         let (sender, receiver) = flume::bounded(MAX_QUEUED_COMMAND_COUNT);
         let thread = std::thread::Builder::new()
             .name("records".to_owned())

@@ -48,7 +48,10 @@ pub(super) struct StateFile {
 
 impl StateFile {
     /// Opens or creates the file at `path`.
-    pub(super) fn open(path: &Path, owner: Digest) -> Result<(Self, LoadedState), StorageError> {
+    pub(super) fn open_file(
+        path: &Path,
+        owner: Digest,
+    ) -> Result<(Self, LoadedState), StorageError> {
         let mut file = files::open_private_file(path).with_path(path)?;
         files::lock_file(&file, path)?;
         files::sync_parent(path).with_path(path)?;

@@ -58,7 +58,7 @@ pub struct DealtPart {
 
 impl DealtBundle {
     /// Shares `values`, which has the packed cleartext of each part of `layout`.
-    pub fn create(
+    pub fn share_values(
         roster: &Roster,
         identity: &Identity,
         bank: PartyId,
@@ -68,7 +68,7 @@ impl DealtBundle {
         random: &mut impl CryptoRng,
     ) -> Result<Self, BundleError> {
         check_part_sizes(layout, values)?;
-        let (parameters, ephemeral) = (roster.get_parameters(), Identity::generate(random));
+        let (parameters, ephemeral) = (roster.get_parameters(), Identity::generate_keys(random));
         let keystreams = PairwiseKeys::new(roster, &ephemeral, bank)
             .derive_keystreams(compute_label(bank, binding));
         let mut corrections = vec![Vec::new(); parameters.party_count];
@@ -130,7 +130,7 @@ impl DealtHeader {
         if signed.signer != bank.into() {
             return Err(BundleError::WrongSigner(bank));
         }
-        let header = signed.verify(roster)?;
+        let header = signed.verify_signature(roster)?;
         if header.binding != binding {
             return Err(BundleError::WrongBinding);
         }

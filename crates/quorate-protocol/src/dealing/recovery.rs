@@ -43,7 +43,7 @@ impl ShareRecovery {
         receiver: PartyId,
         helpers: PartySet,
     ) -> Option<Self> {
-        let candidates = PartySet::with_all(parameters.party_count).without(receiver);
+        let candidates = PartySet::with_all(parameters.party_count).without_party(receiver);
         (helpers.len() == parameters.threshold + 1 && (helpers - candidates).is_empty()).then(
             || Self {
                 label: Digest::from_value("quorate v1 share recovery", &(item, receiver, helpers)),
@@ -66,7 +66,7 @@ impl ShareRecovery {
                 *coefficient = if helper < keys.party {
                     1
                 } else {
-                    field.negate(1)
+                    field.negate_element(1)
                 };
                 keys.derive_keystream(helper, self.label)
             }));

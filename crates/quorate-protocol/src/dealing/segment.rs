@@ -46,13 +46,13 @@ impl Demand {
     }
 
     /// Returns whether a segment of this size has all the sharings of `other`.
-    pub fn covers(&self, other: Self) -> bool {
+    pub fn covers_demand(&self, other: Self) -> bool {
         let mut sizes = (self.get_section_sizes().into_iter()).zip(other.get_section_sizes());
         self.field == other.field && sizes.all(|(own_bytes, other_bytes)| own_bytes >= other_bytes)
     }
 
     /// Returns the demand of `factor` times as many sharings.
-    pub fn scale(self, factor: usize) -> Self {
+    pub fn scale_counts(self, factor: usize) -> Self {
         Self {
             element_bytes: self.element_bytes * factor,
             bit_bytes: self.bit_bytes * factor,

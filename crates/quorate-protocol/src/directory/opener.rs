@@ -70,10 +70,7 @@ impl BundleOpener {
 
     fn open_header(&self, header: &[u8]) -> Result<OpenedBundle, BundleError> {
         let layout = self.program.get_input_layout(self.bank.to_index());
-        VerifiedHeader::decode(header, &self.roster, self.bank, self.job, &layout)?.open(
-            &self.roster,
-            &self.identity,
-            self.party,
-        )
+        VerifiedHeader::decode_header(header, &self.roster, self.bank, self.job, &layout)?
+            .open_seeds(&self.roster, &self.identity, self.party)
     }
 }

@@ -35,10 +35,10 @@ impl Directory {
         if !self.registers.is_synced() || std::mem::replace(is_started, true) {
             return Ok(None);
         }
-        if definition.signer != member || definition.verify(&self.roster).is_err() {
+        if definition.signer != member || definition.verify_signature(&self.roster).is_err() {
             return Err(Refusal::NotCreator(id.clone()));
         }
-        specification.validate(&self.roster)?;
+        specification.validate_fields(&self.roster)?;
         let created_at = definition.value.created_at;
         if (created_at - context.now).max(context.now - created_at) > MAX_CLOCK_SKEW {
             return Err(Refusal::ClockSkew);

@@ -147,7 +147,7 @@ impl Directory {
                 let requester = build_requester(request.signer, Some((peer, request.value.nonce)));
                 let roster = self.roster.clone();
                 spawn_task(context, CLIENT_PRIORITY, move || {
-                    let verified = request.verify(&roster).ok();
+                    let verified = request.verify_signature(&roster).ok();
                     let body = verified.and_then(|request| {
                         postcard::from_bytes::<RequestBody>(&request.body).ok()
                     });

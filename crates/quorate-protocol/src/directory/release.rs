@@ -99,7 +99,8 @@ impl Directory {
             let (share, decided) = (share.clone(), decided.value.clone());
             let mut random = ChaCha20Rng::from_rng(&mut self.random);
             spawn_task(context, CLIENT_PRIORITY, move || {
-                let body = match Sealed::seal(&keys, sealing_context, &share, &mut random) {
+                let body = match Sealed::seal_plaintext(&keys, sealing_context, &share, &mut random)
+                {
                     Ok(share) => ResponseBody::ResultShare(Box::new(ResultShare {
                         plan: Arc::unwrap_or_clone(decided),
                         signature: sign_statement(&identity, &PlanFinished { plan }),

@@ -126,7 +126,7 @@ impl Directory {
         let instance = (self
             .get_definition(id)
             .filter(|_| id.get_occurrence() > Some(1)))
-        .and_then(|definition| JobInstance::resolve(definition, id, now));
+        .and_then(|definition| JobInstance::resolve_id(definition, id, now));
         if instance.is_some_and(|instance| instance.get_opening_time() > now + OPENING_TOLERANCE) {
             return Err(Refusal::NotOpen(id.clone()));
         }

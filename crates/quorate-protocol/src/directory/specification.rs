@@ -144,7 +144,7 @@ impl Specification {
     }
 
     /// Checks everything that does not need the program's content.
-    pub fn validate(&self, roster: &Roster) -> Result<(), SpecificationError> {
+    pub fn validate_fields(&self, roster: &Roster) -> Result<(), SpecificationError> {
         let ensure = |condition: bool, error| if condition { Ok(()) } else { Err(error) };
         let has_no_occurrence = self.id.get_occurrence().is_none();
         ensure(has_no_occurrence, SpecificationError::OccurrenceId)?;
@@ -187,7 +187,7 @@ impl Specification {
         let program: Program = postcard::from_bytes(data)
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         program
-            .validate()
+            .validate_parameters()
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         if let Program::Custom(custom) = &program {
             check_bank_names(custom, roster)?;
@@ -263,7 +263,7 @@ fn check_size(name: &str, id: ContentId, limit_bytes: u64) -> Result<(), Specifi
 impl JobInstance {
     /// Returns the job that `id` names at time `now`: for a series ID, the occurrence that opened
     /// last. Returns `None` if `id` names an occurrence and `definition` is no series.
-    pub fn resolve(definition: Signed<Definition>, id: &JobId, now: Timestamp) -> Option<Self> {
+    pub fn resolve_id(definition: Signed<Definition>, id: &JobId, now: Timestamp) -> Option<Self> {
         let occurrence = match (definition.value.specification.series, id.get_occurrence()) {
             (None, Some(_)) => return None,
             (Some(series), None) => {

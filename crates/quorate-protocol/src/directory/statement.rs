@@ -118,7 +118,7 @@ pub struct InputReceipt {
 impl InputReceipt {
     /// Verifies the receipt offline.
     pub fn verify(&self, roster: &Roster) -> Result<(), ProofError> {
-        self.job.definition.verify(roster)?;
+        self.job.definition.verify_signature(roster)?;
         let statement = InputSaved {
             job: self.job.compute_digest(),
             bank: self.bank,
@@ -141,7 +141,7 @@ pub struct ResultCertificate {
 impl ResultCertificate {
     /// Verifies the certificate offline.
     pub fn verify(&self, roster: &Roster) -> Result<(), ProofError> {
-        self.plan.job.definition.verify(roster)?;
+        self.plan.job.definition.verify_signature(roster)?;
         let plan = self.plan.compute_digest();
         self.signatures
             .verify_quorum(roster, &PlanFinished { plan })

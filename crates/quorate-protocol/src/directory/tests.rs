@@ -200,7 +200,7 @@ fn a_party_accepts_a_program_only_with_its_own_recipients_and_suppliers() {
 
     let parameters = quorate_math::SharingParameters::new(3, 1).unwrap();
     let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    let (roster, _) = crate::roster::Roster::generate(parameters, rng);
+    let (roster, _) = crate::roster::Roster::generate_local(parameters, rng);
     let encode_program = |banks: [&str; 3]| {
         let mut builder = ProgramBuilder::new(banks);
         let array = builder

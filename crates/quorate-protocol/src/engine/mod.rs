@@ -250,7 +250,7 @@ impl Engine {
         };
         let memory_demand_bytes = job.get_memory_demand_bytes(context);
         change(job, context, &mut self.shared);
-        job.advance(context, &mut self.shared);
+        job.advance_state(context, &mut self.shared);
         if !job.is_idle(context) {
             self.active_jobs.insert(plan);
         }

@@ -31,7 +31,10 @@ pub struct RoundTask {
 }
 
 impl RoundTask {
-    pub fn run(mut self, mut evaluator: Box<StageEvaluator>) -> Result<Evaluated, AttemptError> {
+    pub fn evaluate_rounds(
+        mut self,
+        mut evaluator: Box<StageEvaluator>,
+    ) -> Result<Evaluated, AttemptError> {
         let first_layer = self.base.mark.layer;
         let end_layer = first_layer + self.stage.get_round_count() as u32;
         let mut header = self.header.unwrap_or_else(|| {

@@ -79,7 +79,7 @@ impl Engine {
             }
             if is_admitted != job.is_admitted {
                 job.set_admitted(&mut self.shared, is_admitted);
-                job.advance(context, &mut self.shared);
+                job.advance_state(context, &mut self.shared);
             }
         }
         self.shared.statistics.admitted_job_count = running_count;

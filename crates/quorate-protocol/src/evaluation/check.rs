@@ -108,7 +108,7 @@ impl CheckAccumulator {
 
     pub fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
         let (hash, stream) = self.select_hash(term);
-        hash.absorb(stream, offset, elements);
+        hash.add_vector(stream, offset, elements);
     }
 
     pub fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]) {
@@ -128,16 +128,16 @@ impl CheckAccumulator {
     /// Adds the identity `r * r + r = 0` in GF(2^8) for the mask of `opening`.
     pub fn absorb_bits(&mut self, opening: OpeningId, mask: &[u8]) {
         let stream = 1 << 61 | u64::from(opening.0);
-        self.linear.absorb(stream, 0, mask);
+        self.linear.add_vector(stream, 0, mask);
         self.products.absorb_product(stream, 0, mask, mask);
     }
 
     pub fn finish_share(&self, randomness: &JobRandomness, stage_index: u32) -> CheckShare {
         let (field, label) = (self.field, randomness.get_label(stage_index, 0));
-        let linear = self.linear.finish();
+        let linear = self.linear.compute_hash();
         let [mut degree, mut identity] = [&self.operands, &self.products].map(|hash| {
             let mut share = HashShare::default();
-            field.write_combination(&mut share, &[1, 1], &[&linear, &hash.finish()]);
+            field.write_combination(&mut share, &[1, 1], &[&linear, &hash.compute_hash()]);
             share
         });
         let mut mask = HashShare::default();

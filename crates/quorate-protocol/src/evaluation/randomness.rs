@@ -148,12 +148,12 @@ impl JobRandomness {
         let Source::Prss { plan_keys, .. } = &self.source else {
             unreachable!("no stage for dealt randomness has a permutation");
         };
-        (plan_keys.derive(b"permutation")).fill_permutation(subset, output);
+        (plan_keys.derive_keys(b"permutation")).fill_permutation(subset, output);
     }
 
     /// Overwrites `output` with degree-t shares of the prepared mask with `index`.
     pub(super) fn write_prepared_mask(&self, index: u32, output: &mut [u8]) {
-        let keys = self.get_preparation_keys().derive(b"prepared masks");
+        let keys = self.get_preparation_keys().derive_keys(b"prepared masks");
         keys.fill_random_elements(Field::Binary, index.into(), 0, output);
     }
 
@@ -223,9 +223,9 @@ enum Sharing<'a> {
 }
 
 fn derive_plan_keys(keys: &PrssKeys, plan: Digest) -> PrssKeys {
-    keys.derive(&encode_value(&("quorate job randomness v1", plan)))
+    keys.derive_keys(&encode_value(&("quorate job randomness v1", plan)))
 }
 
 fn derive_attempt_keys(plan_keys: &PrssKeys, attempt: u32) -> PrssKeys {
-    plan_keys.derive(&attempt.to_le_bytes())
+    plan_keys.derive_keys(&attempt.to_le_bytes())
 }

@@ -65,8 +65,8 @@ impl Registers {
         if let Some(sync) = &mut self.sync
             && (sync.partial_reads.remove(&peer).is_some() || sync.responders.contains(peer))
         {
-            sync.responders = sync.responders.without(peer);
-            sync.sources = sync.sources.without(peer);
+            sync.responders = sync.responders.without_party(peer);
+            sync.sources = sync.sources.without_party(peer);
             self.send_pull_request(context, peer);
         }
     }

@@ -113,7 +113,7 @@ impl Cluster {
         part: &[u8],
         rng: &mut impl CryptoRng,
     ) {
-        let dealer = PrssDealer::generate(self.parameters, rng).expect("a PRSS cluster");
+        let dealer = PrssDealer::generate_seeds(self.parameters, rng).expect("a PRSS cluster");
         let masked = Bytes::from(match is_bank_randomness {
             true => mask_input(kind, part, &dealer.select_bank_keys(id.bank), 0),
             false => mask_input(kind, part, &dealer, 0),

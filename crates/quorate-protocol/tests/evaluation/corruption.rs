@@ -33,7 +33,12 @@ pub struct Corruption {
 
 impl Corruption {
     /// Corrupts 1 to t parties, half of the time all in the same way.
-    pub fn draw(cluster: &Cluster, location: Location, index: usize, rng: &mut impl Rng) -> Self {
+    pub fn draw_errors(
+        cluster: &Cluster,
+        location: Location,
+        index: usize,
+        rng: &mut impl Rng,
+    ) -> Self {
         let count = rng.random_range(1..=cluster.parameters.threshold);
         let common_error = rng.random_bool(0.5).then(|| rng.random_range(1..=255));
         let parties = cluster.parties.choose_multiple(rng, count);

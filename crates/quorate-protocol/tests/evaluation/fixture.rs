@@ -96,7 +96,7 @@ impl StageBuilder {
         let mask = self.add_node(length, Operation::Mask(id));
         let terms = vec![
             Term::Scaled(1, opened),
-            Term::Scaled(self.0.field.negate(1), mask),
+            Term::Scaled(self.0.field.negate_element(1), mask),
         ];
         let source = self.add_node(length, Operation::Sum(terms));
         let indices = Indices::Strided {
@@ -126,7 +126,7 @@ impl Fixture {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let parameters =
             SharingParameters::new(party_count, threshold).expect("allowed parameters");
-        let dealer = PrssDealer::generate(parameters, &mut rng).expect("a PRSS cluster");
+        let dealer = PrssDealer::generate_seeds(parameters, &mut rng).expect("a PRSS cluster");
         let mut cluster = Cluster::new(&dealer, parameters);
         cluster
             .parties

@@ -52,7 +52,8 @@ fn assert_all_caught(list_locations: impl Fn(&Stage) -> Vec<(Location, usize)>) 
         let (mut run_count, mut caught_count) = (0, 0);
         for (location, length) in list_locations(&fixture.stages[0]) {
             for index in (0..length).step_by(length.div_ceil(40)) {
-                let corruption = Corruption::draw(&fixture.cluster, location, index, &mut rng);
+                let corruption =
+                    Corruption::draw_errors(&fixture.cluster, location, index, &mut rng);
                 let outcome = run_first_stage(&fixture, &corruption);
                 // Errors in the sent shares of several parties can cancel in the opened value.
                 let is_harmless = matches!(location, Location::Sent(_))
@@ -109,8 +110,12 @@ fn corrupted_permutation_or_permuted_operand_is_caught() {
         assert_eq!(run_first_stage(&fixture, &NoHooks).result, Ok(()));
         for node in [0, stage.nodes.len() - 1] {
             for index in 0..stage.nodes[node].length {
-                let corruption =
-                    Corruption::draw(&fixture.cluster, Location::Node(node), index, &mut rng);
+                let corruption = Corruption::draw_errors(
+                    &fixture.cluster,
+                    Location::Node(node),
+                    index,
+                    &mut rng,
+                );
                 let result = run_first_stage(&fixture, &corruption).result;
                 assert!(result.is_err(), "n={party_count}: {corruption:?}");
             }

@@ -18,7 +18,7 @@ const MASK_LENGTH: usize = 32;
 /// Returns the prepared mask with `index`, by publishing zeros under it.
 fn open_prepared_mask(plan: u8, preparation: u8, index: u32) -> Bytes {
     let parameters = SharingParameters::new(4, 1).expect("the parameters are allowed");
-    let dealer = PrssDealer::generate(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+    let dealer = PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1));
     let dealer = dealer.expect("a small cluster");
     let mut builder = Builder::new(Field::Binary);
     let zeros = builder.create_constant(0, MASK_LENGTH);

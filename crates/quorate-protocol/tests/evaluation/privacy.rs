@@ -151,12 +151,12 @@ fn assert_rank(field: Field, vectors: &[Vec<u8>], expected_rank: usize, descript
             continue;
         };
         let pivot = pivot / field.get_element_size_bytes();
-        let scale = field.negate(field.invert(field.read_element(&row, pivot)));
+        let scale = field.negate_element(field.invert_element(field.read_element(&row, pivot)));
         for other in rows
             .iter_mut()
             .filter(|other| field.read_element(other, pivot) != 0)
         {
-            let factor = field.multiply(scale, field.read_element(other, pivot));
+            let factor = field.multiply_elements(scale, field.read_element(other, pivot));
             field.add_scaled(other, factor, &row);
         }
         rank += 1;
@@ -257,8 +257,8 @@ fn masks_have_full_rank_at_12_and_13_parties_with_every_threshold() {
 fn plans_attempts_and_stages_have_independent_masks() {
     let mut rng = ChaCha8Rng::seed_from_u64(6);
     let parameters = SharingParameters::new(4, 1).expect("allowed parameters");
-    let dealer = PrssDealer::generate(parameters, &mut rng).expect("a PRSS cluster");
-    let other_dealer = PrssDealer::generate(parameters, &mut rng).expect("a PRSS cluster");
+    let dealer = PrssDealer::generate_seeds(parameters, &mut rng).expect("a PRSS cluster");
+    let other_dealer = PrssDealer::generate_seeds(parameters, &mut rng).expect("a PRSS cluster");
     for field in FIELDS {
         let experiment = Experiment::new(field, Cluster::new(&dealer, parameters), &mut rng);
         let mut changes = Vec::new();
@@ -282,7 +282,7 @@ fn no_part_of_a_long_mask_repeats() {
     const WIRE_LENGTH: usize = 1 << 17;
     let mut rng = ChaCha8Rng::seed_from_u64(7);
     let parameters = SharingParameters::new(3, 1).expect("allowed parameters");
-    let dealer = PrssDealer::generate(parameters, &mut rng).expect("a PRSS cluster");
+    let dealer = PrssDealer::generate_seeds(parameters, &mut rng).expect("a PRSS cluster");
     for field in FIELDS {
         let encodings: &[Encoding] = match field {
             Field::Binary => &[Encoding::Elements, Encoding::Bits, Encoding::BytesToBits],

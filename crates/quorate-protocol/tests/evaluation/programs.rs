@@ -56,7 +56,7 @@ fn run_program(
 ) -> Result<(), CheckError> {
     let sharing = SharingParameters::with_default_threshold(party_count).expect("allowed size");
     let mut cluster = Cluster::new(
-        &PrssDealer::generate(sharing, rng).expect("a PRSS cluster"),
+        &PrssDealer::generate_seeds(sharing, rng).expect("a PRSS cluster"),
         sharing,
     );
     let job = Program::Custom(program.clone());

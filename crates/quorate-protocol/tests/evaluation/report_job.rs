@@ -26,7 +26,7 @@ impl ReportJob {
     pub fn new(party_count: usize, counterparty_count: usize, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let sharing = SharingParameters::with_default_threshold(party_count).expect("allowed size");
-        let dealer = PrssDealer::generate(sharing, &mut rng).expect("a PRSS cluster");
+        let dealer = PrssDealer::generate_seeds(sharing, &mut rng).expect("a PRSS cluster");
         let mut cluster = Cluster::new(&dealer, sharing);
         let parameters = ReportParameters::new(counterparty_count, TOP_COUNT);
         let mut totals = vec![0; counterparty_count];

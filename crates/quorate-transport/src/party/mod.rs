@@ -93,7 +93,7 @@ impl PartyEndpoint {
     ///
     /// `handle_event` runs on the runtime's threads and must not block. It can push to an unbounded
     /// channel, because [`InboundFrame`] applies backpressure.
-    pub fn start(
+    pub fn start_listening(
         config: TransportConfig,
         listener: std::net::TcpListener,
         handle_event: impl Fn(PartyEvent) + Send + Sync + 'static,

@@ -29,7 +29,8 @@ async fn receive_request(party: &mut Party) -> (ClientId, Bytes) {
 
 /// Returns the reason for which a client with `config` is refused.
 async fn wait_for_refusal(config: TransportConfig) -> String {
-    let (client, mut events) = ClientEndpoint::start(config).expect("a valid configuration");
+    let (client, mut events) =
+        ClientEndpoint::start_dialing(config).expect("a valid configuration");
     wait_for_event(&mut events, |event| match event {
         ClientEvent::Refused { reason, .. } => Some(reason),
         _ => {
@@ -46,7 +47,7 @@ async fn requests_name_their_member_and_get_responses() {
     let mut party = cluster.start_party(0);
     for member in [0, 1] {
         let (client, mut events) =
-            ClientEndpoint::start(cluster.build_config(member.into())).unwrap();
+            ClientEndpoint::start_dialing(cluster.build_config(member.into())).unwrap();
         wait_for_connection(&mut events).await;
         client.send_request(PartyId(0), vec!["request".into()]);
         let (id, request) = receive_request(&mut party).await;
@@ -67,7 +68,7 @@ async fn requests_name_their_member_and_get_responses() {
 #[tokio::test]
 async fn a_client_reconnects_to_a_restarted_party() {
     let cluster = Cluster::new(1);
-    let (client, mut events) = ClientEndpoint::start(cluster.build_config(1)).unwrap();
+    let (client, mut events) = ClientEndpoint::start_dialing(cluster.build_config(1)).unwrap();
     for _ in 0..2 {
         let mut party = cluster.start_party(0);
         wait_for_connection(&mut events).await;
@@ -80,7 +81,7 @@ async fn a_client_reconnects_to_a_restarted_party() {
 async fn a_request_overtakes_an_upload_that_outlives_its_drained_client() {
     let cluster = Cluster::with_links(1, 150.0, Some(8.0));
     let mut party = cluster.start_party(0);
-    let (client, mut events) = ClientEndpoint::start(cluster.build_config(1)).unwrap();
+    let (client, mut events) = ClientEndpoint::start_dialing(cluster.build_config(1)).unwrap();
     wait_for_connection(&mut events).await;
     client.send_upload(PartyId(0), vec![vec![0; 1_000_000].into()]);
     tokio::time::sleep(Duration::from_millis(20)).await;
@@ -137,7 +138,8 @@ async fn a_connection_past_the_limit_is_refused_and_other_members_still_connect(
     let mut party = cluster.start_party(0);
     let mut clients = Vec::new();
     for member in std::iter::repeat_n(1, MAX_CLIENT_CONNECTIONS_PER_MEMBER).chain([0]) {
-        let (client, mut events) = ClientEndpoint::start(cluster.build_config(member)).unwrap();
+        let (client, mut events) =
+            ClientEndpoint::start_dialing(cluster.build_config(member)).unwrap();
         wait_for_connection(&mut events).await;
         client.send_request(PartyId(0), vec!["request".into()]);
         receive_request(&mut party).await;

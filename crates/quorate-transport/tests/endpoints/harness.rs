@@ -115,9 +115,10 @@ impl Cluster {
         let listener = self.listeners[party]
             .try_clone()
             .expect("a file descriptor");
-        let endpoint = PartyEndpoint::start(self.build_config(party), listener, move |event| {
-            drop(sender.send(event))
-        });
+        let endpoint =
+            PartyEndpoint::start_listening(self.build_config(party), listener, move |event| {
+                drop(sender.send(event))
+            });
         Party {
             endpoint: endpoint.expect("a valid configuration"),
             events,

@@ -113,6 +113,6 @@ async fn a_stalled_application_stops_bulk_traffic_and_keeps_its_connections() {
 #[tokio::test]
 async fn a_member_without_a_party_cannot_start_one() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let result = PartyEndpoint::start(Cluster::new(2).build_config(2), listener, drop);
+    let result = PartyEndpoint::start_listening(Cluster::new(2).build_config(2), listener, drop);
     assert!(matches!(result, Err(TransportError::NotParty)));
 }

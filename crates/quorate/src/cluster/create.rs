@@ -30,7 +30,7 @@ impl LocalCluster {
     ) -> Result<Self, ClusterError> {
         let (resolved, parameters) = options.resolve_defaults()?;
         let party_count = parameters.party_count;
-        let (roster, identities) = Roster::generate(parameters, &mut rand::rng());
+        let (roster, identities) = Roster::generate_local(parameters, &mut rand::rng());
         let latency = options.latency_ms.unwrap_or_default();
         let links = options.has_emulation().then(|| {
             let seed = resolved.seed.unwrap_or_default();

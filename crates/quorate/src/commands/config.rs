@@ -75,7 +75,7 @@ impl CreateCommand {
             links_file: None,
             address_overrides: self.address_override.iter().cloned().collect(),
         };
-        let membership = config.load(&self.directory)?;
+        let membership = config.load_membership(&self.directory)?;
         let party_file = (membership.roster.get_party(membership.member))
             .map(|party| self.build_party_file(party, &config))
             .transpose()?;

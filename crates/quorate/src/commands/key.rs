@@ -50,7 +50,7 @@ impl KeyCommand {
         let identity_path = directory.join(IDENTITY_FILE_NAME);
         let is_new = !identity_path.exists();
         let identity = if is_new {
-            Identity::generate(&mut rand::rng())
+            Identity::generate_keys(&mut rand::rng())
         } else {
             read_identity_file(&identity_path)?
         };
@@ -58,7 +58,7 @@ impl KeyCommand {
             name,
             keys: identity.get_public_keys(),
         };
-        member.validate().map_err(UsageError::new)?;
+        member.validate_fields().map_err(UsageError::new)?;
         quorate_node::storage::create_directory(&directory)
             .map_err(|error| ConfigError::new(&directory, error))?;
         if is_new {

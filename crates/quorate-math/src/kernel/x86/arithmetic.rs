@@ -83,7 +83,7 @@ impl<S: Simd> PrimeArithmetic<S> {
 
     /// Returns a congruent value below 2^61 + 8.
     #[inline(always)]
-    fn fold(self, value: S::Vector) -> S::Vector {
+    fn reduce_partially(self, value: S::Vector) -> S::Vector {
         self.0.add_words(
             self.keep_low_bits(value, 61),
             self.0.shift_words_right(value, 61),
@@ -101,7 +101,7 @@ impl<S: Simd> PrimeArithmetic<S> {
             simd.multiply_unsigned_halves(double_high, high),
         );
         let middle = simd.multiply_unsigned_halves(double_high, low);
-        self.fold(simd.add_words(outer, self.rotate_middle(middle)))
+        self.reduce_partially(simd.add_words(outer, self.rotate_middle(middle)))
     }
 
     /// Returns a value below 2^61 + 2^34 that is congruent to `middle * 2^31`.
@@ -115,8 +115,8 @@ impl<S: Simd> PrimeArithmetic<S> {
 
     /// Returns limbs `[low, high]` with `low < 2^31`, `high <= 2^30`, `value = low + 2^31 * high`.
     #[inline(always)]
-    fn split(self, value: S::Vector) -> [S::Vector; 2] {
-        let folded = self.fold(value);
+    fn split_limbs(self, value: S::Vector) -> [S::Vector; 2] {
+        let folded = self.reduce_partially(value);
         [
             self.keep_low_bits(folded, 31),
             self.0.shift_words_right(folded, 31),
@@ -130,7 +130,7 @@ impl<S: Simd> Arithmetic<S> for PrimeArithmetic<S> {
 
     #[inline(always)]
     fn prepare_factor(self, element: &[u8]) -> Self::Factor {
-        self.split(
+        self.split_limbs(
             self.0
                 .broadcast_word(u64::from_le_bytes(element.as_chunks().0[0])),
         )
@@ -138,14 +138,14 @@ impl<S: Simd> Arithmetic<S> for PrimeArithmetic<S> {
 
     #[inline(always)]
     fn open_sum(self, value: S::Vector) -> S::Vector {
-        self.fold(value)
+        self.reduce_partially(value)
     }
 
     /// Uses `2^61 = 1`. The terms are at most 2^62, 2^61, 2^61, 2^32 and `sum`: below 2^64 in all.
     #[inline(always)]
     fn add_scaled(self, sum: S::Vector, factor: Self::Factor, value: S::Vector) -> S::Vector {
         let simd = self.0;
-        let value = self.split(value);
+        let value = self.split_limbs(value);
         let low = simd.multiply_unsigned_halves(factor[0], value[0]);
         let high = simd.multiply_unsigned_halves(simd.add_words(factor[1], factor[1]), value[1]);
         let middle = simd.add_words(
@@ -153,12 +153,14 @@ impl<S: Simd> Arithmetic<S> for PrimeArithmetic<S> {
             simd.multiply_unsigned_halves(factor[1], value[0]),
         );
         let rotated = self.rotate_middle(middle);
-        self.fold(simd.add_words(sum, simd.add_words(simd.add_words(low, high), rotated)))
+        self.reduce_partially(
+            simd.add_words(sum, simd.add_words(simd.add_words(low, high), rotated)),
+        )
     }
 
     #[inline(always)]
     fn add_product(self, sum: S::Vector, left: S::Vector, right: S::Vector) -> S::Vector {
-        self.add_scaled(sum, self.split(left), right)
+        self.add_scaled(sum, self.split_limbs(left), right)
     }
 
     /// If `sum` is at least the modulus, adding 1 and dropping bit 61 subtracts the modulus.
@@ -207,7 +209,7 @@ impl<S: Simd> Arithmetic<S> for RotationArithmetic<S> {
             simd.xor(rotated, simd.broadcast_word(sign)),
             simd.broadcast_word(sign & (6 * PRIME_MODULUS + 1)),
         );
-        prime.fold(simd.add_words(sum, term))
+        prime.reduce_partially(simd.add_words(sum, term))
     }
 
     #[inline(always)]

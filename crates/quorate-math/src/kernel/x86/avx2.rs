@@ -11,8 +11,8 @@ static NIBBLE_PRODUCTS: [[[u8; 16]; 2]; 256] = {
     let mut index = 0;
     while index < 256 * 16 {
         let (factor, nibble) = (index / 16, index % 16);
-        products[factor][0][nibble] = binary::multiply(factor as u8, nibble as u8);
-        products[factor][1][nibble] = binary::multiply(factor as u8, (nibble as u8) << 4);
+        products[factor][0][nibble] = binary::multiply_elements(factor as u8, nibble as u8);
+        products[factor][1][nibble] = binary::multiply_elements(factor as u8, (nibble as u8) << 4);
         index += 1;
     }
     products

@@ -20,7 +20,7 @@ type Factor = [i64; 4];
 /// `[v0, v1]` of each column.
 type Limbs = [[__m512i; 2]; WIDTH];
 
-/// Returns whether [`combine`] can run, and repays the preparation of its coefficients.
+/// Returns whether [`combine_vectors`] can run, and repays the preparation of its coefficients.
 pub(crate) fn is_suitable(outputs: &[&mut [u8]], combination: &Combination) -> bool {
     outputs.len() >= ROW_COUNT
         && outputs[0].len() >= 8 * VECTOR_BYTES
@@ -29,7 +29,7 @@ pub(crate) fn is_suitable(outputs: &[&mut [u8]], combination: &Combination) -> b
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(crate) fn combine(outputs: &mut [&mut [u8]], combination: Combination) {
+pub(crate) fn combine_vectors(outputs: &mut [&mut [u8]], combination: Combination) {
     let (size_bytes, inputs) = (outputs[0].len(), combination.inputs);
     let factors = prepare_factors(outputs.len(), &combination);
     let mut limbs: Vec<Limbs> = vec![[[_mm512_setzero_si512(); 2]; WIDTH]; inputs.len()];

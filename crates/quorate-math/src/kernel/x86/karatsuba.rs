@@ -35,13 +35,17 @@ type Factors = [[i32; ROW_COUNT]; 3];
 type Limbs<S> = [[<S as Simd>::Vector; WIDTH]; 3];
 type Block<S> = [[<S as Simd>::Vector; WIDTH]; ROW_COUNT];
 
-/// Returns whether [`combine`] repays the preparation of its coefficients and limbs.
+/// Returns whether [`combine_vectors`] repays the preparation of its coefficients and limbs.
 pub(super) fn is_suitable(outputs: &[&mut [u8]], combination: &Combination) -> bool {
     outputs.len() >= 4 && outputs[0].len() >= 256 && combination.inputs.len() >= 4
 }
 
 #[inline(always)]
-pub(super) fn combine<S: Simd>(simd: S, outputs: &mut [&mut [u8]], combination: Combination) {
+pub(super) fn combine_vectors<S: Simd>(
+    simd: S,
+    outputs: &mut [&mut [u8]],
+    combination: Combination,
+) {
     let (size_bytes, inputs) = (outputs[0].len(), combination.inputs);
     let (arithmetic, zero) = (PrimeArithmetic(simd), simd.broadcast_word(0));
     let factors = prepare_factors(outputs.len(), &combination);
@@ -92,7 +96,8 @@ fn prepare_factors(row_count: usize, combination: &Combination) -> Vec<Factors> 
     for row in 0..row_count {
         let blocks = &mut factors[row / ROW_COUNT * input_count..][..input_count];
         for (input, block) in blocks.iter_mut().enumerate() {
-            let shifted = prime::add(combination.get_prime_coefficient(row, input), VALUE_OFFSET);
+            let shifted =
+                prime::add_elements(combination.get_prime_coefficient(row, input), VALUE_OFFSET);
             let low = (shifted & ((1 << 31) - 1)).wrapping_sub(LIMB_OFFSETS[0]) as i32;
             let high = (shifted >> 31).wrapping_sub(LIMB_OFFSETS[1]) as i32;
             for (limbs, limb) in block.iter_mut().zip([low, high, high - low]) {

@@ -25,14 +25,14 @@ impl KeySchedule {
     pub(crate) fn new(key: [u8; 16]) -> Self {
         if is_x86_feature_detected!("aes") {
             // SAFETY: AES-NI was just detected.
-            unsafe { Self::expand(key) }
+            unsafe { Self::expand_key(key) }
         } else {
             Self::default()
         }
     }
 
     #[target_feature(enable = "aes")]
-    fn expand(key: [u8; 16]) -> Self {
+    fn expand_key(key: [u8; 16]) -> Self {
         let mut keys: [__m128i; 11] = [bytemuck::cast(key); 11];
         for (round, constant) in [1, 2, 4, 8, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36]
             .into_iter()
@@ -119,7 +119,7 @@ impl<'a, S: Simd> Generator<'a, S> {
 
     /// Returns vectors `STATE_COUNT * step..STATE_COUNT * (step + 1)` of the chunk.
     #[inline(always)]
-    fn generate(&self, step: usize) -> [S::Vector; STATE_COUNT] {
+    fn generate_vectors(&self, step: usize) -> [S::Vector; STATE_COUNT] {
         let mut states = self.run_nine_rounds(step);
         for index in 0..STATE_COUNT {
             states[index] = self
@@ -129,7 +129,7 @@ impl<'a, S: Simd> Generator<'a, S> {
         states
     }
 
-    /// Like [`Self::generate`], without the last round.
+    /// Like [`Self::generate_vectors`], without the last round.
     #[inline(always)]
     fn run_nine_rounds(&self, step: usize) -> [S::Vector; STATE_COUNT] {
         let simd = self.simd;
@@ -179,7 +179,7 @@ pub(super) fn add_keystreams<S: Simd>(
         }
         generator.round_keys[10] = deferred_key;
         for (step, sums) in steps {
-            let mut values = generator.generate(step);
+            let mut values = generator.generate_vectors(step);
             xor_vectors(simd, sums, &mut values);
             if let Some(plane) = &mut plane {
                 let plane = &mut plane[step * sums.len()..][..sums.len()];
@@ -208,7 +208,7 @@ pub(super) fn add_weighted_keystreams<S: Simd>(
             .chunks_exact_mut(step_bytes)
             .zip(high_sums.chunks_exact_mut(step_bytes));
         for (step, (low_sums, high_sums)) in steps.enumerate() {
-            let keystream = generator.generate(step);
+            let keystream = generator.generate_vectors(step);
             for index in 0..STATE_COUNT {
                 let high = simd.shift_words_right(keystream[index], 32);
                 add_weighted_halves(

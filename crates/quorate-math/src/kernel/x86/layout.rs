@@ -143,10 +143,15 @@ pub(crate) fn transpose_bytes(
 #[inline(always)]
 fn load_up_to_16(source: &[u8]) -> __m128i {
     #[cold]
-    fn pad(source: &[u8]) -> [u8; 16] {
+    fn pad_block(source: &[u8]) -> [u8; 16] {
         std::array::from_fn(|index| source.get(index).copied().unwrap_or(0))
     }
-    bytemuck::cast(source.first_chunk().copied().unwrap_or_else(|| pad(source)))
+    bytemuck::cast(
+        source
+            .first_chunk()
+            .copied()
+            .unwrap_or_else(|| pad_block(source)),
+    )
 }
 
 #[inline(always)]

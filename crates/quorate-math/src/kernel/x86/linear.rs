@@ -69,7 +69,7 @@ pub(super) fn square_elements<S: Simd>(simd: S, elements: &mut [u8], squaring_co
 ///
 /// `outputs` is not empty, all outputs and inputs have one size, and all coefficients exist.
 #[inline(always)]
-pub(super) unsafe fn combine<S: Simd, A: Arithmetic<S>>(
+pub(super) unsafe fn combine_vectors<S: Simd, A: Arithmetic<S>>(
     simd: S,
     arithmetic: A,
     outputs: &mut [&mut [u8]],
@@ -118,7 +118,7 @@ pub(super) unsafe fn combine<S: Simd, A: Arithmetic<S>>(
     }
 }
 
-/// Consecutive outputs of a combination whose sizes satisfy [`combine`].
+/// Consecutive outputs of a combination whose sizes satisfy [`combine_vectors`].
 struct Rows<'a, 'b, S, A> {
     simd: S,
     arithmetic: A,
@@ -194,7 +194,8 @@ impl<S: Simd, A: Arithmetic<S>> Rows<'_, '_, S, A> {
                             vector_bytes,
                         )
                     };
-                    sums[row][column] = arithmetic.open_sum(load::<S, IS_PARTIAL>(simd, source));
+                    sums[row][column] =
+                        arithmetic.open_sum(load_vector::<S, IS_PARTIAL>(simd, source));
                 }
             }
         }
@@ -204,7 +205,7 @@ impl<S: Simd, A: Arithmetic<S>> Rows<'_, '_, S, A> {
             for column in 0..WIDTH {
                 // SAFETY: inputs are as long as outputs.
                 let source = unsafe { get_range(input, offsets[column], vector_bytes) };
-                values[column] = load::<S, IS_PARTIAL>(simd, source);
+                values[column] = load_vector::<S, IS_PARTIAL>(simd, source);
             }
             for row in 0..ROWS {
                 let offset = (first_index + row * combination.output_stride) * A::ELEMENT_BYTES;
@@ -246,7 +247,7 @@ unsafe fn get_range(bytes: &[u8], offset: usize, size_bytes: usize) -> &[u8] {
 }
 
 #[inline(always)]
-fn load<S: Simd, const IS_PARTIAL: bool>(simd: S, source: &[u8]) -> S::Vector {
+fn load_vector<S: Simd, const IS_PARTIAL: bool>(simd: S, source: &[u8]) -> S::Vector {
     if IS_PARTIAL {
         simd.load_partial(source)
     } else {

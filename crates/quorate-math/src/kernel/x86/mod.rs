@@ -36,7 +36,7 @@ macro_rules! define_kernels {
             use crate::keystream::{AesKey, KeystreamPosition};
 
             #[target_feature(enable = $features)]
-            pub(crate) unsafe fn combine(
+            pub(crate) unsafe fn combine_vectors(
                 field: Field,
                 outputs: &mut [&mut [u8]],
                 combination: Combination,
@@ -46,7 +46,7 @@ macro_rules! define_kernels {
                 unsafe {
                     match field {
                         Field::Binary if outputs.len() == 1 && combination.is_binary_sum() => {
-                            linear::combine(simd, XorArithmetic(simd), outputs, combination)
+                            linear::combine_vectors(simd, XorArithmetic(simd), outputs, combination)
                         }
                         Field::Binary
                             if !<$simd>::HAS_BYTE_PRODUCTS
@@ -54,18 +54,29 @@ macro_rules! define_kernels {
                         {
                             subfield::add_combination(outputs, combination)
                         }
-                        Field::Binary => {
-                            linear::combine(simd, BinaryArithmetic(simd), outputs, combination)
-                        }
+                        Field::Binary => linear::combine_vectors(
+                            simd,
+                            BinaryArithmetic(simd),
+                            outputs,
+                            combination,
+                        ),
                         Field::Prime if outputs.len() == 1 && combination.is_rotation_sum() => {
-                            linear::combine(simd, RotationArithmetic(simd), outputs, combination)
+                            linear::combine_vectors(
+                                simd,
+                                RotationArithmetic(simd),
+                                outputs,
+                                combination,
+                            )
                         }
                         Field::Prime if karatsuba::is_suitable(outputs, &combination) => {
-                            karatsuba::combine(simd, outputs, combination)
+                            karatsuba::combine_vectors(simd, outputs, combination)
                         }
-                        Field::Prime => {
-                            linear::combine(simd, PrimeArithmetic(simd), outputs, combination)
-                        }
+                        Field::Prime => linear::combine_vectors(
+                            simd,
+                            PrimeArithmetic(simd),
+                            outputs,
+                            combination,
+                        ),
                     }
                 }
             }

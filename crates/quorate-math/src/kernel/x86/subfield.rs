@@ -28,7 +28,7 @@ pub(super) const POWERS_AND_EXPONENTS: [Table; 2] = {
     let mut exponent = 0;
     while exponent < 15 {
         exponents[get_subfield_index(powers[exponent])] = exponent as u8;
-        powers[exponent + 1] = binary::multiply(powers[exponent], GENERATOR);
+        powers[exponent + 1] = binary::multiply_elements(powers[exponent], GENERATOR);
         exponent += 1;
     }
     [powers, exponents]
@@ -40,8 +40,9 @@ pub(super) static PRODUCTS: [[Table; 256]; 2] = {
     let mut entry = 0;
     while entry < 256 * 16 {
         let (factor, index) = (entry / 16, entry % 16);
-        products[0][factor][index] = binary::multiply(factor as u8, SUBFIELD_ELEMENTS[index]);
-        products[1][factor][index] = binary::multiply(factor as u8, index as u8 * 0x11);
+        products[0][factor][index] =
+            binary::multiply_elements(factor as u8, SUBFIELD_ELEMENTS[index]);
+        products[1][factor][index] = binary::multiply_elements(factor as u8, index as u8 * 0x11);
         entry += 1;
     }
     products

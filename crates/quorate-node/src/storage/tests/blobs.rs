@@ -40,14 +40,14 @@ fn get_blob_path(disk: &Disk, name: BlobName) -> PathBuf {
 #[test]
 fn blobs_survive_a_restart_and_temporary_files_do_not() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     let content = get_content_name(b"bundle");
     run.write_blob(content, b"bundle").unwrap();
     run.write_blob(CHECKPOINT, b"").unwrap();
     drop(run);
     let temporary_path = get_blob_path(&disk, get_content_name(b"torn")).with_extension("tmp");
     fs::write(&temporary_path, b"to").unwrap();
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(run.stored.blobs, BTreeSet::from([content, CHECKPOINT]));
     assert_eq!(
         (run.read_blob(content), run.read_blob(CHECKPOINT)),
@@ -59,7 +59,7 @@ fn blobs_survive_a_restart_and_temporary_files_do_not() {
 #[test]
 fn operations_on_one_name_apply_in_order() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     let mut expected = Vec::new();
     for index in 0..10 {
         let data = Bytes::from(index.to_string());
@@ -84,7 +84,7 @@ fn operations_on_one_name_apply_in_order() {
 #[test]
 fn a_corrupted_or_truncated_blob_reads_as_missing() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     for name in [get_content_name(b"data"), CHECKPOINT] {
         run.write_blob(name, b"data").unwrap();
         let path = get_blob_path(&disk, name);
@@ -103,7 +103,7 @@ fn a_corrupted_or_truncated_blob_reads_as_missing() {
 #[test]
 fn a_valid_file_under_another_name_reads_as_missing() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     let other_checkpoint = BlobName::Checkpoint(Digest([2; 32]));
     for (name, other_name) in [
         (get_content_name(b"data"), get_content_name(b"other")),
@@ -121,12 +121,12 @@ fn a_full_quota_refuses_blobs_loses_nothing_and_recovers_after_a_deletion() {
     disk.config.quota_bytes = Some(2500);
     let data = [[1; 1000], [2; 1000]];
     let names = data.map(|data| get_content_name(&data));
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_blob(names[0], &data[0]).unwrap();
     run.write_blob(CHECKPOINT, &[3; 1000]).unwrap();
     drop(run);
 
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(
         run.write_blob(names[1], &data[1]),
         Err(WriteError::DiskFull)
@@ -148,7 +148,7 @@ fn a_full_quota_refuses_blobs_loses_nothing_and_recovers_after_a_deletion() {
 fn the_reserve_refuses_blobs_but_not_records() {
     let mut disk = Disk::new();
     disk.config.reserve_bytes = u64::MAX;
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(
         run.write_blob(CHECKPOINT, b"data"),
         Err(WriteError::DiskFull)
@@ -159,7 +159,7 @@ fn the_reserve_refuses_blobs_but_not_records() {
 #[test]
 fn the_blob_format_matches_its_snapshot() {
     let disk = Disk::new();
-    disk.open().write_blob(CHECKPOINT, b"data").unwrap();
+    disk.open_storage().write_blob(CHECKPOINT, b"data").unwrap();
     assert_eq!(
         hex::encode(fs::read(get_blob_path(&disk, CHECKPOINT)).unwrap()),
         "51424c4201000000e8dfcf53d0b1b4207934aa484c1e99f86408485a0fffbd77f83479957ba5b9e664617461"

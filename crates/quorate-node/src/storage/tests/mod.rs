@@ -36,10 +36,11 @@ impl Disk {
         Self { root, config }
     }
 
-    fn open(&self) -> OpenDisk {
+    fn open_storage(&self) -> OpenDisk {
         let (sender, events) = mpsc::channel();
         let (storage, stored) =
-            Storage::open(&self.config, OWNER, move |event| drop(sender.send(event))).unwrap();
+            Storage::open_directory(&self.config, OWNER, move |event| drop(sender.send(event)))
+                .unwrap();
         OpenDisk {
             storage,
             stored,

@@ -16,7 +16,7 @@ fn get_log_size(disk: &Disk) -> usize {
 #[test]
 fn writes_apply_in_order_and_survive_a_restart() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(run.stored.condition, Intact);
     let first_incarnation = run.stored.incarnation;
     for index in 0..1000 {
@@ -33,7 +33,7 @@ fn writes_apply_in_order_and_survive_a_restart() {
         );
     }
     drop(run);
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(run.stored.condition, Intact);
     assert!(run.stored.incarnation > first_incarnation);
     assert_eq!(
@@ -45,27 +45,27 @@ fn writes_apply_in_order_and_survive_a_restart() {
 #[test]
 fn a_lost_disk_stays_damaged_until_it_is_marked_intact() {
     let disk = Disk::new();
-    disk.open().write_record("vote", "a");
+    disk.open_storage().write_record("vote", "a");
     fs::remove_dir_all(&disk.config.data_directory).unwrap();
     for _ in 0..2 {
-        let run = disk.open();
+        let run = disk.open_storage();
         assert_eq!(run.stored.condition, Damaged);
         run.write_record("recovered", "b");
     }
-    disk.open().storage.mark_intact();
-    assert_eq!(disk.open().stored.condition, Intact);
+    disk.open_storage().storage.mark_intact();
+    assert_eq!(disk.open_storage().stored.condition, Intact);
 }
 
 #[test]
 fn a_backup_taken_while_the_party_ran_is_damaged_after_one_more_commit() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_record("vote", "a");
     let backup = fs::read(disk.get_log_path()).unwrap();
     run.write_record("vote", "b");
     drop(run);
     fs::write(disk.get_log_path(), backup).unwrap();
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(
         (run.stored.condition, run.get_record("vote")),
         (Damaged, Some("a"))
@@ -75,20 +75,20 @@ fn a_backup_taken_while_the_party_ran_is_damaged_after_one_more_commit() {
 #[test]
 fn a_backup_with_more_commits_from_before_a_recovery_is_damaged() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     (0..5).for_each(|_| run.write_record("vote", "a"));
     drop(run);
     let backup = fs::read(disk.get_log_path()).unwrap();
     fs::remove_dir_all(&disk.config.data_directory).unwrap();
-    disk.open().storage.mark_intact();
+    disk.open_storage().storage.mark_intact();
     fs::write(disk.get_log_path(), backup).unwrap();
-    assert_eq!(disk.open().stored.condition, Damaged);
+    assert_eq!(disk.open_storage().stored.condition, Damaged);
 }
 
 #[test]
 fn a_crash_at_any_byte_of_a_commit_is_not_damage() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_record("vote", "a");
     let (state_before, size_before) = (
         fs::read(&disk.config.state_file).unwrap(),
@@ -104,7 +104,7 @@ fn a_crash_at_any_byte_of_a_commit_is_not_damage() {
             [&log_after[..written_size], &[0; 64]].concat(),
         )
         .unwrap();
-        let run = disk.open();
+        let run = disk.open_storage();
         let expected = if written_size == size_after { "b" } else { "a" };
         assert_eq!(
             (run.stored.condition, run.get_record("vote")),
@@ -116,7 +116,7 @@ fn a_crash_at_any_byte_of_a_commit_is_not_damage() {
 #[test]
 fn a_commit_that_was_loaded_once_must_not_disappear() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_record("vote", "a");
     let (state_before, log_before) = (
         fs::read(&disk.config.state_file).unwrap(),
@@ -125,15 +125,15 @@ fn a_commit_that_was_loaded_once_must_not_disappear() {
     run.write_record("vote", "b");
     drop(run);
     fs::write(&disk.config.state_file, state_before).unwrap();
-    assert_eq!(disk.open().get_record("vote"), Some("b"));
+    assert_eq!(disk.open_storage().get_record("vote"), Some("b"));
     fs::write(disk.get_log_path(), log_before).unwrap();
-    assert_eq!(disk.open().stored.condition, Damaged);
+    assert_eq!(disk.open_storage().stored.condition, Damaged);
 }
 
 #[test]
 fn corruption_of_any_byte_of_the_log_is_damage_and_yields_an_earlier_state() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_record("vote", "a");
     run.write_record("vote", "b");
     drop(run);
@@ -143,15 +143,15 @@ fn corruption_of_any_byte_of_the_log_is_damage_and_yields_an_earlier_state() {
         fs::write(&disk.config.state_file, &state).unwrap();
         fs::write(disk.get_log_path(), &log).unwrap();
         flip_bit(&disk.get_log_path(), offset);
-        let run = disk.open();
+        let run = disk.open_storage();
         assert_eq!(run.stored.condition, Damaged, "offset {offset}");
         assert!(matches!(run.get_record("vote"), None | Some("a")));
     }
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_record("vote", "c");
     run.storage.mark_intact();
     drop(run);
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(
         (run.stored.condition, run.get_record("vote")),
         (Intact, Some("c"))
@@ -162,23 +162,23 @@ fn corruption_of_any_byte_of_the_log_is_damage_and_yields_an_earlier_state() {
 fn the_state_file_survives_one_corrupted_slot_but_not_two() {
     for (slot_indices, expected) in [(&[0][..], Intact), (&[1], Intact), (&[0, 1], Damaged)] {
         let disk = Disk::new();
-        disk.open().write_record("vote", "a");
+        disk.open_storage().write_record("vote", "a");
         for slot_index in slot_indices {
             flip_bit(&disk.config.state_file, slot_index * SLOT_SIZE_BYTES + 90);
         }
-        assert_eq!(disk.open().stored.condition, expected);
+        assert_eq!(disk.open_storage().stored.condition, expected);
     }
 }
 
 #[test]
 fn data_without_its_state_file_is_damaged() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_record("vote", "a");
     let incarnation = run.stored.incarnation;
     drop(run);
     fs::remove_file(&disk.config.state_file).unwrap();
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(run.stored.condition, Damaged);
     assert!(run.stored.incarnation > incarnation);
 }
@@ -186,9 +186,9 @@ fn data_without_its_state_file_is_damaged() {
 #[test]
 fn a_failed_write_is_not_applied_and_cancels_marking_the_disk_intact() {
     let disk = Disk::new();
-    disk.open().write_record("vote", "a");
+    disk.open_storage().write_record("vote", "a");
     fs::remove_dir_all(&disk.config.data_directory).unwrap();
-    let run = disk.open();
+    let run = disk.open_storage();
     let obstacle = disk.get_log_path().with_extension("tmp");
     fs::create_dir(&obstacle).unwrap();
     run.storage
@@ -207,7 +207,7 @@ fn a_failed_write_is_not_applied_and_cancels_marking_the_disk_intact() {
             .load(Ordering::Relaxed)
     );
     drop(run);
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(
         (
             run.stored.condition,
@@ -221,14 +221,14 @@ fn a_failed_write_is_not_applied_and_cancels_marking_the_disk_intact() {
 #[test]
 fn compaction_bounds_the_log_and_keeps_the_records() {
     let disk = Disk::new();
-    let run = disk.open();
+    let run = disk.open_storage();
     run.write_record("first", "a");
     let value = "x".repeat(256 << 10);
     (0..60).for_each(|_| run.write_record("large", &value));
     run.write_record("last", "b");
     drop(run);
     assert!(fs::metadata(disk.get_log_path()).unwrap().len() < COMPACTION_SLACK_BYTES + (1 << 20));
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(run.stored.condition, Intact);
     assert_eq!(
         ["first", "large", "last"].map(|key| run.get_record(key)),
@@ -239,9 +239,9 @@ fn compaction_bounds_the_log_and_keeps_the_records() {
 #[test]
 fn a_second_process_is_refused() {
     let disk = Disk::new();
-    let _run = disk.open();
+    let _run = disk.open_storage();
     assert!(matches!(
-        Storage::open(&disk.config, OWNER, drop),
+        Storage::open_directory(&disk.config, OWNER, drop),
         Err(StorageError::Locked(_))
     ));
 }
@@ -249,14 +249,14 @@ fn a_second_process_is_refused() {
 #[test]
 fn the_data_directory_of_another_owner_is_refused_and_unchanged() {
     let disk = Disk::new();
-    disk.open().write_record("vote", "a");
+    disk.open_storage().write_record("vote", "a");
     let config = StorageConfig {
         state_file: disk.root.path().join("other.state"),
         ..disk.config.clone()
     };
-    let result = Storage::open(&config, Digest([8; 32]), drop);
+    let result = Storage::open_directory(&config, Digest([8; 32]), drop);
     assert!(matches!(result, Err(StorageError::ForeignOwner(path)) if path == disk.get_log_path()));
-    let run = disk.open();
+    let run = disk.open_storage();
     assert_eq!(
         (run.stored.condition, run.get_record("vote")),
         (Intact, Some("a"))
@@ -268,7 +268,7 @@ fn a_state_file_inside_the_data_directory_is_refused() {
     let mut disk = Disk::new();
     disk.config.state_file = disk.config.data_directory.join("party.state");
     assert!(matches!(
-        Storage::open(&disk.config, OWNER, drop),
+        Storage::open_directory(&disk.config, OWNER, drop),
         Err(StorageError::StateInsideData(_))
     ));
 }
@@ -281,13 +281,13 @@ fn the_log_and_state_formats_match_their_snapshots() {
         sequence: 3,
     };
     let log_path = disk.root.path().join("records.log");
-    let mut log = RecordLog::open(log_path.clone(), OWNER, Arc::default()).unwrap();
+    let mut log = RecordLog::open_file(log_path.clone(), OWNER, Arc::default()).unwrap();
     log.commit_changes(
         position,
         vec![(b"k".into(), Some("v".into())), (b"d".into(), None)],
     )
     .unwrap();
-    let (mut state_file, _) = StateFile::open(&disk.config.state_file, OWNER).unwrap();
+    let (mut state_file, _) = StateFile::open_file(&disk.config.state_file, OWNER).unwrap();
     state_file
         .write_state(PartyState {
             incarnation: 4,

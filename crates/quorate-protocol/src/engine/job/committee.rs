@@ -195,7 +195,8 @@ impl Job {
             } else {
                 responsive_members
             };
-        let new_receivers = (members | recruits).without(context.party) - self.committee.receivers;
+        let new_receivers =
+            (members | recruits).without_party(context.party) - self.committee.receivers;
         if !new_receivers.is_empty() {
             self.committee.receivers = self.committee.receivers | new_receivers;
             self.resend_pieces(
@@ -263,9 +264,10 @@ impl Job {
             && context.now - majority_time > shared.health.get_timeout(300, 3)
             && self.get_front_layer(context.responsive_peers) == opening.header.layer
         {
-            shared
-                .health
-                .suspect_parties(context.now, (members - senders).without(context.party));
+            shared.health.suspect_parties(
+                context.now,
+                (members - senders).without_party(context.party),
+            );
         }
     }
 }

@@ -344,7 +344,7 @@ impl Job {
             stage,
             header,
         };
-        self.spawn_evaluation(context, move || task.run(get_evaluator()?));
+        self.spawn_evaluation(context, move || task.evaluate_rounds(get_evaluator()?));
     }
 
     fn spawn_evaluation(

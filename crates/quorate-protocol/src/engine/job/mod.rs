@@ -280,7 +280,7 @@ impl Job {
     }
 
     /// Starts everything that the last event has made possible.
-    pub fn advance(&mut self, context: &mut Context, shared: &mut Shared) {
+    pub fn advance_state(&mut self, context: &mut Context, shared: &mut Shared) {
         let outcome = self
             .advance_checks(context, shared)
             .and_then(|()| self.advance_dealt(context, shared))
@@ -302,7 +302,7 @@ impl Job {
         self.detect_slow_disk(context, shared);
         self.run_dealt_timers(context, shared, is_first);
         self.request_missing_data(context, shared);
-        self.advance(context, shared);
+        self.advance_state(context, shared);
     }
 
     /// Returns whether the job has neither a result nor a failure.

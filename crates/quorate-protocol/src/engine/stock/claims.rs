@@ -75,7 +75,7 @@ impl Claims {
 }
 
 impl Stock {
-    /// Applies a decided claim. [`Self::advance`] must follow.
+    /// Applies a decided claim. [`Self::advance_state`] must follow.
     pub fn record_claim(
         &mut self,
         context: &mut Context,
@@ -121,7 +121,7 @@ impl Stock {
             let demand = match self.claims.0.get(&(stage_index, generation)) {
                 None => demand,
                 Some(claim) if claim.attempt != self.consumer.attempt => return None,
-                Some(claim) if is_exact && !claim.demand.covers(demand) => return None,
+                Some(claim) if is_exact && !claim.demand.covers_demand(demand) => return None,
                 Some(claim) => claim.demand,
             };
             Some(self.build_segment_id(stage_index, generation, demand))

@@ -168,7 +168,7 @@ mod tests {
     #[test]
     fn dealer_that_reached_few_parties_is_left_out() {
         let all = PartySet::with_all(4);
-        let complete = all.without(PartyId(1));
+        let complete = all.without_party(PartyId(1));
         assert_eq!(
             choose_dealers(&[all, complete, complete, all], all, 3),
             (complete, 4)

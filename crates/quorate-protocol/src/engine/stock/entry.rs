@@ -61,6 +61,6 @@ impl Entry {
     /// Returns whether the decided dealers that this party lacks are all responsive.
     pub fn is_obtainable(&self, context: &Context) -> bool {
         let missing = self.dealers.unwrap_or_default() - self.held;
-        (missing.without(context.party) - context.responsive_peers).is_empty()
+        (missing.without_party(context.party) - context.responsive_peers).is_empty()
     }
 }

@@ -76,7 +76,7 @@ fn estimate_stages(
         let factor = (pair[0].demand.bit_bytes / 2).checked_div(pair[1].demand.bit_bytes);
         let factor = (factor.unwrap_or(0)).clamp(MIN_MARGIN_FACTOR, MAX_MARGIN_FACTOR);
         Forecast {
-            demand: pair[1].demand.scale(factor),
+            demand: pair[1].demand.scale_counts(factor),
             is_exact: false,
             ..pair[1]
         }
@@ -103,7 +103,7 @@ impl Stock {
         self.spawn_task(context, move || StockOutput::Forecasts(count, forecast()));
     }
 
-    /// Replaces the forecast of one stage. [`Self::advance`] must follow.
+    /// Replaces the forecast of one stage. [`Self::advance_state`] must follow.
     pub fn set_forecast(&mut self, stage_index: u32, forecast: Forecast) {
         self.is_changed |= self.forecasts.insert(stage_index, forecast) != Some(forecast);
     }

@@ -183,7 +183,12 @@ impl Stock {
     }
 
     /// Applies the state of the job, and starts everything that has become possible.
-    pub fn advance(&mut self, context: &mut Context, shared: &mut Shared, consumer: Consumer) {
+    pub fn advance_state(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        consumer: Consumer,
+    ) {
         if !std::mem::take(&mut self.is_changed) && consumer == self.consumer {
             return;
         }
@@ -203,13 +208,13 @@ impl Stock {
         self.start_dealing(context, shared);
     }
 
-    /// Runs the timers. [`Self::advance`] must follow.
+    /// Runs the timers. [`Self::advance_state`] must follow.
     pub fn handle_tick(&mut self, context: &mut Context, shared: &mut Shared) {
         self.select_dealers(context, shared);
         self.request_corrections(context, shared);
     }
 
-    /// Applies a peer's message. [`Self::advance`] must follow.
+    /// Applies a peer's message. [`Self::advance_state`] must follow.
     pub fn handle_message(
         &mut self,
         context: &Context,
@@ -228,7 +233,7 @@ impl Stock {
         }
     }
 
-    /// Applies the output of a task. [`Self::advance`] must follow.
+    /// Applies the output of a task. [`Self::advance_state`] must follow.
     pub fn handle_output(
         &mut self,
         context: &mut Context,

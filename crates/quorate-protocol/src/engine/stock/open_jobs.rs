@@ -147,7 +147,7 @@ impl Engine {
                 limit_bytes: Some(limit_bytes),
                 ..Consumer::default()
             };
-            stock.advance(context, &mut self.shared, consumer);
+            stock.advance_state(context, &mut self.shared, consumer);
             limit_bytes -= stock.reserved_bytes;
             if was_empty && !stock.window.is_empty() {
                 started_jobs.push(open_job.job);

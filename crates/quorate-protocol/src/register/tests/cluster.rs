@@ -266,7 +266,7 @@ impl Cluster {
         handler: impl FnOnce(&mut Option<Registers>, &mut Context),
     ) {
         let id = PartyId(party as u8);
-        let peers = PartySet::with_all(self.nodes.len()).without(id);
+        let peers = PartySet::with_all(self.nodes.len()).without_party(id);
         let is_responsive = |peer: &PartyId| {
             let node = &self.nodes[peer.to_index()];
             node.registers.is_some() && !node.cut_links.contains(id)

@@ -232,7 +232,7 @@ impl Model for RegisterModel {
                 None => self.add_voting_steps(state, party, &mut steps),
                 Some((_, sources)) => {
                     let peers =
-                        PartySet::with_all(state.parties.len()).without(PartyId(party as u8));
+                        PartySet::with_all(state.parties.len()).without_party(PartyId(party as u8));
                     let peers = (peers - sources).iter().map(PartyId::to_index);
                     steps.extend(peers.map(|peer| Step::ReadPeer { party, peer }));
                 }

@@ -76,8 +76,8 @@ impl Sources {
         for (stage_index, (demand, segment, labels)) in self.segments {
             let stage =
                 build_earlier_stage(assignment, &certified.snapshot.checkpoint, stage_index)?;
-            let layout =
-                Some(SegmentLayout::new(&stage)).filter(|layout| demand.covers(layout.demand))?;
+            let layout = Some(SegmentLayout::new(&stage))
+                .filter(|layout| demand.covers_demand(layout.demand))?;
             for label in labels {
                 masks.0.insert(label, layout.copy_mask(&segment, label)?);
             }
@@ -104,7 +104,7 @@ impl Job {
         let has_slack = self
             .committee
             .get_serving_members()
-            .without(context.party)
+            .without_party(context.party)
             .len()
             > quorum_size + (party_count - quorum_size) / 3;
         let missing_bytes: usize = sources

@@ -87,7 +87,7 @@ impl Job {
             handoff_stages: dealt.handoff.list_needed_stages(),
             limit_bytes: None,
         };
-        stock.advance(context, shared, consumer);
+        stock.advance_state(context, shared, consumer);
         let is_outdated = |previous_index: u32| {
             previous_index != stage_index
                 && !(stock.is_forecast_exact(stage_index)
