@@ -135,3 +135,7 @@ segment depend on fewer parties.
 - A party drops early corrections when it restarts or its share of the budget shrinks. It then waited
   out a request timeout per stage, and one simulator seed in 1,100, with three serialized jobs, missed P4.
   It now asks at admission, and a dealer answers only if its dealing is too old to be in flight.
+- A claim ages: a restarted party cannot refill the segment while one dealer is down. In two `chaos` runs
+  at 16 parties, a one-row report that had been claimed 10 s before due began with an epoch change, and
+  took 1.8 and 2.1 s against 0.29 s, which broke P3. Jobs of fewer than 8 layers now only deal while they are
+  open, and choose their dealers when they close.

@@ -110,6 +110,28 @@ fn a_job_that_was_dealt_before_due_never_waits_although_a_bank_is_absent() -> Te
 }
 
 #[test]
+fn a_short_job_needs_no_epoch_if_dealers_die_and_others_restart_before_it_is_due() {
+    let sweep = sweep_delays(100, |seed, delay| {
+        let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
+        let shape = ReportShape {
+            counterparty_count: 1,
+            top_count: 1,
+        };
+        simulation.start_job(JobScript {
+            shape,
+            algorithm: TopKAlgorithm::Shuffle,
+            ..build_open_job(Duration::from_secs(12))
+        });
+        simulation.run_for(Duration::from_secs(3) + delay);
+        simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+        let restart = simulation.start_fault(FaultKind::Kill, select_parties(2..7));
+        simulation.end_fault(restart);
+        Ok(simulation)
+    });
+    assert_eq!(sweep.max_epoch_count, 0);
+}
+
+#[test]
 fn open_jobs_share_half_the_budget_and_a_cancelled_one_frees_its_stock() -> TestResult {
     let mut config = build_config(PARTY_COUNT);
     config.engine.memory_budget_bytes = 200 << 10;

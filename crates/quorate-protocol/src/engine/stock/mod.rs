@@ -39,6 +39,9 @@ const LOOKAHEAD_BYTES: usize = 48 << 20;
 /// A segment is claimed when the stages between the current one and its own have fewer layers
 /// than this, which is about the duration of a claim.
 const CLAIM_LAYER_COUNT: usize = 5;
+/// A job with fewer layers claims nothing while it is open. A claim whose dealer fails before a
+/// receiver restarts can cost an epoch change, which would take several times as long as that job.
+const MIN_EARLY_CLAIM_LAYER_COUNT: usize = 8;
 /// The corrections of all n dealers take up to this multiple of the segment's size.
 const UNCLAIMED_SIZE_FACTOR: usize = 2;
 
@@ -307,6 +310,9 @@ impl Stock {
 
     fn update_window(&mut self) {
         let (mut lookahead_bytes, mut layer_count, mut is_previous_small) = (0, 0, true);
+        let layer_counts = self.forecasts.values().map(|forecast| forecast.layer_count);
+        let may_claim = self.consumer.limit_bytes.is_none()
+            || layer_counts.sum::<usize>() >= MIN_EARLY_CLAIM_LAYER_COUNT;
         self.window.clear();
         (self.claimed_count, self.reserved_bytes) = (0, 0);
         for (distance, stage_index) in (self.consumer.stage_index..MAX_STAGE_COUNT).enumerate() {
@@ -317,7 +323,7 @@ impl Stock {
             else {
                 break;
             };
-            let is_claimed = layer_count < CLAIM_LAYER_COUNT;
+            let is_claimed = may_claim && layer_count < CLAIM_LAYER_COUNT;
             let factor = if is_claimed { 1 } else { UNCLAIMED_SIZE_FACTOR };
             let size_bytes = id.demand.get_size_bytes() * factor;
             if distance > 0 {
