@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::history::{DealingFault, FaultKind};
+use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
 
 use crate::common::{TestResult, select_parties, start_cluster};
