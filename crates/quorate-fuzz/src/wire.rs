@@ -78,7 +78,7 @@ pub const RESPONSE: Target = Target {
     name: "response",
     run_input: |input| match postcard::from_bytes(input).map(|response: Response| response.body) {
         Ok(ResponseBody::Definition(definition)) => {
-            drop(definition.verify_signature(&RECORDING.roster))
+            let _ = definition.verify_signature(&RECORDING.roster);
         }
         Ok(ResponseBody::ResultShare(share)) => {
             share.plan.get_due_time();
