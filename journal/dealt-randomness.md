@@ -139,3 +139,7 @@ segment depend on fewer parties.
   at 16 parties, a one-row report that had been claimed 10 s before due began with an epoch change, and
   took 1.8 and 2.1 s against 0.29 s, which broke P3. Jobs of fewer than 8 layers now only deal while they are
   open, and choose their dealers when they close.
+- An occurrence of a series was dealt as soon as its predecessor closed. In two of 20,000 seeds, corrupted
+  memory that was replaced before the occurrence opened made it fail a check and fall behind its committed
+  layer. Dealing now starts at the opening time. A third seed missed P3 with a short job, and passes since
+  such jobs claim late.

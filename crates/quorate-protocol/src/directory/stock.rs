@@ -23,6 +23,7 @@ impl Directory {
             let threshold = self.roster.get_parameters().threshold;
             engine.open_stock(OpenJob {
                 job: job.digest,
+                opening_time: job.instance.get_opening_time(),
                 deadline: job.instance.get_deadline(),
                 program,
                 program_context: ProgramContext {

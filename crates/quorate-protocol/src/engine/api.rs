@@ -81,6 +81,8 @@ pub enum RandomnessSource {
 pub struct OpenJob {
     /// The digest of the job, which at most one decided plan ever has.
     pub job: Digest,
+    /// When the job starts to collect inputs. Nothing is dealt earlier.
+    pub opening_time: Timestamp,
     /// When the job becomes due at the latest.
     pub deadline: Timestamp,
     /// What is computed.

@@ -152,7 +152,10 @@ impl Engine {
             if was_empty && !stock.window.is_empty() {
                 started_jobs.push(open_job.job);
             }
-            if stock.forecast_count == 0 && std::mem::take(&mut may_forecast) {
+            if stock.forecast_count == 0
+                && context.now >= open_job.opening_time
+                && std::mem::take(&mut may_forecast)
+            {
                 let open_job = open_job.clone();
                 stock.start_forecast(context, move || {
                     let mut forecasts =
