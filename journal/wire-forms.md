@@ -61,6 +61,11 @@ Zen 3 machine, seeds 1 to 3, commits b0610d6 and a0b0841 alternately:
 | sent after due | 16 to 20 MB | 43 to 46 MB |
 | `burst-faults`, slowest job | 6.11, 5.50 and 7.27 s | 6.30, 5.41 and 7.32 s |
 
+The burst did not gain, because 30 jobs share `hop_bytes`, although its links were idle for most of the time. So with
+PRSS `hop_bytes` counts threefold in this state. On commit fffa3d4 the same seeds took 5.77, 5.10 and 6.78 s with a
+factor of 1, and 5.93, 4.72 and 6.48 s with 3. That is a small mean gain and one loss, from one run each. No other factor was
+measured on a quiet machine, and the `four-down` figures above predate the factor.
+
 ## Not built
 
 - **Fewer senders and openers, with hedging.** With 8 of each among 11 members a party would send 1.77 bytes per
