@@ -212,7 +212,7 @@ impl Backend for CleartextBackend<'_> {
 
     fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
         if let Some(residual) = self.get_residual(term) {
-            residual.add_vector(0, offset, elements);
+            residual.absorb_vector(0, offset, elements);
         }
     }
 

@@ -58,12 +58,12 @@ fn measure_prss(criterion: &mut Criterion, parameters: SharingParameters) {
             criterion,
             &format!("prss/bits/{bit_count}"),
             key_count * bit_count / 8,
-            || keys.add_random_bits(1, 0, &mut output[..bit_count]),
+            || keys.fill_random_bits(1, 0, &mut output[..bit_count]),
         );
     }
     measure_throughput(criterion, "prss/derive", key_count * 16, || {
         keys.derive_keys(b"plan")
-            .add_random_bits(1, 0, &mut output[..8])
+            .fill_random_bits(1, 0, &mut output[..8])
     });
 }
 
@@ -82,7 +82,7 @@ fn measure_arithmetic(criterion: &mut Criterion, parameters: SharingParameters, 
     );
     let mut hash = LinearHash::new(field, b"seed");
     measure_throughput(criterion, &format!("hash/{field:?}"), TILE_BYTES, || {
-        hash.add_vector(1, 0, &input)
+        hash.absorb_vector(1, 0, &input)
     });
     measure_throughput(
         criterion,

@@ -21,7 +21,7 @@ pub fn add_packed_bits(output: &mut [u8], bits: &[u8]) {
 ///
 /// `packed.len()` must be `output.len().div_ceil(8)`.
 pub fn unpack_bits(output: &mut [u8], packed: &[u8]) {
-    get_kernels().expand_bit_planes(output, [1], [packed], false);
+    get_kernels().expand_bit_planes(output, [1], [packed]);
 }
 
 /// Transposes each consecutive row-major `row_count` x `column_count` matrix of `input`.

@@ -53,7 +53,7 @@ impl LinearHash {
     }
 
     /// Adds `vector`, weighted as the elements of `stream` from index `offset` on.
-    pub fn add_vector(&mut self, stream: u64, offset: usize, vector: &[u8]) {
+    pub fn absorb_vector(&mut self, stream: u64, offset: usize, vector: &[u8]) {
         let element_bytes = self.field.get_element_size_bytes();
         let mut position = offset * element_bytes;
         let mut remaining = vector;
@@ -91,7 +91,7 @@ impl LinearHash {
         }
     }
 
-    /// Like [`Self::add_vector`] in GF(2^8), for an even `offset` and a vector packed by
+    /// Like [`Self::absorb_vector`] in GF(2^8), for an even `offset` and a vector packed by
     /// [`crate::pack_nibbles`].
     pub fn absorb_nibbles(&mut self, stream: u64, offset: usize, nibbles: &[u8]) {
         assert_eq!(
@@ -109,7 +109,7 @@ impl LinearHash {
         {
             let elements = &mut [0; ROW_BYTES][..2 * part.len()];
             unpack_nibbles(elements, part, 0);
-            self.add_vector(stream, offset + 2 * start, elements);
+            self.absorb_vector(stream, offset + 2 * start, elements);
         }
         let accumulator_count = self.accumulators.len() / ROW_BYTES;
         for (index, right) in rows.chunks(CHUNK_ROW_COUNT * ROW_BYTES / 2).enumerate() {
@@ -141,7 +141,7 @@ impl LinearHash {
             let products = &mut buffer[..left.len()];
             products.fill(0);
             self.field.add_products(products, left, right);
-            self.add_vector(stream, offset + index * chunk_elements, products);
+            self.absorb_vector(stream, offset + index * chunk_elements, products);
         }
     }
 

@@ -225,9 +225,9 @@ fn linear_hash_of_products_cancels_their_values_in_any_pieces() {
         let mut hash = LinearHash::new(field, b"seed");
         hash.absorb_product(4, 13, &left, &right);
         let (head, tail) = negated.split_at(777 * field.get_element_size_bytes());
-        hash.add_vector(4, 13 + 777, tail);
+        hash.absorb_vector(4, 13 + 777, tail);
         assert_ne!(hash.compute_hash(), [0; LinearHash::OUTPUT_SIZE_BYTES]);
-        hash.add_vector(4, 13, head);
+        hash.absorb_vector(4, 13, head);
         assert_eq!(hash.compute_hash(), [0; LinearHash::OUTPUT_SIZE_BYTES]);
     }
 }
@@ -239,7 +239,7 @@ fn linear_hash_has_a_distinct_weight_for_each_address() {
         for (seed, stream) in [(b"a", 0), (b"a", 1), (b"b", 0)] {
             for offset in (0..600).chain((1..200).map(|row| row * 1024)) {
                 let mut hash = LinearHash::new(field, seed);
-                hash.add_vector(stream, offset, &field.encode_elements(&[1]));
+                hash.absorb_vector(stream, offset, &field.encode_elements(&[1]));
                 assert!(
                     weights.insert(hash.compute_hash()),
                     "stream {stream}, offset {offset}"

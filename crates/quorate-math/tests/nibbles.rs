@@ -66,7 +66,7 @@ fn hashes_are_equal() {
     for (offset, length) in [(0, 0), (2, 10), (250, 10), (256, 512), (700, 40_002)] {
         let [nibbles, elements] = sample_elements(length, &mut rng);
         let [mut expected, mut actual] = [(); 2].map(|()| LinearHash::new(FIELD, b"seed"));
-        expected.add_vector(5, offset, &elements);
+        expected.absorb_vector(5, offset, &elements);
         actual.absorb_nibbles(5, offset, &nibbles);
         assert_eq!(actual.compute_hash(), expected.compute_hash());
     }

@@ -70,7 +70,7 @@ fn shares_open_to_the_secrets_of_the_dealer() {
             assert_eq!(zeros, [0; 1000]);
         }
         let bits = open_secrets(Field::Binary, degree, &keys, 1001, |keys, output| {
-            keys.add_random_bits(7, 80, output)
+            keys.fill_random_bits(7, 80, output)
         });
         let packed = generate_bytes(126, |output| {
             dealer.add_secret_elements(Field::Binary, 7, 10, output)
@@ -106,7 +106,9 @@ fn any_range_equals_that_part_of_the_stream() {
             );
         }
     };
-    check_ranges(1, &|offset, output| keys.add_random_bits(3, offset, output));
+    check_ranges(1, &|offset, output| {
+        keys.fill_random_bits(3, offset, output)
+    });
     for field in FIELDS {
         let element_bytes = field.get_element_size_bytes();
         check_ranges(element_bytes, &|offset, output| {

@@ -1,14 +1,18 @@
 //! Reports on 11 parties whose early inputs are summed before they are due.
 
+mod common;
+
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
 use quorate_protocol::engine::EngineStatistics;
-use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_protocol::ids::PartySet;
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::history::{EventKind, FaultKind, InputSeed};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation, SubmissionScript};
+use quorate_sim::{ClusterConfig, JobScript, Simulation, SubmissionScript};
+
+use self::common::{TestResult, select_parties, start_cluster};
 
 const PARTY_COUNT: usize = 11;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -17,12 +21,6 @@ const SHAPE: ReportShape = ReportShape {
     counterparty_count: 24,
     top_count: 10,
 };
-
-type TestResult<T = ()> = Result<T, RunError>;
-
-fn select_parties(indices: impl IntoIterator<Item = u8>) -> PartySet {
-    indices.into_iter().map(PartyId).collect()
-}
 
 /// Returns a job to which bank 4 submits `delay` after the others.
 fn build_job(delay: Duration) -> JobScript {
@@ -33,8 +31,7 @@ fn build_job(delay: Duration) -> JobScript {
 
 fn start_job(job: JobScript, seed: u64) -> TestResult<Simulation> {
     let parameters = SharingParameters::new(PARTY_COUNT, 3).expect("the parameters are allowed");
-    let mut simulation = Simulation::new(ClusterConfig::new(parameters), seed);
-    simulation.run_until("the cluster starts", TIMEOUT, Simulation::is_repaired)?;
+    let mut simulation = start_cluster(ClusterConfig::new(parameters), seed)?;
     simulation.start_job(job);
     Ok(simulation)
 }

@@ -192,23 +192,19 @@ impl Kernels {
         dispatch!(self, add_packed_bits(output, bits));
     }
 
-    /// Computes `output[i] (+)= sum_k weights[k] * (bit i of planes[k])`.
+    /// Computes `output[i] = sum_k weights[k] * (bit i of planes[k])`.
     pub(crate) fn expand_bit_planes<const COUNT: usize>(
         self,
         output: &mut [u8],
         weights: [u8; COUNT],
         planes: [&[u8]; COUNT],
-        is_accumulating: bool,
     ) {
         assert_eq!(
             planes.map(<[u8]>::len),
             [output.len().div_ceil(8); COUNT],
             "packed sizes"
         );
-        dispatch!(
-            self,
-            expand_bit_planes(output, weights, planes, is_accumulating)
-        );
+        dispatch!(self, expand_bit_planes(output, weights, planes));
     }
 
     /// Writes the subfield index of each element, two to a byte.

@@ -78,11 +78,8 @@ pub(super) fn expand_bit_planes<const COUNT: usize>(
     output: &mut [u8],
     weights: [u8; COUNT],
     planes: [&[u8]; COUNT],
-    is_accumulating: bool,
 ) {
-    if !is_accumulating {
-        output.fill(0);
-    }
+    output.fill(0);
     for (weight, plane) in weights.into_iter().zip(planes) {
         for (sums, byte) in output.chunks_mut(8).zip(plane) {
             for (bit, sum) in sums.iter_mut().enumerate() {

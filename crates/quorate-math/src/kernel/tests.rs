@@ -208,11 +208,11 @@ fn bit_conversions_match() {
         let mut bits = sample_bytes(rng, bit_count);
         let [mut packed, plane] = [(); 2].map(|()| sample_bytes(rng, bit_count.div_ceil(8)));
         kernels.add_packed_bits(&mut packed, &bits);
-        kernels.expand_bit_planes(&mut bits, rng.random(), [&packed, &plane], rng.random());
+        kernels.expand_bit_planes(&mut bits, rng.random(), [&packed, &plane]);
         let mut sums = bits.clone();
         let planes = [(); 4].map(|()| sample_bytes(rng, packed.len()));
         let planes = planes.each_ref().map(Vec::as_slice);
-        kernels.expand_bit_planes(&mut sums, rng.random(), planes, rng.random());
+        kernels.expand_bit_planes(&mut sums, rng.random(), planes);
         [packed, bits, sums].concat()
     });
 }

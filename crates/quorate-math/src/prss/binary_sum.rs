@@ -71,7 +71,6 @@ impl BinarySum {
         offset: usize,
         addend: Option<&[u8]>,
         output: &mut [u8],
-        is_accumulating: bool,
     ) {
         let skipped_bits = offset % 8;
         let end_bit = skipped_bits + output.len();
@@ -88,7 +87,6 @@ impl BinarySum {
                         head,
                         BASIS,
                         shifted.each_ref().map(|byte| &byte[..head_bytes]),
-                        is_accumulating,
                     );
                     planes = planes.map(|plane| &plane[1..]);
                 }
@@ -96,7 +94,6 @@ impl BinarySum {
                     &mut output[start - skipped_bits..end - skipped_bits],
                     BASIS,
                     planes,
-                    is_accumulating,
                 );
             });
         }

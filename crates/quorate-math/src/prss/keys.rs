@@ -138,21 +138,14 @@ impl PrssKeys {
         self.add_random_elements(field, stream, offset, output);
     }
 
-    /// Adds degree-t shares of the random bits of `stream`, from bit `offset` on, one per byte.
+    /// Writes degree-t shares of the random bits of `stream`, from bit `offset` on, one per byte.
     ///
     /// Bit `i` is bit `i % 8` of binary element `i / 8`, so [`crate::pack_bits`] of these shares
     /// equals the shares of the elements.
-    pub fn add_random_bits(&self, stream: u64, offset: usize, output: &mut [u8]) {
-        self.random
-            .get_binary_sum()
-            .expand_bits(stream, offset, None, output, true);
-    }
-
-    /// Like [`Self::add_random_bits`], but overwrites `output`.
     pub fn fill_random_bits(&self, stream: u64, offset: usize, output: &mut [u8]) {
         self.random
             .get_binary_sum()
-            .expand_bits(stream, offset, None, output, false);
+            .expand_bits(stream, offset, None, output);
     }
 
     /// Like [`Self::fill_random_bits`], but adds bit `offset + i` of the public `masked` to share `i`.
@@ -164,7 +157,6 @@ impl PrssKeys {
             offset,
             Some(&masked[offset / 8..]),
             output,
-            false,
         );
     }
 
@@ -274,7 +266,7 @@ impl PrssDealer {
 
     /// Adds the secrets that [`PrssKeys::add_random_elements`] shares.
     ///
-    /// The binary elements are also the packed secrets of [`PrssKeys::add_random_bits`].
+    /// The binary elements are also the packed secrets of [`PrssKeys::fill_random_bits`].
     pub fn add_secret_elements(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
         self.random.add_elements(field, stream, offset, output);
     }

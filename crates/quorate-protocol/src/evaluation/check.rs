@@ -108,7 +108,7 @@ impl CheckAccumulator {
 
     pub fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
         let (hash, stream) = self.select_hash(term);
-        hash.add_vector(stream, offset, elements);
+        hash.absorb_vector(stream, offset, elements);
     }
 
     pub fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]) {
@@ -128,7 +128,7 @@ impl CheckAccumulator {
     /// Adds the identity `r * r + r = 0` in GF(2^8) for the mask of `opening`.
     pub fn absorb_bits(&mut self, opening: OpeningId, mask: &[u8]) {
         let stream = 1 << 61 | u64::from(opening.0);
-        self.linear.add_vector(stream, 0, mask);
+        self.linear.absorb_vector(stream, 0, mask);
         self.products.absorb_product(stream, 0, mask, mask);
     }
 

@@ -51,7 +51,7 @@ impl MaskShares {
         for (stream, (label, share)) in (0..).zip(&self.0) {
             match label.opening_index {
                 STATE_MASK_INDEX => state_share = StateShare::try_from(&share[..]).ok(),
-                _ => hash.add_vector(stream, 0, share),
+                _ => hash.absorb_vector(stream, 0, share),
             }
         }
         field.add_vector(state_share.as_mut()?, &hash.compute_hash());

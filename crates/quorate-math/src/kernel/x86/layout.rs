@@ -68,15 +68,10 @@ pub(super) fn expand_bit_planes<S: Simd, const COUNT: usize>(
     output: &mut [u8],
     weights: [u8; COUNT],
     planes: [&[u8]; COUNT],
-    is_accumulating: bool,
 ) {
     let whole_bytes = output.len() - output.len() % S::BYTES;
     for (index, sums) in output.chunks_exact_mut(S::BYTES).enumerate() {
-        let mut sum = if is_accumulating {
-            simd.load(sums)
-        } else {
-            simd.broadcast_word(0)
-        };
+        let mut sum = simd.broadcast_word(0);
         for plane in 0..COUNT {
             let mask = read_word(&planes[plane][index * (S::BYTES / 8)..][..S::BYTES / 8]);
             let weight = simd.broadcast_word(u64::from_le_bytes([weights[plane]; 8]));
@@ -88,7 +83,6 @@ pub(super) fn expand_bit_planes<S: Simd, const COUNT: usize>(
         &mut output[whole_bytes..],
         weights,
         planes.map(|plane| &plane[whole_bytes / 8..]),
-        is_accumulating,
     );
 }
 

@@ -113,9 +113,8 @@ macro_rules! define_kernels {
                 output: &mut [u8],
                 weights: [u8; COUNT],
                 planes: [&[u8]; COUNT],
-                is_accumulating: bool,
             ) {
-                let start = match COUNT == 4 && !is_accumulating && !<$simd>::HAS_BYTE_PRODUCTS {
+                let start = match COUNT == 4 && !<$simd>::HAS_BYTE_PRODUCTS {
                     true => subfield::write_plane_sums(output, &weights, &planes),
                     false => 0,
                 };
@@ -123,7 +122,7 @@ macro_rules! define_kernels {
                     &mut output[start..],
                     planes.map(|plane| &plane[start / 8..]),
                 );
-                layout::expand_bit_planes(<$simd>::new(), output, weights, planes, is_accumulating);
+                layout::expand_bit_planes(<$simd>::new(), output, weights, planes);
             }
 
             #[target_feature(enable = $features)]
