@@ -38,7 +38,7 @@ pub struct PartyConfig {
     pub directory: DirectoryConfig,
 }
 
-/// Figures for monitoring. None depends on a secret.
+/// Statistics for monitoring. None depends on a secret.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct PartyStatistics {
     /// Whether the party has synced its registers and has its keys.
@@ -47,7 +47,7 @@ pub struct PartyStatistics {
     pub responsive_peer_count: usize,
     /// Bytes that this party sent around cut links, its own and those of others.
     pub forwarded_bytes: u64,
-    /// The figures of job execution.
+    /// The statistics of job execution.
     #[serde(flatten)]
     pub engine: EngineStatistics,
 }
@@ -232,7 +232,7 @@ impl Party {
         self.engine.get_consumed_segment(plan)
     }
 
-    /// Returns the figures for monitoring.
+    /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         PartyStatistics {
             is_ready: self.directory.is_ready(),

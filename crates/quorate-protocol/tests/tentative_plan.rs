@@ -121,6 +121,7 @@ impl Cluster {
             if mode == Mode::Dealt {
                 engine.open_stock(OpenJob {
                     job: JOB,
+                    opening_time: Timestamp::default(),
                     deadline: Timestamp::default(),
                     program: assignment.program.clone(),
                     program_context: assignment.program_context.clone(),

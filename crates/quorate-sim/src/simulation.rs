@@ -100,7 +100,7 @@ impl Simulation {
         self.queue.get_time()
     }
 
-    /// Returns the figures of `party`, if its process runs.
+    /// Returns the statistics of `party`, if its process runs.
     pub fn get_statistics(&self, party: PartyId) -> Option<PartyStatistics> {
         Some(
             self.machines[party.to_index()]

@@ -164,7 +164,7 @@ pub struct RunStatus {
     pub finished_at: Option<Timestamp>,
 }
 
-/// Figures of job execution, for monitoring.
+/// Statistics of job execution, for monitoring.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct EngineStatistics {
     /// Due jobs that have no result yet.

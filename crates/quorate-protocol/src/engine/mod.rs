@@ -199,7 +199,7 @@ impl Engine {
             || self.jobs.get(&plan).is_some_and(Job::is_restoring)
     }
 
-    /// Returns the figures for monitoring.
+    /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> EngineStatistics {
         let running_jobs = self
             .active_jobs

@@ -48,12 +48,12 @@ fn submit_jobs(simulation: &mut Simulation, party_count: usize, job_count: usize
     })
 }
 
-/// Returns the greatest `figure` of any running party.
-fn find_maximum(simulation: &Simulation, figure: fn(&EngineStatistics) -> u64) -> u64 {
+/// Returns the greatest result of `get_count` at any running party.
+fn find_maximum(simulation: &Simulation, get_count: fn(&EngineStatistics) -> u64) -> u64 {
     let statistics = (PartySet::with_all(PARTY_COUNT).iter())
         .filter_map(|party| simulation.get_statistics(party));
     statistics
-        .map(|statistics| figure(&statistics.engine))
+        .map(|statistics| get_count(&statistics.engine))
         .max()
         .unwrap_or(0)
 }
