@@ -168,7 +168,7 @@ impl Job {
             ) {
                 let (assignment, base) = (self.assignment.clone(), execution.base.clone());
                 let parameters = shared.parameters;
-                self.spawn_evaluation(context, move || {
+                self.spawn_evaluation(context, 0, move || {
                     let stage = build_stage(&assignment, base.mark.attempt, &base.checkpoint)?;
                     stage
                         .map(|stage| {
@@ -237,7 +237,7 @@ impl Job {
                     }
                 });
                 if has_deferred_work && unsent_shares.is_none() {
-                    self.spawn_evaluation(context, move || {
+                    self.spawn_evaluation(context, 1, move || {
                         evaluator.run_deferred_work();
                         Ok(Evaluated::Round {
                             evaluator,
@@ -344,16 +344,17 @@ impl Job {
             stage,
             header,
         };
-        self.spawn_evaluation(context, move || task.evaluate_rounds(get_evaluator()?));
+        self.spawn_evaluation(context, 0, move || task.evaluate_rounds(get_evaluator()?));
     }
 
     fn spawn_evaluation(
         &self,
         context: &mut Context,
+        lead_layer_count: u32,
         evaluate: impl FnOnce() -> Result<Evaluated, AttemptError> + Send + 'static,
     ) {
         if let Some(execution_id) = self.run.as_ref().map(|run| run.execution.id) {
-            self.spawn_task(context, move || JobOutput::Evaluation {
+            self.spawn_later_task(context, lead_layer_count, move || JobOutput::Evaluation {
                 execution_id,
                 outcome: evaluate(),
             });

@@ -358,10 +358,25 @@ impl Job {
         self.send_body(context, receivers, body, Bytes::new(), Delivery::Control);
     }
 
-    /// Runs a computation at the job's rank.
+    /// Runs a computation at the rank of the layer that the job opens next.
     fn spawn_task(&self, context: &mut Context, run: impl FnOnce() -> JobOutput + Send + 'static) {
+        self.spawn_later_task(context, 0, run);
+    }
+
+    /// Runs a computation that is needed only `lead_layer_count` layers from now.
+    fn spawn_later_task(
+        &self,
+        context: &mut Context,
+        lead_layer_count: u32,
+        run: impl FnOnce() -> JobOutput + Send + 'static,
+    ) {
         let (plan, attempt) = (self.assignment.plan, self.attempt);
-        context.outbox.spawn_task(self.get_rank(), move || {
+        let layer = self
+            .run
+            .as_ref()
+            .map_or(0, |run| run.layers.get_opened_count());
+        let rank = self.get_layer_rank(layer + lead_layer_count);
+        context.outbox.spawn_task(rank, move || {
             action::TaskOutput::Engine(TaskOutput(Output::Job {
                 plan,
                 attempt,
