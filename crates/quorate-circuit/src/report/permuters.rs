@@ -13,7 +13,7 @@ use crate::{ProgramContext, ProgramError};
 pub(super) struct Permuters {
     /// The subset whose PRSS key determines the first permutation.
     pub subset: Option<Subset>,
-    /// The banks that supply the other permutations and the sample, in ascending order.
+    /// The banks that supply the other permutations and the sample, in the order of the layers.
     pub banks: Vec<usize>,
 }
 
@@ -26,12 +26,17 @@ impl Permuters {
         };
         let bank_count = context.threshold + usize::from(context.is_dealt);
         let usable_banks = context.fresh_banks.iter().copied().filter(is_usable);
-        let banks = Vec::from_iter(usable_banks.take(bank_count));
+        let mut banks = Vec::from_iter(usable_banks.take(bank_count));
         if banks.len() < bank_count || context.fresh_banks.len() <= context.threshold {
             return Err(ProgramError::InvalidContext(format!(
                 "fresh_banks is {:?}, which has too few permutations for the threshold {}",
                 context.fresh_banks, context.threshold
             )));
+        }
+        if !context.is_dealt {
+            // The first bank's matrices have the most keys. They go later, so that their expansion
+            // does not add to the start of the stage.
+            banks.rotate_right(1);
         }
         Ok(Self {
             subset: (!context.is_dealt).then(|| Subset::from_members(banks.iter().copied())),
