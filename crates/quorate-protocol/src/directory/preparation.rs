@@ -52,7 +52,7 @@ impl Plan {
 impl Job {
     /// Returns the preparation of the plan in which the one supplier without an input is late.
     fn predict_preparation(&self, key_epoch: u64, threshold: usize) -> Option<Plan> {
-        let ends = (self.slots.iter()).map(|slot| slot.find_end(Certainty::Decided));
+        let ends = (self.slots.iter()).map(|slot| slot.find_end(Certainty::Probable));
         let plan = Plan {
             job: self.instance.clone(),
             closing: Closing::Run { key_epoch },

@@ -102,6 +102,7 @@ impl Engine {
                 catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
                 mask_recovery: RecoveryRequests::new(parameters, 4 * config.catch_up_window_bytes),
                 statistics: EngineStatistics::default(),
+                preparation_count: 0,
                 execution_count: 0,
                 relaying: Relaying::default(),
                 config,
@@ -129,6 +130,7 @@ impl Engine {
             });
             return;
         }
+        self.shared.preparation_count += usize::from(assignment.is_preparation());
         let mut job = Job::new(context, &mut self.shared, assignment);
         let [first, second] = list_snapshot_names(plan).map(|name| self.stored_jobs.remove(&name));
         match first.or(second) {
@@ -264,6 +266,7 @@ impl Engine {
         if let Some(mut job) = self.jobs.remove(&plan) {
             job.stop_run(context, &mut self.shared);
             self.active_jobs.remove(&plan);
+            self.shared.preparation_count -= usize::from(job.assignment.is_preparation());
             if let Some(stock) = job.into_stock() {
                 self.open_jobs.return_stock(stock);
             }

@@ -34,6 +34,8 @@ pub struct Shared {
     pub mask_recovery: RecoveryRequests<(Digest, MaskChunk)>,
     pub relaying: Relaying,
     pub statistics: EngineStatistics,
+    /// Number of preparations that run or whose result is held.
+    pub preparation_count: usize,
     /// Number of executions ever started, which makes their IDs unique.
     pub execution_count: u64,
 }
@@ -43,7 +45,13 @@ impl Shared {
     ///
     /// A cluster that has lost nearly all its slack waits for its slowest links in every hop and
     /// sends to fewer peers, so it does not spend hops to save traffic.
-    pub fn get_direct_limit_bytes(&self, context: &Context, program: &Program) -> usize {
+    /// Nor does a preparation that `is_background`, which has to end before its job is due.
+    pub fn get_direct_limit_bytes(
+        &self,
+        context: &Context,
+        program: &Program,
+        is_background: bool,
+    ) -> usize {
         let quorum_size = self.parameters.get_quorum_size();
         let sender_count =
             (context.responsive_peers.len() + 1).clamp(quorum_size, self.committee_size);
@@ -53,6 +61,12 @@ impl Shared {
         let threshold_bytes = match program {
             _ if is_degraded && !self.parameters.is_dealt => {
                 share_bytes.saturating_mul(DEGRADED_HOP_FACTOR)
+            }
+            _ if is_background => {
+                let job_count = self
+                    .preparation_count
+                    .max(self.statistics.admitted_job_count);
+                self.config.hop_bytes / job_count.max(1)
             }
             Program::Report(_) if !is_degraded => {
                 self.config.coding_threshold_bytes.min(share_bytes)

@@ -336,7 +336,11 @@ impl Job {
         let task = RoundTask {
             assignment: self.assignment.clone(),
             parameters: shared.parameters,
-            direct_limit_bytes: shared.get_direct_limit_bytes(context, &self.assignment.program),
+            direct_limit_bytes: shared.get_direct_limit_bytes(
+                context,
+                &self.assignment.program,
+                self.is_background(),
+            ),
             values: layers
                 .map_while(|layer| run.layers.get_value(layer))
                 .collect(),
