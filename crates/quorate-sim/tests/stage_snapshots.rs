@@ -66,7 +66,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "ecd9006f2c418c4ad3b00de5ae20a007cf2a3634d15b47cab03f8fd871996c25"
+        "6df64d8558d90d31967b903857b9edc1b8eb66dcf559c168c8212fed31497da1"
     );
 }
 
@@ -76,8 +76,8 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
-            "b699729bc87b077c863135022e57b2c8a7f9047a7faa95b5d5893b6ba1a1ba3b",
-            "baaa9e9822857999a4d8961cc9ce3fe47657f6b6fcbd43b8e50829dff5c514f9"
+            "d4c1ac7a5a107adcade8b3e338c4fb1a694012ce6c248b05cda2fe2f8df06e7e",
+            "3c254108937a39e716ecd6a027db586480923a9b668296913abd774b903ea0b4"
         ]
     );
 }
