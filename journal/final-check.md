@@ -115,3 +115,111 @@ check bounded the time to end, which a long program exceeds without any fault. A
 ended or advanced by 30 s, a later stall of 5 s fails, a job that never ends fails, and jobs with a
 no-fault time keep their limit. It is looser in one respect: progress is measured against the previous
 status and not the highest layer, so a job that repeats layers is caught only if it never ends.
+
+## Second check: work before due, claims and relays
+
+### Method
+
+This check is model-labelled too, by a model that wrote none of the changes since `116dfcd`. Its driver extends
+the history script and is not in the repository. It runs real processes on 20-150 ms links, with
+`key_rotation_period = "11s"` and `retention = "25s"`. Each call takes the command line, HTTP or Python at random.
+
+| | |
+| --- | --- |
+| clusters | 11 parties with committees of 11, 8 and 7 (1,500 rows, 6 workers); 10 dealt parties (600 rows, 4 workers); 31 parties with committees of 31 and 24 (400 rows, 3 workers) |
+| jobs | all banks at once; the last bank 0 to 2.5 s late, absent, or racing the deadline; three replacements around the last submission; a cancellation that races it; an integer program |
+| long-lived jobs | a series in which one bank's input is carried for 8 occurrences, past the deletion of its job; two jobs that lack one input through all faults |
+| lists | five, with equal IDs under other names, in other orders and as a prefix, so that a stale cached list gives a wrong row or name |
+| faults at n-(2t+1) parties | kill, restart, freeze, cut, one-way cut, 1 s latency, lost disk, restored disk; rotating freezes of 1.5 s; a bare quorum with 1 to 4 cut or one-way links inside it, for 18 s |
+| outages | one party too few; all parties killed, also with t lost disks |
+
+| promise | source | test on the records |
+| --- | --- | --- |
+| P1: correct or not released | threat model | rows, names and outputs equal a cleartext computation over each bank's last successful submission |
+| P1: one result per ID | threat model, jobs | a later fetch through each interface is equal; other amounts without `--replace` are refused; a deleted ID stays refused |
+| P2; a submission is in the plan or refused | threat model, jobs | the included, stale and absent banks follow from the answers to the submissions; no plain submission is refused before the deadline |
+| P3; a member that dies or lags is replaced | threat model, protocol | each job against 3 times the no-fault median of its class: prepared report, other report, program |
+| P4 | threat model | a result within 30 s of quorum; `paused` only without a direct quorum; `layer` never below an earlier `committed_layer` |
+| P5; roles | threat model, jobs | banks are refused the result; one party's files and logs hold no planted amount |
+| a connected quorum makes progress | protocol | with links cut in a bare quorum, a job ends within 12 s or 3 times its no-fault time |
+| a cancellation succeeds only before due | jobs | a cancelled job fails, and any other has a result |
+| t+2 fresh inputs; carried inputs | jobs | a job fails exactly if it has too few; a stale bank contributes its last saved amounts |
+| rotation stops no job; a preparation survives replacement and loss | operations, protocol | the tests above; no attempt is stopped |
+| a damaged party recovers by itself | storage | ready and without a missing blob within 40 s |
+| bounded state; deletion | protocol, dealing, operations | afterwards no running job, stock or buffer; traffic within 1.5 times the initial; below 31 parties also no checkpoint or bundle, and a median memory within 48 MiB of the initial |
+| exit statuses, error codes, idempotence | command line, HTTP, Python | only the documented outcomes; a call with an unknown outcome is repeated through any interface |
+
+Promises that were listed and not checked: `fsync` and power loss; wrong clocks; corrupted disks, memory or
+shares; whole-machine rollbacks; full disks; P5 for traffic and masks; policies, audit documents and the HTTP protections;
+`--safe-to-stop`; the limits of 100 parties, 300 jobs, 1,000,000 counterparties and 500 ms; the 128 MiB of
+preparations; all figures of speed. Programs ran through Python only. The 31-party runs have three or four episodes
+each, and end before their memory is returned.
+
+### Runs
+
+All shared one 32-core machine with compilers, at a load average of 55 to 320. No result was wrong, and no saved input was lost.
+The table has the run on the binaries of `2a3de26`. Times are seconds from due, or from the return of quorum, to the result.
+
+| parties, committee | calls | results | faults | no fault, report | worst ratio under faults | cut links, slowest | after an outage | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 11, 11 | 3,065 | 115 | 58 | 2.8 | 2.24 | 10.3 | 3.8 | none |
+| 11, 8 | 2,941 | 107 | 60 | 2.2 | 1.98 | 8.7 | 7.0 | none |
+| 11, 7 | 2,903 | 106 | 67 | 3.8 | 1.42 | 8.9 | 6.7 | none |
+| 10 dealt, 10 | 2,069 | 74 | 54 | 2.9 | 2.74 | 14.2 | 7.3 | none |
+| 31, 31 | 1,288 | 20 | 63 | 9.1 | 1.28 | 23.6 | 16.4 | none |
+| 31, 24 | 1,478 | 26 | 51 | 10.1 | 1.42 | not run | 10.0 | none |
+
+Of the 328 results at 11 parties, 213 had the lead that selects a preparation, and 46 had carried inputs. Twelve earlier
+runs on `b07c073` and `7409c08` had 891 results, and reported only what follows. A repetition with new seeds on `c55d7a7` had
+338 results at 11 parties, 84 at 10 and 45 at 31, under 376 faults, with a worst ratio of 2.51. Its four reports were the
+driver's mistake about deletion after a restart, below.
+
+### Findings
+
+**1. Bundles outlive their job.** They are removed up to a minute after the job's deletion. A restarted party keeps
+the blobs that are unused at its first sweep until the latest deadline of the open jobs, because it cannot tell them from
+uploads that it has acknowledged. Deleting them earlier could lose a saved input, so only [jobs.md](../docs/jobs.md)
+changed. The driver's long-lived jobs now have deadlines that pass before it counts the blobs.
+
+**2. `--safe-to-stop` can keep failing while banks submit continuously.** A command exits once a quorum has its
+upload, and a distant party fetches it 5 s later, so some party nearly always lacks a blob. The answer errs on the safe
+side, and [operations.md](../docs/operations.md) now says so. The driver first required zero missing blobs of every
+party, and now only of the damaged ones and of the idle cluster.
+
+**3. Idle memory stays about 30 MiB above the initial 34 MiB, and does not grow.** After three waves of 120 prepared,
+replaced and cancelled jobs, the median party had 61, 58 and 63 MiB. Twice a single party still had 108 or 119 MiB after
+65 to 75 s, and the second later fell to 70 MiB. Transparent huge pages are the probable cause, which was not proved.
+The driver's limit changed from 64 MiB for the largest party to 48 MiB for the median.
+
+**4. With a `memory_budget_bytes` of a few MB, a backlog exceeds the limit of P3.** With 8 MB at 7 dealt parties, three
+jobs took 3.0 to 4.4 times their no-fault time. With 2.5 MB at 11 parties, a program took 21 s against 4.1 s. They
+waited at layer 0 behind jobs that an earlier fault had delayed, and the queue kept moving. With the
+default budget, the same seeds had no violation (worst ratios 2.91 and 1.41). Nothing was changed.
+
+**5. Dealt clusters have the least margin.** An epoch change before the first commit repeats the job from its inputs. With the
+shuffle, one job at 31 parties took 2.99 times its no-fault time, at a load average above 200.
+
+**Mistakes of the driver.** It measured idle traffic during key rotations, miscounted the retained programs, and waited
+too briefly for deletion, once by ignoring the documented delay after a total restart. In one run, at the highest load, submissions took up to 15 s and 73 jobs at 11 parties missed their 7 s deadline. It now fails
+a run in which a quarter of the jobs have too few inputs.
+
+One dealt run mixed parties from before `d40d93f` with a Python client from after it, so that client's shares were
+inconsistent. No result was released: the jobs failed their integrity check, or waited for shares that could not be recovered.
+
+### Review of the changed tests
+
+All changes to existing tests and checkers from `116dfcd` to `c55d7a7` were read. None is less strict.
+
+| change | judgement |
+| --- | --- |
+| `9608870`: the total power loss has 1,000 rows instead of 24 | **Accepted.** The seed, faults and assertions are the same. The faults need a commit in mid-job, which the shorter job no longer shows. |
+| `af0efc3`: `dealers_that_die_halfway_cost_at_most_an_epoch` has no memory budget | **Accepted.** That keeps the dealing after due, and the test now asserts that a dealing was incomplete. The old configuration remains as a test that allows no epoch change. |
+| `c6834f6`: seed 6 instead of 4 in `too_few_and_too_many_survivors_give_the_right_result` | **Accepted.** The seed only arranges the case. The test still asserts two filter stages and one, and the exact rows. |
+| `6234c5c`: the flipped shuffle bit is in bank 0's input | **Accepted.** Bank 1 no longer supplies a permutation there, and one more part is covered. |
+| `6234c5c`: a bank's keys hide its permutation only from the coalitions that rely on it | **Accepted** as an exact test of the [new design](shuffle-privacy.md). This check did not review that argument. |
+| `fd420e5`: the corruption starts once the preparation has opened a layer | **Accepted.** The test still requires a stopped preparation and a correct result. |
+| `a04c9ea`: a segment's bits are opened only in the binary field | **Accepted.** The prime-field segment of that test has none. |
+| `d40d93f`: the cleartext search has a late bank | **Stricter.** It adds work before due and 14 parties. |
+| `be3b4fd`: the tentative plan's test has a three-stage shuffle | **Stricter.** It asserts that a prepared mask exists. |
+| the unique-mask checker, the seed test, the dealt sweeps, `chaos` | **Stricter.** They add segments, corrections and episodes, and assert that the faults of dealers were reached. |
+| stage and format snapshots; renames; split files | New digests for changed formats; no assertion was removed. |
