@@ -73,7 +73,7 @@ A fault test may be replaced only if it was wrong, and only by one as strict.
 | With dealt randomness, damaged disks and parties that never return are together at most t, not 2t. | Yes. An input saved at 2t+1 parties then kept only t shares, and P2 covers t such faults. | It is the limit of P2. PRSS tolerates more because every party stores the whole bundle; dealt inputs could too, at n times the size. |
 | `chaos` bounds a random program's no-fault time from below by that of a shorter program that its deadline made due. | Yes. A no-fault time of zero measured the client's return, not the job. | Not quite. A class with no such shorter program is not checked for P3 at all, even if its own sample was sound. Reports are unaffected. |
 
-## Second review: 116dfcd to d40d93f
+## Second review: 116dfcd to 46a8bf5
 
 This review is model-labelled too, by a model that wrote none of the changes. It found no path that reveals
 an amount within the threat model.
@@ -86,8 +86,8 @@ restarts, replaced and carried inputs, and key rotation.
 | change | why it is sound |
 | --- | --- |
 | permutation from a PRSS key | an ordinary product under the plan's masks; its key depends on the plan and not on the attempt; check A hashes its share |
-| t permuting banks, with fewer keys | the coalition of their parties knows the sample's indices, but the sample is drawn after the permutation that it lacks; amounts keep every key |
-| preparation | its digest has its own domain and covers its inputs and key epoch; it reveals nothing, has no view and takes no carried input |
+| t permuting banks, with fewer keys | the coalition of their parties knows the sample's indices, but the sample is drawn after the permutation that it lacks; the order of the banks is irrelevant; amounts keep every key |
+| preparation | its digest has its own domain and covers its inputs and key epoch; it reveals nothing, has no view and takes no carried input, so it may start on undecided inputs |
 | prepared masks | each is published once, by attempt 0 of the decided plan; a retry keeps the preparation's permuting banks |
 | dealing before due | one register per stage and generation names the attempt; only the decided plan consumes; a handoff tests its shares against the certificate |
 | `MaskedCounts`, decomposition | `x + r/2` and `x + r` with 61 fresh bits, 2^-61 from uniform |
@@ -97,7 +97,7 @@ restarts, replaced and carried inputs, and key rotation.
 | new kernels | each enables only features that its dispatch level detects |
 | transport, storage | no change to TLS verification, `fsync` or renames; new log lines hold digests and counts |
 
-The planted amounts of the first review had no match in the files, logs, metrics and command output of real
+At about d40d93f, the planted amounts of the first review had no match in the files, logs, metrics and command output of real
 clusters: 4 and 11 parties with a late bank and a preparation, and 4 and 14 parties that dealt before due. Each also ran with
 `QUORATE_LOG=trace`. They had none in the frames and writes of 7 simulated parties with a preparation. All but
 the run with 11 parties are tests now.
