@@ -19,6 +19,9 @@ const ROUND_BYTES: u64 = 2 << 20;
 /// The input shares per counterparty that all parties together should store at most. With this
 /// limit, 30 jobs of 40,000 counterparties take under 50 GB.
 const MAX_STORED_BYTES_PER_ROW: usize = 40 << 10;
+/// A shorter list may store as much as one of this length. Padding dominates its shares, and the
+/// radix select would take several times its rounds.
+const MIN_LIMITED_ROW_COUNT: usize = 40_000;
 
 /// What a candidate costs with dealt randomness. The earlier field decides first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,7 +81,7 @@ impl ReportParameters {
             input_bytes as u64 * INPUT_WEIGHT_PERCENT + cost.opened_bytes * traffic_percent;
         Some(DealtCost {
             exceeds_storage_limit: input_bytes * cluster.party_count
-                > MAX_STORED_BYTES_PER_ROW * self.counterparty_count,
+                > MAX_STORED_BYTES_PER_ROW * self.counterparty_count.max(MIN_LIMITED_ROW_COUNT),
             weighted_bytes: weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES,
         })
     }
@@ -111,6 +114,14 @@ mod tests {
                 let choice = select_for(party_count, ReportParameters::new(40_000, 200));
                 assert_eq!(choice, expected, "{party_count} parties");
             }
+        }
+    }
+
+    #[test]
+    fn short_lists_keep_the_shuffle() {
+        for (party_count, row_count) in [(14, 9), (16, 100), (31, 24), (31, 300)] {
+            let (algorithm, _) = select_for(party_count, ReportParameters::new(row_count, 5));
+            assert_eq!(algorithm, TopKAlgorithm::Shuffle, "{party_count} parties");
         }
     }
 
