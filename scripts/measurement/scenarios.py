@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from dataclasses import replace
-from statistics import mean
 
 from .figures import (
     CPU_AFTER_DUE,
@@ -54,9 +53,14 @@ def measure_burst(options: Options) -> list[str]:
         for name, samples in job_seconds.items()
     )
     p99_seconds, faults_p99_seconds = (get_percentile(times, 99) for times in job_seconds.values())
-    floor_seconds = max(mean(run[floor.key] for run in runs["`burst`"]) for floor in FLOORS)
+    # Each seed draws other links, so a job is compared with the floors of its own run.
+    floor_ratios = [
+        seconds / max(run[floor.key] for floor in FLOORS)
+        for run in runs["`burst`"]
+        for seconds in run["job_seconds"]
+    ]
     ratio_rows = [
-        ["`burst` to its largest floor", format_number(p99_seconds / floor_seconds)],
+        ["`burst` to the largest floor of its run", format_number(get_percentile(floor_ratios, 99))],
         ["`burst-faults` to `burst`", format_number(faults_p99_seconds / p99_seconds)],
     ]
     return [

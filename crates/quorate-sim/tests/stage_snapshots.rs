@@ -66,7 +66,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "6df64d8558d90d31967b903857b9edc1b8eb66dcf559c168c8212fed31497da1"
+        "94738b124ee9e2a88fea70106103ea029586a7c0fbcabbca971ab4ab7b49bd0a"
     );
 }
 
@@ -77,7 +77,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
             "d4c1ac7a5a107adcade8b3e338c4fb1a694012ce6c248b05cda2fe2f8df06e7e",
-            "3c254108937a39e716ecd6a027db586480923a9b668296913abd774b903ea0b4"
+            "2aec2af9bb28232af3b9c76af309e74b6ac33771825c8f3ed7d5019214739b5d"
         ]
     );
 }

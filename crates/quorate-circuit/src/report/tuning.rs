@@ -86,11 +86,12 @@ pub(super) fn count_pairs(row_count: usize) -> usize {
     row_count * row_count.saturating_sub(1) / 2
 }
 
-/// Returns the pivot count that minimizes the cost of a partition of `row_count` rows followed by
-/// all pairs of one bucket, whose expected number is `3 * (row_count / pivot_count)^2`.
+/// Returns a pivot count near the lowest cost of a partition of `row_count` rows followed by
+/// all pairs of one bucket, whose expected number is `3 * (row_count / pivot_count)^2`. The minimum
+/// is at a factor of 6, and the higher one halves the chance that the bucket needs another stage.
 fn find_partition_size(row_count: usize) -> usize {
     (1..)
-        .find(|count| count * count * count >= 6 * row_count)
+        .find(|count| count * count * count >= 10 * row_count)
         .unwrap_or(1)
 }
 
