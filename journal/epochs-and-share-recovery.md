@@ -84,3 +84,7 @@ which keeps t+1 holders in the next quorum. The job would then start from its in
   that had its snapshot on disk but served only their latest one. And a party over its buffer budget
   dropped the very corrections that it had asked for. Running the seeds with that timer disabled exposes
   such bugs.
+- Seed 1000014944 missed P4. Copies for a relay could not be cancelled, so each repeated request queued
+  another 1.6 MB correction on a 5 Mbit/s link. With cancellation on the first hop, the last job ends at
+  25.9 s instead of 41.8 s. The seed still has one unnecessary epoch: progress reports have no sequence
+  number, so a delayed duplicate of a `Blocked` report replaces a newer report.

@@ -1,6 +1,7 @@
 //! One party: the job directory, the execution engine and the routing between them and the peers.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,7 +62,7 @@ pub struct Party {
     directory: Directory,
     engine: Engine,
     outbox: Outbox,
-    /// The copies of a message for receivers that need a relay.
+    /// The copies of a message or of a cancellation for receivers that need a relay.
     forwarded_actions: VecDeque<Action>,
     forwarded_bytes: u64,
     /// The end of the grace period after a freeze, until the timers have run.
@@ -217,6 +218,14 @@ impl Party {
                     continue;
                 }
             }
+            if let Action::CancelSends {
+                receivers,
+                group,
+                sequences,
+            } = &action
+            {
+                self.cancel_copies(*receivers, *group, sequences);
+            }
             return Some(action);
         }
     }
@@ -325,14 +334,10 @@ impl Party {
         &mut self,
         receivers: PartySet,
         message: &Message,
-        mut delivery: Delivery,
+        delivery: Delivery,
     ) -> PartySet {
         if matches!(message, Message::Heartbeat(_)) {
             return receivers;
-        }
-        // A tag would expose the copy to cancellations that are meant for the relay.
-        if let Delivery::Bulk { tag, .. } = &mut delivery {
-            *tag = None;
         }
         let mut direct_receivers = receivers;
         let mut shared_frame = None;
@@ -359,12 +364,39 @@ impl Party {
         direct_receivers
     }
 
-    fn send_forward(&mut self, receiver: PartyId, forward: Forward) {
+    /// Cancels the copies for `receivers` that are still queued on the links to their relays.
+    fn cancel_copies(&mut self, receivers: PartySet, group: u64, sequences: &Range<u64>) {
+        for target in receivers.iter() {
+            if let Some(relay) = self.router.get_relay(target) {
+                self.forwarded_actions.push_back(Action::CancelSends {
+                    receivers: PartySet::from_iter([relay]),
+                    group: compute_copy_group(group, target),
+                    sequences: sequences.clone(),
+                });
+            }
+        }
+    }
+
+    /// Only the first hop has a tag, because a relay does not learn of the source's cancellations.
+    fn send_forward(&mut self, receiver: PartyId, mut forward: Forward) {
+        let mut delivery = forward.delivery;
+        if let Delivery::Bulk { tag: Some(tag), .. } = &mut delivery {
+            tag.group = compute_copy_group(tag.group, forward.target);
+        }
+        if let Delivery::Bulk { tag, .. } = &mut forward.delivery {
+            *tag = None;
+        }
         self.forwarded_bytes += forward.frame.len() as u64;
         self.forwarded_actions.push_back(Action::Send {
             receivers: PartySet::from_iter([receiver]),
-            delivery: forward.delivery,
+            delivery,
             message: Message::Forward(forward),
         });
     }
+}
+
+/// Returns the tag group of the copies for `target`. It differs from `group`, which the messages for
+/// the relay itself have on the same link.
+fn compute_copy_group(group: u64, target: PartyId) -> u64 {
+    group.wrapping_add(1 + u64::from(target.0))
 }

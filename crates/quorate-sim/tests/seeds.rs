@@ -41,6 +41,12 @@ fn random_programs_keep_every_promise() {
         .for_each(|seed| drop(run_seed(seed)));
 }
 
+/// The seed has 5 Mbit/s links, and a cut link whose corrections are requested several times.
+#[test]
+fn repeated_corrections_do_not_accumulate_on_the_link_to_a_relay() {
+    run_seed(FIRST_DEALT_SEED + 14_944);
+}
+
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {
