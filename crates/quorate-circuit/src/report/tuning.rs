@@ -86,12 +86,11 @@ pub(super) fn count_pairs(row_count: usize) -> usize {
     row_count * row_count.saturating_sub(1) / 2
 }
 
-/// Returns a pivot count near the lowest cost of a partition of `row_count` rows followed by
-/// all pairs of one bucket, whose expected number is `3 * (row_count / pivot_count)^2`. The minimum
-/// is at a factor of 6, and the higher one halves the chance that the bucket needs another stage.
+/// Returns the pivot count that minimizes the cost of a partition of `row_count` rows followed by
+/// all pairs of one bucket, whose expected number is `3 * (row_count / pivot_count)^2`.
 fn find_partition_size(row_count: usize) -> usize {
     (1..)
-        .find(|count| count * count * count >= 10 * row_count)
+        .find(|count| count * count * count >= 6 * row_count)
         .unwrap_or(1)
 }
 
@@ -111,7 +110,8 @@ pub(super) fn choose_pivot_counts(buckets: &[(usize, usize)]) -> Vec<usize> {
         (MAX_STAGE_COMPARISON_COUNT / total_row_count.max(1)).max(MIN_PIVOT_COUNT);
     let (mut pair_count, mut partition_cost) = (0, STAGE_COST);
     let choose_pivot_count = |&(row_count, ordered_count): &(usize, usize)| {
-        let pivot_count = find_partition_size(row_count)
+        // A few more pivots than the cheapest count halve the chance of a further stage.
+        let pivot_count = find_partition_size(row_count * 5 / 3)
             .max(ordered_count.isqrt())
             .min(max_pivot_count);
         pair_count += count_pairs(row_count);

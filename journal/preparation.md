@@ -1,0 +1,65 @@
+# Work before a report is due
+
+## Problem
+
+A burst of 30 reports was bound by its bytes and its CPU time: 8.8 MB opened per job, of which the sum was 3.1 MB.
+Banks submit over minutes, so the links and cores were idle just before. The first design had dismissed early
+work, because masks are addressed by the plan's digest, which does not exist before the last input.
+
+## Design
+
+The early work is a job of its own, whose digest covers the early inputs. It therefore gets checks, catch-up,
+admission and handoff from the engine. Three questions remained.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Which inputs are early? | A register: one more agreement on the path of every job. | A function of the plan: all but the last proposed or the late one. A party that lacks one input can predict it. |
+| What if its check fails? | Retrying it. Parties could then hold results of different attempts, and would multiply shares of different polynomials under one mask. | One attempt. The due job's retries do not read it. |
+| Where is the result kept? | On disk. A crash between a write and a replaced input would leave a blob that nothing names. | In memory, since it can be computed again. |
+
+If all banks submit at once, a preparation only adds its 6 rounds to save 2. So a plan reads one only if its
+early inputs were proposed 0.75 s before it became due. The timestamps are the banks' own, and wrong clocks
+cost only time.
+
+## Two steps
+
+`quorate-bench burst`, seeds 1 to 3, alternately on a 32-thread Zen 3. Each step is measured against its parent
+commit, and other work landed between the two.
+
+| step | slowest job, s | sent after due, MB | CPU after due, s | sent before due, MB |
+| --- | --- | --- | --- | --- |
+| before (`a804330`) | 9.47, 8.29, 8.55 | 24.9 | 0.63, 0.57, 0.55 | 0.1 |
+| sum the early inputs (`0f8838a`) | 7.00, 6.09, 6.38 | 18.4 | 0.48, 0.41, 0.44 | 9.9 |
+| before (`0eb6667`) | 5.48, 5.35, 5.75 | 16.2 | 0.33, 0.30, 0.31 | 10.0 |
+| mask products (`bd29b2e`) | 4.90, 4.18, 4.45 | 12.0 | 0.29, 0.25, 0.27 | 14.1 |
+
+- **The sum.** The preparation adds 10 amounts completely. The due job adds two numbers in 4 rounds and 1.2 MB,
+  instead of 6 rounds and 3.5 MB. The carry-save form would make the preparation 3 rounds shorter, but cost the
+  due job a round and 0.3 MB (counted, not built).
+- **Mask products.** Two shuffle layers per round need the product of a mask with the second layer's matrices,
+  which was half of the shuffle's bytes. The preparation computes the four products. Its masks are shared by all
+  tentative plans of the job, so a stage that reads them waits for the decided plan, and only attempt 0 has them.
+
+The price is 0.55 MB more opened in all, four more expansions of matrices, and a first checkpoint of 1.8 MB instead
+of 0.4 MB. The uploads of a burst share the links with the preparations, so the time from the first submission is
+unchanged (24.1 against 24.3 s): the gain is for banks that submit early.
+
+In `single` the last input follows the others by only 0.9 s, and the preparation is unfinished when the job is due.
+That first made a lone job slower: up to 42 hops, and 4.23 s on a newly started machine. A preparation now starts on
+probable inputs, two hops before they are decided, and a lone one opens its layers directly until its job is due.
+Together (`e11e10d` against `e05208e`, seeds 1 to 3) the job went from 3.64, 3.22 and 3.47 s to 3.12, 2.84 and 3.06 s, and
+its CPU time after due from 0.35, 0.33 and 0.34 s to 0.33, 0.30 and 0.32 s.
+
+## Mistakes
+
+- Preparations at first used the whole memory budget, on top of the memory reserve and the uploads. The peak was
+  1.0 to 1.1 GB. They now get half the budget, and the reserve leaves room for them.
+- Their pieces wait behind uploads, so healthy parties were suspected of being late. On separate machines the jobs
+  then saw no direct quorum, and each party relayed 46 to 89 MB to a slow party. Without that suspicion it is 4 MB.
+
+## Filtering before the shuffle, not built
+
+Comparing all rows with a secret pivot first would let the shuffle carry one bit per row. The survivors' keys would
+then be fetched by secret index, at about 450 bytes each. Counted: 3.2 MB opened after due instead of 4.0 MB, but
+27 to 30 rounds instead of 20, because the sample, the filter and the shuffle become sequential. A burst is now bound
+by its hops about as much as by its bytes, and more so under faults, so this would be slower.
