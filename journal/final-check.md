@@ -223,3 +223,16 @@ All changes to existing tests and checkers from `116dfcd` to `c55d7a7` were read
 | `be3b4fd`: the tentative plan's test has a three-stage shuffle | **Stricter.** It asserts that a prepared mask exists. |
 | the unique-mask checker, the seed test, the dealt sweeps, `chaos` | **Stricter.** They add segments, corrections and episodes, and assert that the faults of dealers were reached. |
 | stage and format snapshots; renames; split files | New digests for changed formats; no assertion was removed. |
+
+## Large simulator sweeps after the preparation
+
+| seeds that failed | cause | fix |
+| --- | --- | --- |
+| 0.6% with PRSS | at t=1, the third bank's unused permutation had no mask | [keys for every bank](shuffle-privacy.md) |
+| 3 of 20,000 dealt | early claims of short jobs, and dealing before an occurrence opened | [both now wait](dealt-randomness.md) |
+| 6 of 24,000 dealt | padding put short lists over the storage limit per row, so a 9-row report took the radix select | the limit is that of 40,000 rows at least |
+| 1 of 24,000 dealt | repeated corrections queued up on the link to a relay | relayed copies are cancelled too |
+
+`corruption_at_three_parties_of_a_bare_quorum_never_gives_a_wrong_result` then failed its own coverage assertion, and
+showed a stall. A party whose copy of an input's header was corrupted after the read logged an error and never asked
+again, so a bare quorum stood still until that party restarted. It now reads the header again. The test is unchanged.

@@ -73,6 +73,19 @@ measured on a quiet machine, and the `four-down` figures above predate the facto
   8, and 46 such hops are 5.5 s. Under the faults of the main benchmark only 7 to 9 parties respond, and they
   already send 15 MB per job instead of 25. The gain would be about 12% of the bytes in the case that counts, at
   the cost of a timeout whenever two of the chosen parties stall.
-- **Mask products and sums before the job is due.** Masks are addressed by the plan's digest, which does not
-  exist before the last input. The speculative start on the probable plan
-  ([closing a job](closing-a-job.md)) hides the first layers instead.
+  Skipping each party's two slowest links would cost almost no latency, but a layer with 2t+1 responsive members
+  could then wait for a timer, which the first invariant forbids.
+
+## After the preparation
+
+With the [preparation](preparation.md), a lone report opens 4 MB after due. Three rounds each, on a loaded machine:
+
+| `coding_threshold_bytes` | direct up to | job time, s | sent after due |
+| --- | --- | --- | --- |
+| 1,400,000 | 196 KB | 3.80, 3.10, 3.79 | 18.7 MB |
+| 2,000,000 | 280 KB | 3.41, 2.97, 3.35 | 28.2 MB |
+| 2,400,000 | 336 KB | 3.34, 2.73, 3.25 | 27.5 MB |
+| 2,700,000 | 378 KB | 2.87, 2.47, 2.87 | 37.4 MB |
+
+The default is 1,700,000 (238 KB), because a report whose banks submit together has no preparation. By count, that
+is the largest value at which it still sends under 30 MB.

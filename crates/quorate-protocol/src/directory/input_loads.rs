@@ -61,12 +61,18 @@ impl Directory {
             for blob in load.blobs.iter_mut().filter(|blob| blob.0 == digest) {
                 blob.1 = Some(data.clone());
             }
-            let [(_, Some(header)), (_, Some(part))] = &load.blobs else {
+            let [(header_digest, Some(header)), (_, Some(part))] = &load.blobs else {
                 return true;
             };
             let (opener, header, part) = (load.opener.clone(), header.clone(), part.clone());
-            spawn_task(context, load.priority, move || {
-                Computed::Input(plan, input, opener.open_part(&header, input.part, part))
+            let (header_digest, priority) = (*header_digest, load.priority);
+            spawn_task(context, priority, move || {
+                match opener.open_part(&header, input.part, part) {
+                    Err(_) if Digest::from_bytes(&header) != header_digest => {
+                        Computed::CorruptedHeader(plan, input, priority)
+                    }
+                    outcome => Computed::Input(plan, input, outcome),
+                }
             });
             false
         });

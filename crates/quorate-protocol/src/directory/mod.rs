@@ -346,6 +346,10 @@ impl Directory {
             Computed::Input(plan, input, Err(error)) => {
                 tracing::error!(%plan, ?input, %error, "an input part does not open");
             }
+            Computed::CorruptedHeader(plan, input, priority) => {
+                tracing::warn!(%plan, ?input, "the header of an input was corrupted in memory");
+                self.load_input(context, plan, input, priority);
+            }
             Computed::RelayedRequest(requester, body) => {
                 self.renew_relayed_origin(context.now, requester.origin);
                 self.accept_request(context, engine, requester, body);

@@ -27,6 +27,8 @@ pub(super) enum Computed {
     Upload(VerifiedUpload),
     Program(JobId, Result<Program, SpecificationError>),
     Input(Digest, InputId, Result<InputShares, BundleError>),
+    /// The header of an input was corrupted in memory, so it is loaded again with this priority.
+    CorruptedHeader(Digest, InputId, u64),
     RepairPiece(PartyId, RepairMessage),
     Correction(PartySet, Option<(Digest, Bytes)>),
     Response(Requester, ResponseBody),
