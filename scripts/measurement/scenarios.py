@@ -60,7 +60,10 @@ def measure_burst(options: Options) -> list[str]:
         for seconds in run["job_seconds"]
     ]
     ratio_rows = [
-        ["`burst` to the largest floor of its run", format_number(get_percentile(floor_ratios, 99))],
+        [
+            "`burst` to the largest floor of its run",
+            format_number(get_percentile(floor_ratios, 99)),
+        ],
         ["`burst-faults` to `burst`", format_number(faults_p99_seconds / p99_seconds)],
     ]
     return [
