@@ -107,4 +107,10 @@ Not tried:
 - The selection reads its keys from a checkpoint variable, which the stage does not know to be bits. Its
   gates therefore still use one share per byte.
 - Buffers are zeroed when allocated and erased when dropped. A pool could save part of the 12 ms of `memset`.
-- Link-time optimization. The hot loops are already inlined into their kernels.
+
+Link-time optimization with one code generation unit gained nothing: 0.35, 0.34 and 0.36 CPU s after due in `single`
+against 0.36, 0.35 and 0.35 s, for a build of 220 s instead of 68 s.
+
+At `a235614`, `single` took 0.30 CPU s after due over 10 runs on Zen 3, and 0.35 s in the three runs above on another such
+machine. The Zen 5 machine took 0.41 to 0.45 s, although its kernels are faster; the cause was not isolated. So the
+target of 0.3 s is reached only on a good machine, and the floor does not explain the rest.

@@ -236,3 +236,26 @@ All changes to existing tests and checkers from `116dfcd` to `c55d7a7` were read
 `corruption_at_three_parties_of_a_bare_quorum_never_gives_a_wrong_result` then failed its own coverage assertion, and
 showed a stall. A party whose copy of an input's header was corrupted after the read logged an error and never asked
 again, so a bare quorum stood still until that party restarted. It now reads the header again. The test is unchanged.
+
+## The final commit
+
+Everything here ran on the Rust sources of `a235614`. The check is model-labelled.
+
+| check | result |
+| --- | --- |
+| the recorded histories above, through the command line, HTTP and Python: 11 parties with committees of 11, 8 and 7; 10 dealt; 31 with committees of 31 and 24 | 493 jobs and 347 faults, no violation; the worst job took 2.36 times its no-fault time |
+| `chaos`, 18 minutes each with committees of 11 and 8, and 15 minutes at 16 parties | 7,894 jobs and 910 faults, no violation |
+| simulator: 16,000 seeds with PRSS, 20,000 dealt, 6,000 dealt with programs | all pass |
+| simulator: 5,000 seeds with PRSS and programs | **9 miss P3** |
+
+The nine are 500002159, 500002571, 500002727, 500002893, 500003074, 500003554, 500004043, 500004353 and 500004371.
+The first eight were replayed at `116dfcd` and fail there too; earlier sweeps had not found them. Their
+no-fault times are 0.1 to 0.3 s, because most of such a program runs while its last input is being committed. With faults they
+took 0.4 to 0.9 s. The results are right. This is not fixed, the checker is unchanged, and the threat model now names the limit.
+
+Found and left:
+
+- Progress reports have no sequence number. A delayed duplicate can replace a newer one, which cost one needless epoch in
+  seed 1000014944.
+- The simulator sends a frame whole, while the transport interleaves 16 KiB chunks. It overstates head-of-line blocking.
+- Logs name a party by its index (`bank-01`), not by its name in the roster.

@@ -75,6 +75,18 @@ for the slowest of them.
   to 85 MB on forwarding, about 0.5 s, against 0.4 MB on emulated links. The fix is [below](#relays-to-a-congested-party).
 - **Congestion control was a wrong guess.** BBR gave 14.4 s and CUBIC 13.9 s.
 
+After the preparation and the fixes below, at `34e39db`:
+
+| slowest of 30 | no faults | faults |
+| --- | --- | --- |
+| one machine, emulated links, 10 runs | 4.06 to 4.47 s | 4.48 to 6.69 s |
+| 11 machines of 4 cores, real TCP, 3 runs | 4.38, 5.24, 4.76 s | 6.67, 5.36, 7.62 s |
+
+The medians now differ by 0.5 s without faults and 1.4 s with them. The fault runs are three, with other schedules
+than the emulated ones, whose own range is 2.2 s. Two causes are known and were not separated: the same work took 10 to
+19 s of compute time on different machines, and **forwarding is not gone**. It was 4 MB in one run at `e1dd159`, but 37,
+30 and 73 MB in these, which is up to 0.6 s of a link. I did not find out which messages those were.
+
 ## Relays to a congested party
 
 A queue or a retransmission delays a heartbeat as a cut does, so no timeout separates the two. Counting a peer
@@ -84,7 +96,7 @@ the link graph greedily, and relays pieces only while fewer than 2t+1 healthy me
 sources that are heard directly.
 
 In the simulator, with the links among 4 of 11 parties cut and 2,000 rows, the parties forward 0.13 MB, against 7.2 MB
-when four others are dead and the relays are needed. The run on a real 10 Mbit/s link was not repeated. Dealt jobs
+when four others are dead and the relays are needed. The runs on a real 10 Mbit/s link are above. Dealt jobs
 still relay, because a serving member may lack the shares of the current segment.
 
 ## The tail under faults
@@ -113,3 +125,22 @@ the number of responsive parties. Three changes to catch-up have no gain of thei
 Not built: withholding pieces from unresponsive peers. A frozen peer takes only what fits its socket buffers, most of
 it before the silence is detected, and it opens layers from those pieces when it thaws (88 and 68 in the first 100 ms
 of two thaws).
+
+## The burst against its floors
+
+The target is a p99 of 1.3 times the largest floor. **It is missed, at 1.45, and no floor that I can show rules it out.**
+The p99 fell from 8.87 to 4.37 s, but each step lowered the floors as well. They now nearly coincide: hops 2.99 s,
+bytes 3.00 s and CPU 2.77 s.
+
+The three bind at different times. The five shuffle layers are bound by bytes (1.36 s against 0.92 s of hops), and the
+selection by its 15 hops, with nearly idle links. Taking the larger of bytes and hops for each layer gives 3.5 s, which is
+1.17 times the largest floor. The last job loses about 0.25 s more where the shuffle stage starts, which is bound by CPU.
+
+| design | result |
+| --- | --- |
+| memory for all 30 jobs at once, before the matrices were streamed | 5.36 against 5.51 s, with 1.8 GB (one run each) |
+| compute tasks ranked by layer instead of by stage, and the costliest permutation applied second; measured together, seeds 1 to 3 | the last job opened layer 19 at 4.14, 4.01 and 4.10 s, against 4.37, 4.01 and 4.24 s. The slowest job's time is within the noise |
+| a fifth more pivots | a further comparison stage, which costs 0.4 s, in 0.23% of the jobs instead of 0.40% (40,000 sampled runs) |
+| reading the next stage's inputs early | not built: the reads are 3 of the 44 ms per job at that point |
+| direct openings in the selection | not built: 1.7 s of bytes to save 0.4 s of hops |
+| not sending over each party's two slowest links | not built: it would save a fifth of the bytes, but [breaks an invariant](wire-forms.md#not-built) |
