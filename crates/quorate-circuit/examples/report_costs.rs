@@ -1,7 +1,7 @@
 //! Runs one report in cleartext and prints what each stage opens.
 //!
 //! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
-//! default), rounding unit, 1 for a ranks view, and 1 for the radix select.
+//! default), rounding unit, 1 for a ranks view, 1 for the radix select, and 1 for a preparation.
 
 use std::time::Instant;
 
@@ -9,12 +9,12 @@ use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::{InputId, Step};
-use quorate_circuit::{CostEstimate, Program, ProgramContext};
+use quorate_circuit::{CostEstimate, Phase, Program, ProgramContext};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let mut arguments = [40_000, 200, 11, 3, 0, 1, 0, 0];
+    let mut arguments = [40_000, 200, 11, 3, 0, 1, 0, 0, 0];
     for (argument, text) in arguments.iter_mut().zip(std::env::args().skip(1)) {
         *argument = text.parse()?;
     }
@@ -27,6 +27,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         unit,
         ranks,
         radix_select,
+        preparation,
     ] = arguments;
     let parameters = ReportParameters {
         shuffle_stage_count: (stage_count > 0).then_some(stage_count as u8),
@@ -40,7 +41,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());
-    let context = ProgramContext::with_fresh_banks(threshold, 0..bank_count);
+    let mut context = ProgramContext::with_fresh_banks(threshold, 0..bank_count);
     let (mut rng, mut evaluator) = (ChaCha8Rng::seed_from_u64(1), CleartextEvaluator::default());
     for bank in 0..bank_count {
         let amounts: Vec<i64> = (0..row_count)
@@ -59,10 +60,28 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             evaluator.set_input(InputId { bank, part }, layout.kind, &parts[part]);
         }
     }
+    if preparation == 1 {
+        let early = ProgramContext {
+            phase: Phase::Preparation,
+            ..ProgramContext::with_fresh_banks(threshold, 0..bank_count - 1)
+        };
+        print_stages(&program, &early, &mut evaluator)?;
+        evaluator.start_remainder();
+        (context.fresh_banks, context.phase) =
+            (early.fresh_banks, Phase::Remainder(early.included_banks));
+    }
+    print_stages(&program, &context, &mut evaluator)
+}
+
+fn print_stages(
+    program: &Program,
+    context: &ProgramContext,
+    evaluator: &mut CleartextEvaluator,
+) -> Result<(), Box<dyn std::error::Error>> {
     let mut total = CostEstimate::default();
     loop {
         let start = Instant::now();
-        let Step::Stage(stage) = program.build_step(&context, evaluator.get_revealed())? else {
+        let Step::Stage(stage) = program.build_step(context, evaluator.get_revealed())? else {
             break;
         };
         let build_time = start.elapsed();
@@ -86,7 +105,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     println!(
         "counted: {total:?}\nestimated: {:?}",
-        program.estimate_cost(&context)?
+        program.estimate_cost(context)?
     );
     Ok(())
 }

@@ -56,9 +56,14 @@ pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
 #[derive(Default)]
 pub struct CleartextEvaluator {
     inputs: BTreeMap<InputId, WireVector>,
-    /// Unmasked, with one element per bit.
-    variables: BTreeMap<VariableId, WireVector>,
+    variables: BTreeMap<VariableId, Variable>,
     revealed: Vec<Bytes>,
+}
+
+struct Variable {
+    masked: WireVector,
+    /// Unmasked, with one element per bit.
+    elements: Vec<u8>,
 }
 
 impl CleartextEvaluator {
@@ -113,12 +118,7 @@ impl CleartextEvaluator {
                 &mut mask,
             );
             stage.field.subtract_vector(&mut elements, &mask);
-            let unmasked = WireVector {
-                is_packed: false,
-                data: elements.into(),
-                ..masked
-            };
-            variables.insert(id, unmasked);
+            variables.insert(id, Variable { masked, elements });
         }
         self.variables.retain(|id, _| stage.retained.contains(id));
         self.variables.extend(variables);
@@ -140,16 +140,19 @@ impl SecretSource for &CleartextEvaluator {
     }
 
     fn get_variable(&self, id: VariableId) -> Option<&WireVector> {
-        self.variables.get(&id)
+        Some(&self.variables.get(&id)?.masked)
     }
 
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
         match secret {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
-            Secret::Variable(id) => self.variables[&id].write_elements(0, output),
+            Secret::Variable(id) => output.copy_from_slice(&self.variables[&id].elements),
             Secret::Permutation(_) => write_permutation_share(&PrssSeed::default(), 1, output),
-            Secret::PreparedMask(index) => {
-                StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output)
+            Secret::PreparedMask { index, is_bits } => {
+                StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output);
+                if is_bits {
+                    output.iter_mut().for_each(|element| *element &= 1);
+                }
             }
             Secret::Mask { .. } => unreachable!("a release has no openings"),
         }
@@ -172,7 +175,7 @@ impl SecretSource for CleartextBackend<'_> {
     }
 
     fn get_variable(&self, id: VariableId) -> Option<&WireVector> {
-        self.evaluator.variables.get(&id)
+        Some(&self.evaluator.variables.get(&id)?.masked)
     }
 
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {

@@ -80,12 +80,20 @@ pub enum Operation {
     },
     /// A whole secret variable of the previous checkpoint.
     Variable(VariableId),
+    /// The public result of the opening that a variable of the previous checkpoint keeps.
+    PublicVariable(VariableId),
     /// A uniform permutation that is hidden from this t-subset only, as the second operand of
-    /// [`Term::Permuted`]. It depends on nothing but the plan and the subset, and needs PRSS.
+    /// [`Term::Permuted`]. It depends on nothing but the subset and the plan, or the plan's
+    /// preparation if it has one, and needs PRSS.
     Permutation(Subset),
-    /// Secret uniform elements that a preparation and the plans that read it derive alike from
-    /// this index. Only a decided plan may open a value that they mask, and it needs PRSS.
-    PreparedMask(u32),
+    /// Secret uniform elements that a preparation and the plans that read it derive alike. Only a
+    /// decided plan may open a value that they mask, and it needs PRSS.
+    PreparedMask {
+        /// Distinguishes the masks of one preparation.
+        index: u32,
+        /// Whether the elements are bits.
+        is_bits: bool,
+    },
     /// The secret random mask of an opening, available in every round.
     Mask(OpeningId),
     /// The public result of an opening, available after its round.

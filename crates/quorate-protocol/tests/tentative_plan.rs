@@ -60,7 +60,7 @@ struct Cluster {
     messages: VecDeque<(PartyId, PartyId, engine::Message)>,
 }
 
-/// A mask product needs a shuffle of at least three layers.
+/// The shuffle publishes a layer under a prepared mask only if it has at least four.
 fn get_report_parameters() -> ReportParameters {
     ReportParameters {
         shuffle_stage_count: Some(3),
@@ -309,16 +309,15 @@ fn a_tentative_plan_sends_only_the_layers_before_its_first_reveal() {
 }
 
 #[test]
-fn a_tentative_plan_sends_no_layer_of_a_stage_with_a_prepared_mask() {
+fn a_tentative_plan_sends_no_layer_with_a_prepared_mask() {
     let mut cluster = Cluster::new(Mode::Prepared);
     cluster.run_plan(false);
-    let [sum, shuffle] =
-        [0, 1].map(|index| build_stage(&cluster, Phase::Remainder(EARLY_BANKS.into()), index));
-    assert!(shuffle.has_prepared_mask() && !shuffle.has_reveal(0));
-    assert_eq!(
-        cluster.sent_layers,
-        (0..sum.get_round_count() as u32).collect()
-    );
+    let sum = build_stage(&cluster, Phase::Remainder(EARLY_BANKS.into()), 0);
+    // The outputs of this stage are its values under prepared masks.
+    let rounds = (sum.outputs.iter()).map(|(_, id)| sum.openings[id.0 as usize].round);
+    let first_round = rounds.min().unwrap();
+    assert!(first_round > 0 && !sum.has_reveal(first_round));
+    assert_eq!(cluster.sent_layers, (0..first_round as u32).collect());
     cluster.assert_finishes_once_decided();
 }
 

@@ -66,7 +66,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "94738b124ee9e2a88fea70106103ea029586a7c0fbcabbca971ab4ab7b49bd0a"
+        "6e35b133cf7d6fff307f7c78222f1f398bb7b84978068e3fd84f48ee3f5f43c0"
     );
 }
 
@@ -76,8 +76,8 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
-            "d4c1ac7a5a107adcade8b3e338c4fb1a694012ce6c248b05cda2fe2f8df06e7e",
-            "2aec2af9bb28232af3b9c76af309e74b6ac33771825c8f3ed7d5019214739b5d"
+            "e2a92b28e398adf29b52232673bba0a06400d410880895daa9dff3f01e9fe2c6",
+            "92668b589a56cedc6a08cec05baf2d6d8a3cf8c6c629c48d9b42c40aefa38c02"
         ]
     );
 }

@@ -85,9 +85,19 @@ impl Builder {
         self.push_leaf(Operation::Variable(variable), length, false, true)
     }
 
-    /// Returns the uniform bytes of the prepared mask with `index`.
-    pub fn read_prepared_mask(&mut self, index: u32, length: usize) -> NodeId {
-        self.push_leaf(Operation::PreparedMask(index), length, false, false)
+    /// Returns a variable of the previous checkpoint that holds a result of [`Self::publish_masked`].
+    pub fn read_published(&mut self, variable: VariableId, length: usize) -> NodeId {
+        self.push_leaf(Operation::PublicVariable(variable), length, true, false)
+    }
+
+    /// Returns the prepared mask with `index`: uniform bytes, or uniform bits if `is_bits`.
+    pub fn read_prepared_mask(&mut self, index: u32, length: usize, is_bits: bool) -> NodeId {
+        self.push_leaf(
+            Operation::PreparedMask { index, is_bits },
+            length,
+            false,
+            is_bits,
+        )
     }
 
     /// Returns the sum of `terms`. All its products of two secrets together cost one opening.
@@ -259,6 +269,11 @@ impl Builder {
     pub fn store_variable(&mut self, variable: VariableId, value: NodeId) {
         let opening = self.open_sum(value);
         self.outputs.push((variable, opening));
+    }
+
+    /// Keeps a result of [`Self::publish_masked`] in the next checkpoint, for [`Self::read_published`].
+    pub fn store_published(&mut self, variable: VariableId, published: NodeId) {
+        self.outputs.push((variable, published));
     }
 
     /// Keeps a variable of the previous checkpoint in the next one.

@@ -90,7 +90,7 @@ impl Expression {
 }
 
 /// Calls `visit` on each operand of `operation`.
-pub(super) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(&mut NodeId)) {
+pub(crate) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(&mut NodeId)) {
     match operation {
         Operation::Sum(terms) => visit_terms(terms, visit),
         Operation::Gather { source, .. }
@@ -102,7 +102,8 @@ pub(super) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         | Operation::Input { .. }
         | Operation::Variable(_)
         | Operation::Permutation(_)
-        | Operation::PreparedMask(_)
+        | Operation::PublicVariable(_)
+        | Operation::PreparedMask { .. }
         | Operation::Mask(_)
         | Operation::Opened(_) => {}
     }

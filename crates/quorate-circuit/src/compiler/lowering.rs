@@ -22,7 +22,7 @@ struct Forms {
     new: NodeId,
     /// In an odd layer, `whole - new`. Otherwise `whole`.
     old: NodeId,
-    /// The opening of an `Open` vertex.
+    /// The opening of an `Open` or `Publish` vertex.
     opening: OpeningId,
 }
 
@@ -78,7 +78,7 @@ impl<'a> Lowering<'a> {
                 } => lowering.lower_open(vertex, terms, *encoding, *is_revealed),
                 Expression::Publish(terms) => lowering.lower_publication(vertex, terms),
                 Expression::Delay { source, .. } => Forms::from_node(lowering.get_node(*source)),
-                Expression::RandomBits => lowering.lower_random_bits(vertex.length),
+                Expression::RandomBits => lowering.lower_random_bits(vertex),
             };
             lowering.forms.push(forms);
         }
@@ -166,21 +166,24 @@ impl<'a> Lowering<'a> {
             .map(|&term| map_term(term, |id| self.get_node(id)));
         let mut terms: Vec<Term> = terms.collect();
         let minus_one = self.graph.field.negate_element(1);
-        let [_, opened] =
-            self.push_self_referring_opening(vertex.layer / 2 - 1, vertex.length, |mask| {
-                terms.push(Term::Scaled(minus_one, mask));
-                terms
-            });
-        Forms::from_node(opened)
+        let opening = OpeningId(self.openings.len() as u32);
+        let [_, opened] = self.push_self_referring_opening(vertex, |mask| {
+            terms.push(Term::Scaled(minus_one, mask));
+            terms
+        });
+        Forms {
+            opening,
+            ..Forms::from_node(opened)
+        }
     }
 
     /// Opens `r * r + r` for the opening's own mask `r`, which gives `(2r + 1)^2` and hides the sign
     /// of `2r + 1`. The bit is `(r + 1/2) / sqrt((2r + 1)^2) + 1/2`. If the square is zero, which
     /// has the probability 2^-61, the integrity check fails and the attempt is repeated.
-    fn lower_random_bits(&mut self, length: usize) -> Forms {
-        let field = self.graph.field;
+    fn lower_random_bits(&mut self, vertex: &Vertex) -> Forms {
+        let (field, length) = (self.graph.field, vertex.length);
         let [mask, opened] =
-            self.push_self_referring_opening(0, length, |mask| vec![Term::Product(mask, mask)]);
+            self.push_self_referring_opening(vertex, |mask| vec![Term::Product(mask, mask)]);
         let one = self.push_node(Operation::Constant(1), length);
         let half = Term::Scaled(field.invert_element(2), one);
         let square = self.push_sum(vec![Term::Scaled(4, opened), Term::Scaled(1, one)], length);
@@ -206,10 +209,10 @@ impl<'a> Lowering<'a> {
     /// Adds an opening whose terms depend on its own mask, and returns its mask and its result.
     fn push_self_referring_opening(
         &mut self,
-        round: usize,
-        length: usize,
+        vertex: &Vertex,
         build_terms: impl FnOnce(NodeId) -> Vec<Term>,
     ) -> [NodeId; 2] {
+        let (round, length) = (vertex.layer / 2 - 1, vertex.length);
         let mask = self.push_node(
             Operation::Mask(OpeningId(self.openings.len() as u32)),
             length,
@@ -218,7 +221,7 @@ impl<'a> Lowering<'a> {
             round,
             length,
             terms: build_terms(mask),
-            encoding: Encoding::Elements,
+            encoding: vertex.get_encoding(),
             is_revealed: false,
         });
         [mask, self.push_node(Operation::Opened(opening), length)]

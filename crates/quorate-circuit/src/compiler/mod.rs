@@ -14,3 +14,4 @@ mod tests;
 
 pub use builder::Builder;
 pub(crate) use builder::count_contiguous_elements;
+pub(crate) use graph::visit_operation;

@@ -7,11 +7,23 @@ use super::count_bits;
 use crate::Builder;
 use crate::stage::NodeId;
 
+/// What reads the bit planes of a sum. The adder takes every layer that costs that reader no
+/// further round, to open fewer bits.
+#[derive(Clone, Copy, Debug)]
+pub enum SumReader {
+    /// A product, or one opening of several planes. The planes are in an even layer at most.
+    NextLayer,
+    /// One opening per plane, which takes over the products of an odd last layer.
+    PlaneOpenings,
+}
+
 /// Returns the sum of `2^i` times each bit plane in `columns[i]`, modulo `2^columns.len()`.
-///
-/// An even layer costs no more rounds than the odd one before it, so the adder uses a spare even
-/// layer to open fewer bits.
-pub fn sum_columns(builder: &mut Builder, columns: Vec<Vec<NodeId>>, length: usize) -> Vec<NodeId> {
+pub fn sum_columns(
+    builder: &mut Builder,
+    columns: Vec<Vec<NodeId>>,
+    length: usize,
+    reader: SumReader,
+) -> Vec<NodeId> {
     let mut carries = Vec::new();
     let compress = |mut column: Vec<NodeId>| {
         column.append(&mut carries);
@@ -23,10 +35,13 @@ pub fn sum_columns(builder: &mut Builder, columns: Vec<Vec<NodeId>>, length: usi
         .zip(&late)
         .map(|(&a, &b)| builder.add_values(&[a, b]))
         .collect();
-    let mut chain = build_carry_chain(builder, &early, &propagates);
+    let mut chain = build_carry_chain(builder, &early, &propagates, None);
     chain.truncate(late.len());
     let (layer, depth) = measure_chain(builder, &chain);
-    let max_layer = (layer + depth).next_multiple_of(2);
+    let max_layer = match reader {
+        SumReader::NextLayer => (layer + depth).next_multiple_of(2),
+        SumReader::PlaneOpenings => (layer + depth) | 1,
+    };
     let states = PrefixNetwork {
         chain,
         ranges: BTreeMap::new(),
@@ -66,7 +81,7 @@ pub fn divide_by_constant(
     let columns = (0..shift + count_bits(max_dividend / divisor))
         .map(create_column)
         .collect();
-    sum_columns(builder, columns, length).split_off(shift)
+    sum_columns(builder, columns, length, SumReader::NextLayer).split_off(shift)
 }
 
 /// Reduces a column to two planes, the earlier one first.

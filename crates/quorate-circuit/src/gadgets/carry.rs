@@ -31,10 +31,11 @@ pub(super) fn build_carry_chain(
     builder: &mut Builder,
     a: &[NodeId],
     propagates: &[NodeId],
+    carry_in: Option<NodeId>,
 ) -> Vec<AffineMap> {
     let length = a.first().map_or(0, |&plane| builder.get_length(plane));
     let zero = builder.create_constant(0, length);
-    let padded = [&[zero], a, &[zero]].concat();
+    let padded = [&[carry_in.unwrap_or(zero)], a, &[zero]].concat();
     let factors = std::iter::once(&zero).chain(propagates);
     let create_map = |(&factor, pair)| AffineMap {
         factor,

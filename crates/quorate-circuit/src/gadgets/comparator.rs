@@ -9,12 +9,22 @@ use crate::stage::NodeId;
 /// Both operands have the same number of planes. The result is in an odd layer at most, which is
 /// where a stage can reveal or store it.
 pub fn compare_greater(builder: &mut Builder, left: &[NodeId], right: &[NodeId]) -> NodeId {
+    extend_comparison(builder, left, right, None)
+}
+
+/// Like [`compare_greater`], but equal operands give `low_result`: the result for less significant planes.
+pub fn extend_comparison(
+    builder: &mut Builder,
+    left: &[NodeId],
+    right: &[NodeId],
+    low_result: Option<NodeId>,
+) -> NodeId {
     let compute_propagate = |(&left, &right)| {
         let one = builder.create_constant(1, builder.get_length(left));
         builder.add_values(&[left, right, one])
     };
     let propagates: Vec<NodeId> = left.iter().zip(right).map(compute_propagate).collect();
-    let chain = build_carry_chain(builder, left, &propagates);
+    let chain = build_carry_chain(builder, left, &propagates, low_result);
     evaluate_chain(builder, &chain)
 }
 

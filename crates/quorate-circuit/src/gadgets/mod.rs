@@ -8,8 +8,8 @@ mod comparator;
 #[cfg(test)]
 mod tests;
 
-pub use adder::{divide_by_constant, sum_columns};
-pub use comparator::{combine_digit_orders, compare_greater};
+pub use adder::{SumReader, divide_by_constant, sum_columns};
+pub use comparator::{combine_digit_orders, compare_greater, extend_comparison};
 
 use crate::Builder;
 use crate::stage::{NodeId, Term};

@@ -86,23 +86,26 @@ fn column_sum_equals_integer_sum() {
         let operands: Vec<_> = (0..operand_count)
             .map(|_| draw_integers(&mut rng, bit_count))
             .collect();
-        let (sums, _) = evaluate_gadget(&operands, bit_count, |builder, planes| {
-            let get_column = |bit| {
-                planes
-                    .iter()
-                    .filter_map(|operand| operand.get(bit).copied())
-                    .collect()
-            };
-            sum_columns(
-                builder,
-                (0..bit_count + 4).map(get_column).collect(),
-                LENGTH,
-            )
-        });
-        assert_eq!(
-            sums,
-            std::array::from_fn(|index| operands.iter().map(|operand| operand[index]).sum())
-        );
+        for reader in [SumReader::NextLayer, SumReader::PlaneOpenings] {
+            let (sums, _) = evaluate_gadget(&operands, bit_count, |builder, planes| {
+                let get_column = |bit| {
+                    planes
+                        .iter()
+                        .filter_map(|operand| operand.get(bit).copied())
+                        .collect()
+                };
+                sum_columns(
+                    builder,
+                    (0..bit_count + 4).map(get_column).collect(),
+                    LENGTH,
+                    reader,
+                )
+            });
+            assert_eq!(
+                sums,
+                std::array::from_fn(|index| operands.iter().map(|operand| operand[index]).sum())
+            );
+        }
     }
 }
 

@@ -31,9 +31,10 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
                 stage.openings[id.0 as usize].encoding != Encoding::Elements
             }
             Kind::Secret(
-                Secret::Variable(_) | Secret::Permutation(_) | Secret::PreparedMask(_),
+                Secret::Variable(_) | Secret::Permutation(_) | Secret::PreparedMask { .. },
             )
             | Kind::Literal(_)
+            | Kind::PublicVariable(_)
             | Kind::Map(..)
             | Kind::Wire { .. }
             | Kind::Pack(_) => false,

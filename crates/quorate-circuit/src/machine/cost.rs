@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorate_math::Field;
 
 use super::BitShares;
+use super::graph::get_term_operands;
 use super::schedule::Schedule;
-use crate::stage::{Encoding, InputId, Opening, OpeningId, Operation, Stage, Term};
+use crate::compiler::visit_operation;
+use crate::stage::{Encoding, InputId, NodeId, Opening, OpeningId, Operation, Stage, Term};
 
 /// Allowance for the tiles of fused values.
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -67,9 +69,22 @@ impl Stage {
             .any(|(_, opening)| opening.is_revealed)
     }
 
-    /// Returns whether the stage reads a mask that other plans of its job could read too.
-    pub fn has_prepared_mask(&self) -> bool {
-        (self.nodes.iter()).any(|node| matches!(node.operation, Operation::PreparedMask(_)))
+    /// Returns whether `round` or an earlier one opens a function of a mask that other plans of the
+    /// job could read too.
+    pub fn has_prepared_mask(&self, round: usize) -> bool {
+        let mut dependents = BTreeSet::new();
+        for (id, node) in (0..).map(NodeId).zip(&self.nodes) {
+            let mut is_dependent = matches!(node.operation, Operation::PreparedMask { .. });
+            if !dependents.is_empty() {
+                let mut visit = |operand: &mut NodeId| is_dependent |= dependents.contains(operand);
+                visit_operation(&mut node.operation.clone(), &mut visit);
+            }
+            dependents.extend(is_dependent.then_some(id));
+        }
+        (self.openings.iter())
+            .take_while(|opening| opening.round <= round)
+            .flat_map(|opening| get_term_operands(&opening.terms))
+            .any(|operand| dependents.contains(&operand))
     }
 
     /// Returns the input parts that the stage reads.
@@ -160,7 +175,13 @@ impl Stage {
 
     /// A permutation is one tile, so its operand, its sum and its recomputation are whole vectors.
     fn get_permutation_scratch_bytes(&self) -> usize {
-        let terms = self.openings.iter().flat_map(|opening| &opening.terms);
+        let sums = self.nodes.iter().filter_map(|node| match &node.operation {
+            Operation::Sum(terms) => Some(terms),
+            _ => None,
+        });
+        let terms = (self.openings.iter().map(|opening| &opening.terms))
+            .chain(sums)
+            .flatten();
         let lengths = terms.filter_map(|term| match term {
             Term::Permuted(_, _, shape) => Some(shape.get_length()),
             _ => None,

@@ -91,6 +91,11 @@ impl Executor {
                         self.write_compact_secret(secret, value.length, source, &mut buffer);
                     }
                     (&Kind::Secret(secret), _) => source.write_secret(secret, &mut buffer),
+                    (&Kind::PublicVariable(id), _)
+                        if let Some(opened) = source.get_variable(id) =>
+                    {
+                        opened.write_elements(0, &mut buffer);
+                    }
                     _ => self.get_reader().write_value(id, &mut buffer),
                 }
                 self.stored[id.0 as usize] = Some(buffer);

@@ -11,6 +11,7 @@ use super::gather::StridedView;
 use super::index_list::IndexList;
 use crate::stage::{
     Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term,
+    VariableId,
 };
 
 /// A tile has whole bytes of bits, which takes at most this many matrices.
@@ -56,6 +57,7 @@ pub(super) enum Kind {
         round: usize,
         offset_bytes: usize,
     },
+    PublicVariable(VariableId),
     Secret(Secret),
     /// One element per bit of the source.
     Unpack(NodeId),
@@ -77,7 +79,11 @@ pub(super) enum Kind {
 impl Kind {
     pub fn get_operands(&self) -> Vec<NodeId> {
         match self {
-            Self::Constant(_) | Self::Literal(_) | Self::Wire { .. } | Self::Secret(_) => vec![],
+            Self::Constant(_)
+            | Self::Literal(_)
+            | Self::Wire { .. }
+            | Self::PublicVariable(_)
+            | Self::Secret(_) => vec![],
             Self::Unpack(source)
             | Self::Pack(source)
             | Self::Strided(source, _)
@@ -246,7 +252,10 @@ impl Graph {
             Operation::Input { source, offset } => Kind::Secret(Secret::Input { source, offset }),
             Operation::Variable(id) => Kind::Secret(Secret::Variable(id)),
             Operation::Permutation(subset) => Kind::Secret(Secret::Permutation(subset)),
-            Operation::PreparedMask(index) => Kind::Secret(Secret::PreparedMask(index)),
+            Operation::PublicVariable(id) => Kind::PublicVariable(id),
+            Operation::PreparedMask { index, is_bits } => {
+                Kind::Secret(Secret::PreparedMask { index, is_bits })
+            }
             Operation::Sum(ref terms) => Kind::Sum(self.resolve_terms(terms)),
             Operation::Gather {
                 source,

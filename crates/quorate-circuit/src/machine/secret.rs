@@ -22,8 +22,13 @@ pub enum Secret {
     Variable(VariableId),
     /// The permutation that is hidden from this subset.
     Permutation(Subset),
-    /// The prepared mask with this index.
-    PreparedMask(u32),
+    /// An [`Operation::PreparedMask`].
+    PreparedMask {
+        /// Distinguishes the masks of one preparation.
+        index: u32,
+        /// Whether the elements are bits.
+        is_bits: bool,
+    },
     /// The mask of an opening, one element per bit unless its encoding is `Elements`.
     Mask {
         /// The opening that the mask belongs to.
@@ -159,7 +164,7 @@ pub(super) fn validate_secrets(
                 offset.saturating_add(node.length)..=usize::MAX,
                 Defect::MissingInput(id),
             ),
-            Operation::Variable(id) => (
+            Operation::Variable(id) | Operation::PublicVariable(id) => (
                 source.get_variable(id),
                 node.length..=node.length,
                 Defect::MissingVariable(id.0),

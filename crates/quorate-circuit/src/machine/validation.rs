@@ -112,7 +112,9 @@ impl Release {
         let is_input = |node: &Node| {
             matches!(
                 node.operation,
-                Operation::Input { .. } | Operation::Permutation(_) | Operation::PreparedMask(_)
+                Operation::Input { .. }
+                    | Operation::Permutation(_)
+                    | Operation::PreparedMask { .. }
             )
         };
         if let Some(index) = self.nodes.iter().position(is_input) {
@@ -187,7 +189,8 @@ impl<'a> Validator<'a> {
             Operation::Input { .. }
             | Operation::Variable(_)
             | Operation::Permutation(_)
-            | Operation::PreparedMask(_) => facts.degree = 1,
+            | Operation::PreparedMask { .. } => facts.degree = 1,
+            Operation::PublicVariable(_) => {}
             Operation::Mask(id) => {
                 require_length(node.length, self.get_masked_opening(*id)?.get_mask_length())?;
                 facts.degree = 1;

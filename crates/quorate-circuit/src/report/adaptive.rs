@@ -4,10 +4,11 @@ use bytes::Bytes;
 use quorate_math::Field;
 
 use super::digits::DigitTable;
-use super::keys::{KeyTable, compare_rows};
+use super::keys::{KeyTable, StoredKeys, compare_rows};
 use super::query::Query;
 use super::selection::Selection;
-use super::stages::{DIGITS, KEY_BITS, OrderedReport, ROUNDED_BITS, Report, SAMPLE_BITS};
+use super::stages::{OrderedReport, Report};
+use super::variables::{DIGITS, KEY_BITS, ROUNDED_BITS, SAMPLE_BITS};
 use crate::gadgets::{compare_greater, count_bits, divide_by_constant, pack_planes};
 use crate::stage::{NodeId, Step};
 use crate::{Builder, ProgramError};
@@ -19,7 +20,7 @@ impl OrderedReport<'_> {
     pub fn start_selection(&self) -> Selection {
         let parameters = self.report.parameters;
         Selection::new(
-            self.table.row_count,
+            self.get_row_count(),
             parameters.get_result_row_count(),
             parameters.is_sorted_by_parties(),
         )
@@ -44,7 +45,7 @@ impl OrderedReport<'_> {
             if stage_index + 1 == revealed.len()
                 && let Query::Partitions(partitions) = selection.get_query()
             {
-                digits = DigitTable::new(&partitions, self.table.key_bit_count);
+                digits = DigitTable::new(&partitions, self.report.key_bit_count);
             }
             let is_applied = stage_index < end_index && selection.apply_results(results).is_some();
             if !is_applied {
@@ -58,45 +59,42 @@ impl OrderedReport<'_> {
         Ok(self.build_release(selection.get_top_rows()))
     }
 
-    /// Starts a step after the shuffle, and returns the key bits.
-    fn start_step(&self) -> (Builder, NodeId) {
+    /// Starts a step after the shuffle, and returns the shuffled keys.
+    fn start_step(&self) -> (Builder, StoredKeys) {
         let mut builder = Builder::new(Field::Binary);
-        builder.retain_variable(KEY_BITS);
-        let bits = builder.read_bits(KEY_BITS, self.table.get_length());
-        (builder, bits)
+        let keys = StoredKeys::read_variables(&mut builder, KEY_BITS, self.tables);
+        (builder, keys)
     }
 
     /// `digits` is the table that the previous stage has stored.
     fn build_comparison_stage(&self, query: &Query, digits: Option<DigitTable>) -> Step {
-        let (mut builder, bits) = self.start_step();
+        let (mut builder, keys) = self.start_step();
         let results = match (query, digits) {
             (Query::Partitions(partitions), Some(table)) if partitions.is_sorting() => {
                 let digits = builder.read_bits(DIGITS, table.get_length());
                 table.compare_all_pairs(&mut builder, digits, partitions)
             }
             (Query::Partitions(partitions), _) => {
-                let planes = self.table.load_rows(&mut builder, bits, &partitions.rows);
-                if let Some(table) = DigitTable::new(partitions, self.table.key_bit_count) {
+                let planes = keys.load_planes(|table, bits| {
+                    table.load_rows(&mut builder, bits, &partitions.rows)
+                });
+                if let Some(table) = DigitTable::new(partitions, self.report.key_bit_count) {
                     let digits = table.compute_digits(&mut builder, &planes);
                     builder.store_variable(DIGITS, digits);
                 }
-                compare_rows(&mut builder, &planes, partitions)
+                compare_rows(&mut builder, &planes, partitions, None)
             }
             (&Query::Filter { draw, sample_size }, _) => {
-                let sample_table = KeyTable {
+                let tables = self.tables.map(|table| KeyTable {
                     row_count: sample_size,
                     block_size: 1,
-                    ..self.table
-                };
-                let sample_bits = builder.read_bits(SAMPLE_BITS, sample_table.get_length());
-                builder.retain_variable(SAMPLE_BITS);
-                let pivot = sample_table.broadcast_row(
-                    &mut builder,
-                    sample_bits,
-                    draw,
-                    self.table.row_count,
-                );
-                let rows = self.table.load_all_rows(&mut builder, bits);
+                    ..table
+                });
+                let pivot = StoredKeys::read_variables(&mut builder, SAMPLE_BITS, tables)
+                    .load_planes(|table, bits| {
+                        table.broadcast_row(&mut builder, bits, draw, self.get_row_count())
+                    });
+                let rows = keys.load_planes(|table, bits| table.load_all_rows(&mut builder, bits));
                 compare_greater(&mut builder, &pivot, &rows)
             }
         };
@@ -123,8 +121,8 @@ impl OrderedReport<'_> {
     }
 
     fn build_rounding_stage(&self, rows: &[u32]) -> Step {
-        let (mut builder, bits) = self.start_step();
-        let planes = self.table.load_rows(&mut builder, bits, rows);
+        let (mut builder, keys) = self.start_step();
+        let planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
         let totals = &planes[self.report.layout.index_bit_count..];
         let unit = self.report.parameters.rounding_unit_hundredths;
         let quotients = divide_by_constant(&mut builder, totals, self.get_rounding().0, unit);
@@ -137,8 +135,8 @@ impl OrderedReport<'_> {
         let Report {
             parameters, layout, ..
         } = self.report;
-        let (mut builder, bits) = self.start_step();
-        let mut planes = self.table.load_rows(&mut builder, bits, rows);
+        let (mut builder, keys) = self.start_step();
+        let mut planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
         if parameters.rounding_unit_hundredths > 1 {
             let (_, bit_count) = self.get_rounding();
             let quotients = builder.read_bits(ROUNDED_BITS, bit_count * rows.len());

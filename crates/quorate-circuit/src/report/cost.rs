@@ -51,7 +51,7 @@ fn simulate_reveals(
     };
     let mut revealed = vec![Bytes::new(); ordered.get_fixed_stage_count()];
     let mut selection = ordered.start_selection();
-    let row_keys = create_keys(ordered.table.row_count);
+    let row_keys = create_keys(ordered.get_row_count());
     let mut sample_keys = Vec::new();
     if let Some(sample) = &ordered.shuffle.layout.sample {
         sample_keys = draw_keys(&row_keys, sample.plan.sample_size);

@@ -114,7 +114,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::report::keys::KeyTable;
     use crate::report::layout::{SAMPLE_PART, SHUFFLE_PART};
     use crate::report::permuters::Permuters;
     use crate::report::shuffle::Shuffle;
@@ -161,15 +160,11 @@ mod tests {
             ..ReportParameters::new(4, 1)
         };
         let layout = Layout::new(&parameters).shuffle.unwrap();
-        let shuffle = Shuffle {
-            product_count: 0,
-            layout: &layout,
-            permuters: &Permuters {
-                subset: None,
-                banks: vec![0, 1],
-            },
-            key_size_bytes: 1,
+        let permuters = Permuters {
+            subset: None,
+            banks: vec![0, 1],
         };
+        let shuffle = Shuffle::new(&layout, &permuters);
         assert_uniform(
             SHUFFLE_PART,
             |rng| encode_shuffle(&layout, rng),
@@ -194,11 +189,6 @@ mod tests {
             bit_count: 512,
         };
         // One of the 18 indices is past the last row.
-        let table = KeyTable {
-            row_count: 17,
-            block_size: 1,
-            key_bit_count: 8,
-        };
         assert_uniform(
             SAMPLE_PART,
             |rng| encode_sample(&sample, rng),
@@ -206,7 +196,7 @@ mod tests {
             |builder| {
                 let keys = builder.create_literal((1..=17).collect());
                 let selectors = sample.compute_selectors(builder, &[0, 1]);
-                sample.draw_keys(builder, keys, &table, selectors)
+                sample.draw_keys(builder, &[keys], selectors)
             },
         );
     }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use super::layout::{AMOUNT_PART, Layout};
 use super::query::Partitions;
-use super::stages::PARTIAL_SUM;
+use super::variables::VariableArray;
 use crate::Builder;
-use crate::gadgets::{compare_greater, count_bits, pack_planes, sum_columns};
-use crate::stage::{InputId, NodeId};
+use crate::gadgets::{SumReader, count_bits, extend_comparison, pack_planes, sum_columns};
+use crate::stage::{InputId, NodeId, VariableId};
 
 /// A vector of amounts, as bit planes.
 #[derive(Clone, Copy)]
@@ -50,11 +50,9 @@ impl Addend {
                 bits.map(|bit| builder.read_input(source, bit * layout.plane_stride_bits, length))
                     .collect()
             }
-            Self::Prepared(_) => {
-                let sum = builder.read_bits(PARTIAL_SUM, bits.len() * length);
-                bits.map(|bit| builder.gather_strided(sum, bit * length, &[(length, 1)]))
-                    .collect()
-            }
+            Self::Prepared(_) => bits
+                .map(|bit| builder.read_bits(VariableArray::PartialSum.get_id(bit), length))
+                .collect(),
         }
     }
 }
@@ -75,6 +73,7 @@ pub(super) fn add_amounts(
     layout: &Layout,
     addends: &[Addend],
     counterparty_count: usize,
+    reader: SumReader,
 ) -> Vec<NodeId> {
     let bank_count = addends.iter().map(|addend| addend.get_bank_count()).sum();
     let mut columns = vec![Vec::new(); count_total_bits(layout, bank_count)];
@@ -84,33 +83,82 @@ pub(super) fn add_amounts(
     }
     match addends {
         [_] => columns.concat(),
-        _ => sum_columns(builder, columns, counterparty_count),
+        _ => sum_columns(builder, columns, counterparty_count, reader),
     }
 }
 
-/// Returns the keys of `row_count` rows, padding included, as bytes `[byte][row]`.
-pub(super) fn compute_keys(
+/// Returns one plane per byte of the keys of `row_count` rows, padding included, from the bit planes
+/// of the counterparties' `totals`.
+pub(super) fn pack_keys(
     builder: &mut Builder,
     layout: &Layout,
-    addends: &[Addend],
-    counterparty_count: usize,
+    totals: &[NodeId],
     row_count: usize,
-) -> NodeId {
-    let totals = add_amounts(builder, layout, addends, counterparty_count);
+) -> Vec<NodeId> {
+    let mut byte_planes = pack_totals(builder, layout, totals, row_count);
+    for (byte, plane) in (0..layout.index_bit_count.div_ceil(8)).zip(&mut byte_planes) {
+        let indices = create_index_plane(builder, layout, byte, row_count);
+        *plane = builder.add_values(&[*plane, indices]);
+    }
+    byte_planes
+}
+
+/// Like [`pack_keys`], with zeros instead of the indices.
+pub(super) fn pack_totals(
+    builder: &mut Builder,
+    layout: &Layout,
+    totals: &[NodeId],
+    row_count: usize,
+) -> Vec<NodeId> {
+    let counterparty_count = builder.get_length(totals[0]);
     let mut planes = vec![builder.create_constant(0, counterparty_count); layout.index_bit_count];
     planes.extend(totals);
     let padding = builder.create_constant(0, row_count - counterparty_count);
-    let mut byte_planes = pack_planes(builder, &planes);
-    for (byte, plane) in byte_planes.iter_mut().enumerate() {
-        *plane = builder.concatenate_values(&[*plane, padding]);
-        if 8 * byte < layout.index_bit_count {
-            let indices =
-                (0..row_count).map(|row| (layout.complement_index(row) >> (8 * byte)) as u8);
-            let indices = builder.create_literal(indices.collect());
-            *plane = builder.add_values(&[*plane, indices]);
-        }
+    (pack_planes(builder, &planes).into_iter())
+        .map(|plane| builder.concatenate_values(&[plane, padding]))
+        .collect()
+}
+
+/// Returns the byte with index `byte` of each row's complemented index.
+pub(super) fn create_index_plane(
+    builder: &mut Builder,
+    layout: &Layout,
+    byte: usize,
+    row_count: usize,
+) -> NodeId {
+    let indices = (0..row_count).map(|row| (layout.complement_index(row) >> (8 * byte)) as u8);
+    builder.create_literal(indices.collect())
+}
+
+/// Keys whose bits are in checkpoint variables, the less significant ones first.
+pub(super) struct StoredKeys(Vec<(KeyTable, NodeId)>);
+
+impl StoredKeys {
+    /// Reads and retains those of `variables` whose table has bits.
+    pub fn read_variables(
+        builder: &mut Builder,
+        variables: [VariableId; 2],
+        tables: [KeyTable; 2],
+    ) -> Self {
+        let segments =
+            (variables.into_iter().zip(tables)).filter(|(_, table)| table.key_bit_count > 0);
+        let read_segment = |(variable, table): (VariableId, KeyTable)| {
+            builder.retain_variable(variable);
+            (table, builder.read_bits(variable, table.get_length()))
+        };
+        Self(segments.map(read_segment).collect())
     }
-    builder.concatenate_values(&byte_planes)
+
+    /// Returns the bit planes of whole keys, given a function that loads those of one variable.
+    pub fn load_planes(
+        &self,
+        mut load: impl FnMut(&KeyTable, NodeId) -> Vec<NodeId>,
+    ) -> Vec<NodeId> {
+        self.0
+            .iter()
+            .flat_map(|(table, bits)| load(table, *bits))
+            .collect()
+    }
 }
 
 /// The shape of an array of key bits `[block][byte][row in block][bit in byte]`.
@@ -194,16 +242,18 @@ impl KeyTable {
     }
 }
 
-/// Returns the results of `partitions`, whose rows have the bit planes `planes`.
+/// Returns the results of `partitions`, whose rows have the bit planes `planes`. `low_results` has
+/// those for the less significant key bits, if `planes` omits any.
 pub(super) fn compare_rows(
     builder: &mut Builder,
     planes: &[NodeId],
     partitions: &Partitions,
+    low_results: Option<NodeId>,
 ) -> NodeId {
     let [left, right] = partitions
         .list_operands()
         .map(|indices| gather_planes(builder, planes, indices.into()));
-    compare_greater(builder, &left, &right)
+    extend_comparison(builder, &left, &right, low_results)
 }
 
 fn gather_planes(builder: &mut Builder, planes: &[NodeId], indices: Arc<[u32]>) -> Vec<NodeId> {

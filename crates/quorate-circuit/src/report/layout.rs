@@ -103,7 +103,8 @@ impl Layout {
             .map(|(index, length)| InputPart {
                 kind: InputKind::Bits,
                 length,
-                is_bank_randomness: index != AMOUNT_PART,
+                // Any fresh bank can supply the digits, so they are hidden from every coalition.
+                is_bank_randomness: index == SHUFFLE_PART,
             })
             .collect()
     }

@@ -21,6 +21,7 @@ mod selection;
 mod shuffle;
 mod stages;
 mod tuning;
+mod variables;
 
 pub use output::ReportRow;
 pub use parameters::{

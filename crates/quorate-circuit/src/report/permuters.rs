@@ -13,7 +13,7 @@ use crate::{ProgramContext, ProgramError};
 pub(super) struct Permuters {
     /// The subset whose PRSS key determines the first permutation.
     pub subset: Option<Subset>,
-    /// The banks that supply the other permutations and the sample, in the order of the layers.
+    /// The banks that supply the other permutations, in the order of the layers.
     pub banks: Vec<usize>,
 }
 

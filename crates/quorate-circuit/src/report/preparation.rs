@@ -1,19 +1,64 @@
 //! The preparation of a report: what its early inputs allow before the last one arrives.
 //!
-//! It adds the early amounts, and multiplies masks of the shuffle with their next layer's matrices.
+//! It adds the early amounts, and does the part of the shuffle and the sample that does not depend on
+//! the totals. The due job publishes the totals under prepared masks, and applies linear maps to public
+//! values whose masks have passed through the same maps here.
 
 use quorate_math::Field;
 
-use super::keys::{Addend, add_amounts, count_key_bits};
-use super::layout::Layout;
+use super::keys::{Addend, add_amounts, count_key_bits, create_index_plane, pack_totals};
+use super::layout::{Layout, SampleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
-use super::stages::{OrderedReport, PARTIAL_SUM, Report};
+use super::shuffle::Shuffle;
+use super::stages::{MAX_SHUFFLE_LAYER_COUNT, OrderedReport, Report};
+use super::variables::{
+    KEY_BITS, SAMPLE_BITS, SAMPLE_LOW_RESULTS, SAMPLE_MASK, SELECTORS, VariableArray,
+};
 use crate::Builder;
-use crate::stage::Step;
+use crate::gadgets::SumReader;
+use crate::stage::{NodeId, Step};
 
 /// Bounds the mask products, which every party holds and the first checkpoint carries. The shuffle
-/// computes the others itself.
-pub(super) const MAX_PRODUCTS_BYTES: usize = 16 << 20;
+/// computes the others itself. One product of the largest report fits.
+const MAX_PRODUCTS_BYTES: usize = 16 << 20;
+
+/// The indices are shuffled in the preparation up to this layer count, at which they take no more rounds
+/// than the sum beside them.
+const MAX_INDEX_LAYER_COUNT: usize = 10;
+
+/// How much of a shuffle is prepared. The default is nothing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PreparationPlan {
+    /// The number of low key bytes, all of the index, that are shuffled and drawn.
+    pub index_size_bytes: usize,
+    /// The number of masks that are multiplied with the layer after them.
+    pub product_count: usize,
+    /// The size of these results.
+    size_bytes: usize,
+}
+
+impl PreparationPlan {
+    /// Returns the plan for `permuter_count` permuting banks, after the permutation of a PRSS key.
+    pub fn new(layout: &Layout, permuter_count: usize, key_bit_count: usize) -> Self {
+        let Some(network) = layout.shuffle.as_ref().map(|shuffle| &shuffle.network) else {
+            return Self::default();
+        };
+        let row_count = network.get_row_count();
+        let layer_count = 1 + permuter_count * network.get_stage_count();
+        let index_size_bytes = match layer_count <= MAX_INDEX_LAYER_COUNT {
+            true => layout.index_bit_count / 8,
+            false => 0,
+        };
+        let product_bytes = (key_bit_count.div_ceil(8) - index_size_bytes) * row_count;
+        let pair_count = layer_count.min(1 + MAX_SHUFFLE_LAYER_COUNT) / 2;
+        let product_count = pair_count.min(MAX_PRODUCTS_BYTES / product_bytes).max(1);
+        Self {
+            index_size_bytes,
+            product_count,
+            size_bytes: index_size_bytes * row_count + product_count * product_bytes,
+        }
+    }
+}
 
 impl ReportParameters {
     /// Returns about the size of the preparation's result for `bank_count` banks in a cluster with
@@ -21,12 +66,10 @@ impl ReportParameters {
     pub fn estimate_preparation_bytes(&self, threshold: usize, bank_count: usize) -> Option<usize> {
         (self.algorithm == TopKAlgorithm::Shuffle).then(|| {
             let layout = Layout::new(self);
-            let keys_bytes =
-                count_key_bits(&layout, bank_count).div_ceil(8) * self.counterparty_count;
-            let stage_count = layout
-                .shuffle
-                .map_or(0, |shuffle| shuffle.network.get_stage_count());
-            keys_bytes + MAX_PRODUCTS_BYTES.min(threshold * stage_count / 2 * keys_bytes)
+            let key_bit_count = count_key_bits(&layout, bank_count);
+            let sum_bytes =
+                (key_bit_count - layout.index_bit_count) * self.counterparty_count.div_ceil(8);
+            sum_bytes + PreparationPlan::new(&layout, threshold, key_bit_count).size_bytes
         })
     }
 }
@@ -40,12 +83,132 @@ impl Report<'_> {
         }
         let addends = Addend::list_addends(self.banks, &[]);
         let row_count = self.parameters.counterparty_count;
-        let planes = add_amounts(&mut builder, self.layout, &addends, row_count);
-        let sum = builder.concatenate_values(&planes);
-        builder.store_variable(PARTIAL_SUM, sum);
+        let planes = add_amounts(
+            &mut builder,
+            self.layout,
+            &addends,
+            row_count,
+            SumReader::PlaneOpenings,
+        );
+        for (bit, &plane) in planes.iter().enumerate() {
+            builder.store_variable(VariableArray::PartialSum.get_id(bit), plane);
+        }
         if let Some(ordered) = OrderedReport::new(self) {
-            ordered.shuffle.store_products(&mut builder);
+            let last_round = find_last_round(&builder, &planes);
+            ordered.prepare_shuffle(&mut builder, last_round);
         }
         Step::Stage(builder.compile_stage())
     }
+
+    /// Returns the prepared mask of each bit plane of the totals.
+    fn read_total_masks(&self, builder: &mut Builder) -> Vec<NodeId> {
+        let length = self.parameters.counterparty_count;
+        (0..self.count_total_bits() as u32)
+            .map(|bit| builder.read_prepared_mask(bit, length, true))
+            .collect()
+    }
+}
+
+impl OrderedReport<'_> {
+    /// Builds the first stage after a preparation, which publishes the totals under prepared masks.
+    ///
+    /// All of them are in the last round, because only a decided plan may send that round.
+    pub(super) fn build_prepared_sum_stage(&self) -> Step {
+        let mut builder = Builder::new(Field::Binary);
+        let totals = self
+            .report
+            .compute_totals(&mut builder, SumReader::PlaneOpenings);
+        let last_round = find_last_round(&builder, &totals);
+        let masks = self.report.read_total_masks(&mut builder);
+        for (bit, (total, mask)) in totals.into_iter().zip(masks).enumerate() {
+            let mask = builder.delay_value(mask, last_round);
+            let published = builder.publish_masked(total, mask);
+            builder.store_published(VariableArray::MaskedTotals.get_id(bit), published);
+        }
+        self.retain_prepared_variables(&mut builder);
+        Step::Stage(builder.compile_stage())
+    }
+
+    /// The sum's first round is its largest, and only in the later ones can the parties compute while
+    /// they wait. So the large products are spread over the rounds from 1 to `last_round`.
+    fn prepare_shuffle(&self, builder: &mut Builder, last_round: usize) {
+        let (report, plan, row_count) = (self.report, self.preparation, self.get_row_count());
+        let get_round = |index: usize| last_round - index % last_round.max(1);
+        let masks = report.read_total_masks(builder);
+        let mask_planes =
+            pack_totals(builder, report.layout, &masks, row_count).split_off(plan.index_size_bytes);
+        let first_mask = self.shuffle.arrange_blocks(builder, &mask_planes);
+        for index in 0..plan.product_count {
+            let product =
+                self.shuffle
+                    .compute_product(builder, first_mask, index, get_round(1 + index));
+            builder.store_variable(VariableArray::MaskProducts.get_id(index), product);
+        }
+        let index_planes: Vec<NodeId> = (0..plan.index_size_bytes)
+            .map(|byte| create_index_plane(builder, report.layout, byte, row_count))
+            .collect();
+        if !index_planes.is_empty() {
+            let shuffle = Shuffle::new(self.shuffle.layout, &report.permuters);
+            let indices = shuffle.arrange_blocks(builder, &index_planes);
+            let indices = shuffle.apply_layers(builder, indices, 0..shuffle.get_layer_count());
+            let bits = builder.unpack_bytes(indices);
+            builder.store_variable(KEY_BITS[0], bits);
+        }
+        if let Some(sample) = &self.shuffle.layout.sample {
+            self.prepare_sample(builder, sample, &mask_planes, &index_planes);
+        }
+    }
+
+    fn prepare_sample(
+        &self,
+        builder: &mut Builder,
+        sample: &SampleLayout,
+        mask_planes: &[NodeId],
+        index_planes: &[NodeId],
+    ) {
+        let selectors = sample.compute_selectors(builder, self.report.sample_banks);
+        let selectors = selectors.map(|selector| builder.open_sum(selector));
+        for (variable, selector) in SELECTORS.into_iter().zip(selectors) {
+            builder.store_variable(variable, selector);
+        }
+        let drawn_mask = sample.draw_keys(builder, mask_planes, selectors);
+        builder.store_variable(SAMPLE_MASK, drawn_mask);
+        if !index_planes.is_empty() {
+            let draws = sample.draw_keys(builder, index_planes, selectors);
+            let results =
+                sample.compare_draws(builder, draws, 8 * index_planes.len(), SAMPLE_BITS[0], None);
+            builder.store_variable(SAMPLE_LOW_RESULTS, results);
+        }
+    }
+
+    /// Passes the variables of [`Self::prepare_shuffle`] on to the next stage.
+    fn retain_prepared_variables(&self, builder: &mut Builder) {
+        let plan = self.preparation;
+        let (has_indices, has_sample) = (
+            plan.index_size_bytes > 0,
+            self.shuffle.layout.sample.is_some(),
+        );
+        let mut variables = Vec::from_iter(
+            (0..plan.product_count).map(|index| VariableArray::MaskProducts.get_id(index)),
+        );
+        variables.extend(has_indices.then_some(KEY_BITS[0]));
+        if has_sample {
+            variables.extend([SELECTORS[0], SELECTORS[1], SAMPLE_MASK]);
+        }
+        if has_sample && has_indices {
+            variables.extend([SAMPLE_BITS[0], SAMPLE_LOW_RESULTS]);
+        }
+        for variable in variables {
+            builder.retain_variable(variable);
+        }
+    }
+}
+
+/// Returns the first zero-based round by which each of `planes` can have an opening of its own.
+fn find_last_round(builder: &Builder, planes: &[NodeId]) -> usize {
+    planes
+        .iter()
+        .map(|&plane| builder.get_layer(plane) / 2)
+        .max()
+        .unwrap_or(0)
 }

@@ -1,21 +1,22 @@
 //! The sample: keys at secret, uniform and independent row indices.
 //!
-//! The sample is drawn after the first layer of the shuffle, so its comparisons share the rounds of
-//! the others. Each digit of an index combines the uniform digits of the permuting banks. A coalition
-//! lacks the digits of one of them, or else the permutation of the first layer, so the ranks of the
-//! drawn keys do not depend on the inputs. An index past the last row draws the key zero, which is
-//! below every row's.
+//! The sample is drawn from the unshuffled rows, so its comparisons share the rounds of the shuffle.
+//! Each digit of an index combines the uniform digits of t+1 banks. A coalition lacks the digits of
+//! one of them, so the ranks of the drawn keys do not depend on the inputs. An index past the last row
+//! draws the key zero, which is below every row's.
 
 use quorate_math::MatrixShape;
 
-use super::keys::KeyTable;
+use super::keys::{KeyTable, compare_rows};
 use super::layout::{SAMPLE_PART, SampleLayout};
+use super::query::Partitions;
 use super::shuffle::assert_odd_weight;
+use super::variables::SELECTORS;
 use crate::Builder;
-use crate::stage::{InputId, NodeId};
+use crate::stage::{InputId, NodeId, VariableId};
 
 impl SampleLayout {
-    /// Returns the shape of the result of [`Self::draw_keys`].
+    /// Returns the shape of the bits of the drawn keys.
     pub fn get_table(&self, key_bit_count: usize) -> KeyTable {
         KeyTable {
             row_count: self.plan.sample_size,
@@ -25,7 +26,7 @@ impl SampleLayout {
     }
 
     /// Returns the radix of the two low digits together, and of the high digit.
-    pub fn get_selector_radices(&self) -> [usize; 2] {
+    fn get_selector_radices(&self) -> [usize; 2] {
         [self.radices[0] * self.radices[1], self.radices[2]]
     }
 
@@ -41,43 +42,82 @@ impl SampleLayout {
         [builder.multiply_matrices(middle, low, shape), high]
     }
 
-    /// Returns the bits of the drawn keys. `keys` has the bytes of `table`, in any row order.
+    /// Returns the stored selector with `index`.
+    pub fn read_selector(&self, builder: &mut Builder, index: usize) -> NodeId {
+        let length = self.plan.sample_size * self.get_selector_radices()[index];
+        builder.read_bits(SELECTORS[index], length)
+    }
+
+    /// Returns the drawn keys `[draw][byte]`, from one plane per byte of all keys.
     pub fn draw_keys(
         &self,
         builder: &mut Builder,
-        keys: NodeId,
-        table: &KeyTable,
+        byte_planes: &[NodeId],
         selectors: [NodeId; 2],
     ) -> NodeId {
-        let (size, key_size_bytes) = (table.block_size, table.get_key_size_bytes());
-        let axes = [
-            (table.row_count / size, size * key_size_bytes),
-            (size, 1),
-            (key_size_bytes, size),
-        ];
-        let rows = builder.gather_strided(keys, 0, &axes);
+        let candidates = self.select_candidates(builder, byte_planes, selectors[0]);
+        self.select_draws(builder, candidates, selectors[1])
+    }
+
+    /// Returns the number of keys in the result of [`Self::select_candidates`].
+    pub fn count_candidates(&self) -> usize {
+        self.plan.sample_size * self.radices[2]
+    }
+
+    /// The first half of [`Self::draw_keys`]. Returns the keys `[draw][high digit][byte]`.
+    pub fn select_candidates(
+        &self,
+        builder: &mut Builder,
+        byte_planes: &[NodeId],
+        selector: NodeId,
+    ) -> NodeId {
+        let (row_count, key_size_bytes) = (builder.get_length(byte_planes[0]), byte_planes.len());
+        let keys = builder.concatenate_values(byte_planes);
+        let rows = builder.gather_strided(keys, 0, &[(row_count, 1), (key_size_bytes, row_count)]);
         let [low_radix, high_radix] = self.get_selector_radices();
-        let padding = builder.create_constant(
-            0,
-            (low_radix * high_radix - table.row_count) * key_size_bytes,
-        );
+        let padding =
+            builder.create_constant(0, (low_radix * high_radix - row_count) * key_size_bytes);
         let rows = builder.concatenate_values(&[rows, padding]);
-        let low_shape = MatrixShape {
+        let shape = MatrixShape {
             batch_count: 1,
             row_count: self.plan.sample_size,
             inner_count: low_radix,
             column_count: high_radix * key_size_bytes,
         };
-        let high_shape = MatrixShape {
+        builder.multiply_matrices(selector, rows, shape)
+    }
+
+    /// The second half of [`Self::draw_keys`].
+    pub fn select_draws(
+        &self,
+        builder: &mut Builder,
+        candidates: NodeId,
+        selector: NodeId,
+    ) -> NodeId {
+        let shape = MatrixShape {
             batch_count: self.plan.sample_size,
             row_count: 1,
-            inner_count: high_radix,
-            column_count: 8 * key_size_bytes,
+            inner_count: self.radices[2],
+            column_count: builder.get_length(candidates) / self.count_candidates(),
         };
-        let candidates = builder.multiply_matrices(selectors[0], rows, low_shape);
-        // Converting in the first layer leaves the drawn bits in the second, not in the third.
-        let candidates = builder.unpack_bytes(candidates);
-        builder.multiply_matrices(selectors[1], candidates, high_shape)
+        builder.multiply_matrices(selector, candidates, shape)
+    }
+
+    /// Stores the `key_bit_count` bits of the drawn keys `draws` in `variable`, and returns the results
+    /// of all their pairs. `low_results` has those for the less significant key bits, if there are any.
+    pub fn compare_draws(
+        &self,
+        builder: &mut Builder,
+        draws: NodeId,
+        key_bit_count: usize,
+        variable: VariableId,
+        low_results: Option<NodeId>,
+    ) -> NodeId {
+        let bits = builder.unpack_bytes(draws);
+        builder.store_variable(variable, bits);
+        let planes = self.get_table(key_bit_count).load_all_rows(builder, bits);
+        let pairs = Partitions::list_all_pairs(self.plan.sample_size);
+        compare_rows(builder, &planes, &pairs, low_results)
     }
 
     /// Combines the one-hot digits of `banks` by a tree of subtractions modulo the radix.

@@ -3,49 +3,76 @@
 
 use std::ops::Range;
 
-use quorate_math::{MatrixShape, PermutationShape};
+use quorate_math::{MatrixShape, PermutationShape, Subset};
 
 use super::layout::{SHUFFLE_PART, ShuffleLayout};
 use super::permuters::Permuters;
-use super::stages::FIRST_PRODUCT;
+use super::variables::VariableArray;
 use crate::Builder;
-use crate::stage::{InputId, NodeId, VariableId};
+use crate::stage::{InputId, NodeId};
 
-/// The layers that permute keys of `key_size_bytes` bytes.
+/// The factor of one layer.
+#[derive(Clone, Copy)]
+enum Layer {
+    /// The permutation that is hidden from this subset.
+    Permutation(Subset),
+    /// The matrices of one network stage of a bank.
+    Matrices { bank: usize, stage: usize },
+}
+
+/// The layers that permute the keys.
 ///
 /// A layer's operand and result are arrays `[block][byte][row in block]`, with the blocks of the
 /// layer's network stage.
 pub(super) struct Shuffle<'a> {
     pub layout: &'a ShuffleLayout,
-    pub permuters: &'a Permuters,
-    pub key_size_bytes: usize,
-    /// The number of prepared mask products. With product `i`, layer `2i + 1` publishes its result
-    /// `x` as `c = x + r` for the prepared mask `r`, and layer `2i + 2` with the matrices `M` is the
+    layers: Vec<Layer>,
+    /// The number of prepared mask products. With product `i`, the operand `x` of layer `2i` is
+    /// published as `c = x + r` for a prepared mask `r`, and that layer with the factor `M` is the
     /// local `cM + rM`. Without it, the compiler opens `rM` in the round of `c`.
-    pub product_count: usize,
+    product_count: usize,
 }
 
-impl Shuffle<'_> {
-    pub fn get_layer_count(&self) -> usize {
-        usize::from(self.permuters.subset.is_some())
-            + self.permuters.banks.len() * self.layout.network.get_stage_count()
+impl<'a> Shuffle<'a> {
+    /// Returns the shuffle that reads nothing of a preparation.
+    pub fn new(layout: &'a ShuffleLayout, permuters: &Permuters) -> Self {
+        let list_layers = |&bank| {
+            (0..layout.network.get_stage_count()).map(move |stage| Layer::Matrices { bank, stage })
+        };
+        let layers = (permuters.subset.map(Layer::Permutation).into_iter())
+            .chain(permuters.banks.iter().flat_map(list_layers));
+        Self {
+            layout,
+            layers: layers.collect(),
+            product_count: 0,
+        }
     }
 
-    /// Converts keys `[byte][row]` to the operand of layer 0.
-    pub fn arrange_blocks(&self, builder: &mut Builder, keys: NodeId) -> NodeId {
+    /// Returns the same permutation with `product_count` mask products.
+    pub fn with_preparation(self, product_count: usize) -> Self {
+        Self {
+            product_count,
+            ..self
+        }
+    }
+
+    pub fn get_layer_count(&self) -> usize {
+        self.layers.len()
+    }
+
+    /// Converts one plane per key byte to the operand of layer 0.
+    pub fn arrange_blocks(&self, builder: &mut Builder, byte_planes: &[NodeId]) -> NodeId {
         let (row_count, size) = (
             self.layout.network.get_row_count(),
             self.layout.network.get_block_size(0),
         );
-        builder.gather_strided(
-            keys,
-            0,
-            &[
-                (row_count / size, size),
-                (self.key_size_bytes, row_count),
-                (size, 1),
-            ],
-        )
+        let keys = builder.concatenate_values(byte_planes);
+        let axes = [
+            (row_count / size, size),
+            (byte_planes.len(), row_count),
+            (size, 1),
+        ];
+        builder.gather_strided(keys, 0, &axes)
     }
 
     /// Applies `layers` to the result of the layer before them.
@@ -57,79 +84,89 @@ impl Shuffle<'_> {
     ) -> NodeId {
         layers.fold(keys, |keys, layer| {
             let keys = self.apply_layer(builder, keys, layer);
-            let length = builder.get_length(keys);
-            let index = layer.checked_sub(1).map(|layer| layer / 2);
-            match index.filter(|&index| index < self.product_count) {
-                Some(index) if layer % 2 == 1 => {
-                    let mask = builder.read_prepared_mask(index as u32, length);
-                    builder.publish_masked(keys, mask)
-                }
-                Some(index) => {
-                    let product = builder.read_elements(get_product_id(index), length);
-                    builder.add_values(&[keys, product])
-                }
-                None => keys,
+            let (length, index) = (builder.get_length(keys), layer.div_ceil(2));
+            if index >= self.product_count {
+                keys
+            } else if layer % 2 == 1 {
+                let mask = builder.read_prepared_mask(index as u32, length, false);
+                builder.publish_masked(keys, mask)
+            } else {
+                let product =
+                    builder.read_elements(VariableArray::MaskProducts.get_id(index), length);
+                builder.add_values(&[keys, product])
             }
         })
     }
 
-    /// Computes the mask products, in a preparation.
-    pub fn store_products(&self, builder: &mut Builder) {
-        let length = self.layout.network.get_row_count() * self.key_size_bytes;
-        for index in 0..self.product_count {
-            let mask = builder.read_prepared_mask(index as u32, length);
-            let product = self.apply_layer(builder, mask, 2 * index + 2);
-            builder.store_variable(get_product_id(index), product);
-        }
-    }
-
-    /// Passes the mask products on to the next stage.
-    pub fn retain_products(&self, builder: &mut Builder) {
-        (0..self.product_count).for_each(|index| builder.retain_variable(get_product_id(index)));
+    /// Returns the mask product with `index`, opened in `round`. `first_mask` is that of the operand of layer 0.
+    pub fn compute_product(
+        &self,
+        builder: &mut Builder,
+        first_mask: NodeId,
+        index: usize,
+        round: usize,
+    ) -> NodeId {
+        let mask = match index {
+            0 => first_mask,
+            _ => builder.read_prepared_mask(index as u32, builder.get_length(first_mask), false),
+        };
+        let mask = builder.delay_value(mask, round);
+        self.apply_layer(builder, mask, 2 * index)
     }
 
     fn apply_layer(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
-        match (self.permuters.subset, layer) {
-            (Some(subset), 0) => {
-                let block_size = self.layout.network.get_block_size(0);
+        let network = &self.layout.network;
+        let (row_count, block_size) = (network.get_row_count(), network.get_block_size(0));
+        let (matrices, stage) = match self.layers[layer] {
+            Layer::Permutation(subset) => {
                 let shape = PermutationShape {
-                    block_count: self.layout.network.get_row_count() / block_size,
-                    row_length: self.key_size_bytes,
+                    block_count: row_count / block_size,
+                    row_length: self.get_row_length(builder, keys),
                     block_size,
                 };
-                builder.permute_rows(keys, subset, shape)
+                return builder.permute_rows(keys, subset, shape);
             }
-            (Some(_), _) => self.apply_matrices(builder, keys, layer - 1),
-            (None, _) => self.apply_matrices(builder, keys, layer),
-        }
-    }
-
-    /// Applies the layer with index `layer` among those of the banks.
-    fn apply_matrices(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
-        let network = &self.layout.network;
-        let stage = layer % network.get_stage_count();
+            Layer::Matrices { bank, stage } => (self.read_matrices(builder, bank, stage), stage),
+        };
         // A bank's first stage has the blocks of the previous bank's last stage.
         let previous_digit = network.get_digit(stage.saturating_sub(1));
         let keys = self.transpose_blocks(builder, keys, previous_digit, network.get_digit(stage));
-        let size = network.get_block_size(stage);
+        self.multiply_blocks(builder, keys, matrices, stage)
+    }
+
+    fn read_matrices(&self, builder: &mut Builder, bank: usize, stage: usize) -> NodeId {
+        let size = self.layout.network.get_block_size(stage);
         let source = InputId {
-            bank: self.permuters.banks[layer / network.get_stage_count()],
+            bank,
             part: SHUFFLE_PART,
         };
-        let matrices = builder.read_input(
-            source,
-            self.layout.matrix_offsets[stage],
-            network.get_row_count() * size,
-        );
+        let length = self.layout.network.get_row_count() * size;
+        let matrices = builder.read_input(source, self.layout.matrix_offsets[stage], length);
         assert_odd_weight(builder, matrices, size, 1);
         assert_odd_weight(builder, matrices, size, size);
+        matrices
+    }
+
+    fn multiply_blocks(
+        &self,
+        builder: &mut Builder,
+        keys: NodeId,
+        matrices: NodeId,
+        stage: usize,
+    ) -> NodeId {
+        let size = self.layout.network.get_block_size(stage);
         let shape = MatrixShape {
-            batch_count: network.get_row_count() / size,
-            row_count: self.key_size_bytes,
+            batch_count: self.layout.network.get_row_count() / size,
+            row_count: self.get_row_length(builder, keys),
             inner_count: size,
             column_count: size,
         };
         builder.multiply_matrices(keys, matrices, shape)
+    }
+
+    /// Returns the number of elements that `keys` has per row.
+    fn get_row_length(&self, builder: &Builder, keys: NodeId) -> usize {
+        builder.get_length(keys) / self.layout.network.get_row_count()
     }
 
     /// Regroups blocks that vary in `from_digit` into blocks that vary in `to_digit`.
@@ -141,7 +178,11 @@ impl Shuffle<'_> {
         to_digit: usize,
     ) -> NodeId {
         // The byte is one more axis, after the digits.
-        let counts = [self.layout.network.get_radices(), &[self.key_size_bytes]].concat();
+        let counts = [
+            self.layout.network.get_radices(),
+            &[self.get_row_length(builder, keys)],
+        ]
+        .concat();
         let byte_axis = counts.len() - 1;
         let list_axes = |digit| {
             (0..byte_axis)
@@ -159,10 +200,6 @@ impl Shuffle<'_> {
             .collect();
         builder.gather_strided(keys, 0, &axes)
     }
-}
-
-fn get_product_id(index: usize) -> VariableId {
-    VariableId(FIRST_PRODUCT.0 + index as u32)
 }
 
 /// Asserts that `bits`, as an array `[outer][count][inner]`, sums to one over the middle axis.

@@ -3,35 +3,23 @@
 use bytes::Bytes;
 use quorate_math::Field;
 
-use super::keys::{Addend, KeyTable, compare_rows, compute_keys, count_key_bits};
-use super::layout::Layout;
+use super::keys::{Addend, KeyTable, add_amounts, count_key_bits, pack_keys};
+use super::layout::{Layout, SampleLayout};
 use super::parameters::ReportParameters;
 use super::permuters::Permuters;
-use super::preparation::MAX_PRODUCTS_BYTES;
-use super::query::Partitions;
+use super::preparation::PreparationPlan;
 use super::shuffle::Shuffle;
-use crate::stage::{NodeId, Step, VariableId};
+use super::tuning::count_pairs;
+use super::variables::{
+    KEY_BITS, KEY_BYTES, SAMPLE_BITS, SAMPLE_CANDIDATES, SAMPLE_LOW_RESULTS, SAMPLE_MASK,
+    SELECTORS, VariableArray,
+};
+use crate::gadgets::SumReader;
+use crate::stage::{NodeId, Step};
 use crate::{Builder, Phase, ProgramContext, ProgramError};
 
-/// Key bytes, before and during the shuffle.
-const KEY_BYTES: VariableId = VariableId(0);
-/// Key bits, after the shuffle.
-pub(super) const KEY_BITS: VariableId = VariableId(1);
-/// The one-hot indices of the sample.
-const SELECTORS: [VariableId; 2] = [VariableId(2), VariableId(3)];
-/// Key bits of the sample.
-pub(super) const SAMPLE_BITS: VariableId = VariableId(4);
-/// Bit planes of the selected rows' totals, in rounding units.
-pub(super) const ROUNDED_BITS: VariableId = VariableId(5);
-/// One-hot digits of the rows of the previous partition stage.
-pub(super) const DIGITS: VariableId = VariableId(6);
-/// Bit planes of the sum of the early amounts, which the preparation stores.
-pub(super) const PARTIAL_SUM: VariableId = VariableId(7);
-/// The first of the mask products that the preparation stores. The others have the following IDs.
-pub(super) const FIRST_PRODUCT: VariableId = VariableId(8);
-
 /// Shuffle layers between two checkpoints. An odd count fills the rounds of a stage.
-const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
+pub(super) const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
 
 /// Builds the step after the stages whose outputs are `revealed`.
 pub(crate) fn build_step(
@@ -48,7 +36,9 @@ pub(super) struct Report<'a> {
     pub parameters: &'a ReportParameters,
     pub layout: &'a Layout,
     pub banks: &'a [usize],
-    permuters: Permuters,
+    pub permuters: Permuters,
+    /// The t+1 fresh banks whose digits select the sample.
+    pub sample_banks: &'a [usize],
     phase: &'a Phase,
     pub key_bit_count: usize,
 }
@@ -61,13 +51,19 @@ impl<'a> Report<'a> {
     ) -> Result<Self, ProgramError> {
         context.validate_banks()?;
         let included_banks = &context.included_banks;
-        let late_count = usize::from(context.phase == Phase::Preparation);
-        let key_bit_count = count_key_bits(layout, included_banks.len() + late_count);
+        // The keys after a preparation have room for the late bank even if it is absent.
+        let bank_count = match &context.phase {
+            Phase::Whole => included_banks.len(),
+            Phase::Preparation => included_banks.len() + 1,
+            Phase::Remainder(early_banks) => early_banks.len() + 1,
+        };
+        let key_bit_count = count_key_bits(layout, bank_count);
         Ok(Self {
             parameters,
             layout,
             banks: included_banks,
             permuters: Permuters::select_banks(context)?,
+            sample_banks: &context.fresh_banks[..=context.threshold],
             phase: &context.phase,
             key_bit_count,
         })
@@ -81,6 +77,7 @@ impl<'a> Report<'a> {
             return Ok(self.build_unordered_step(revealed.len()));
         };
         match revealed.len() {
+            0 if self.is_prepared() => Ok(ordered.build_prepared_sum_stage()),
             0 => Ok(ordered.build_sum_stage()),
             index if index < ordered.get_fixed_stage_count() => {
                 Ok(ordered.build_shuffle_stage(index))
@@ -89,31 +86,31 @@ impl<'a> Report<'a> {
         }
     }
 
-    /// Returns whether a preparation has mask products of the size of this report's keys. They can
-    /// be a byte too long if the late bank is absent.
-    fn has_products(&self) -> bool {
-        match self.phase {
-            Phase::Whole => false,
-            Phase::Preparation => true,
-            Phase::Remainder(banks) => {
-                count_key_bits(self.layout, banks.len() + 1).div_ceil(8)
-                    == self.key_bit_count.div_ceil(8)
-            }
-        }
+    fn is_prepared(&self) -> bool {
+        *self.phase != Phase::Whole
     }
 
-    fn compute_keys(&self, builder: &mut Builder, row_count: usize) -> NodeId {
+    pub fn count_total_bits(&self) -> usize {
+        self.key_bit_count - self.layout.index_bit_count
+    }
+
+    /// Returns the bit planes of the totals.
+    pub fn compute_totals(&self, builder: &mut Builder, reader: SumReader) -> Vec<NodeId> {
         let prepared_banks = match self.phase {
             Phase::Remainder(banks) => &banks[..],
             Phase::Whole | Phase::Preparation => &[],
         };
-        compute_keys(
-            builder,
-            self.layout,
-            &Addend::list_addends(self.banks, prepared_banks),
-            self.parameters.counterparty_count,
-            row_count,
-        )
+        let addends = Addend::list_addends(self.banks, prepared_banks);
+        let length = self.parameters.counterparty_count;
+        let mut totals = add_amounts(builder, self.layout, &addends, length, reader);
+        totals.resize(self.count_total_bits(), builder.create_constant(0, length));
+        totals
+    }
+
+    /// Returns one plane per byte of the keys of `row_count` rows.
+    fn compute_keys(&self, builder: &mut Builder, row_count: usize) -> Vec<NodeId> {
+        let totals = self.compute_totals(builder, SumReader::NextLayer);
+        pack_keys(builder, self.layout, &totals, row_count)
     }
 
     /// Builds a step of a report that releases all exact keys, and so compares nothing.
@@ -121,7 +118,8 @@ impl<'a> Report<'a> {
         let mut builder = Builder::new(Field::Binary);
         let row_count = self.parameters.counterparty_count;
         if stage_index == 0 {
-            let keys = self.compute_keys(&mut builder, row_count);
+            let byte_planes = self.compute_keys(&mut builder, row_count);
+            let keys = builder.concatenate_values(&byte_planes);
             builder.store_variable(KEY_BYTES, keys);
             return Step::Stage(builder.compile_stage());
         }
@@ -144,34 +142,39 @@ impl<'a> Report<'a> {
 pub(super) struct OrderedReport<'a> {
     pub report: &'a Report<'a>,
     pub shuffle: Shuffle<'a>,
-    pub table: KeyTable,
+    pub preparation: PreparationPlan,
+    /// The shapes of [`KEY_BITS`]. The first has no bits unless a preparation shuffles the indices.
+    pub tables: [KeyTable; 2],
 }
 
 impl<'a> OrderedReport<'a> {
     /// Returns `None` if the report compares nothing.
     pub fn new(report: &'a Report<'a>) -> Option<Self> {
         let layout = report.layout.shuffle.as_ref()?;
-        let table = KeyTable {
+        let permuters = &report.permuters;
+        let preparation = match report.is_prepared() {
+            true => {
+                PreparationPlan::new(report.layout, permuters.banks.len(), report.key_bit_count)
+            }
+            false => PreparationPlan::default(),
+        };
+        let low_bit_count = 8 * preparation.index_size_bytes;
+        let create_table = |key_bit_count| KeyTable {
             row_count: layout.network.get_row_count(),
             block_size: layout.network.get_block_size(0),
-            key_bit_count: report.key_bit_count,
+            key_bit_count,
         };
-        let key_size_bytes = table.get_key_size_bytes();
-        let mut shuffle = Shuffle {
-            layout,
-            permuters: &report.permuters,
-            key_size_bytes,
-            product_count: 0,
-        };
-        if report.has_products() {
-            let pair_count = (shuffle.get_layer_count() - 1).min(MAX_SHUFFLE_LAYER_COUNT) / 2;
-            shuffle.product_count = pair_count.min(MAX_PRODUCTS_BYTES / (table.get_length() / 8));
-        }
         Some(Self {
             report,
-            shuffle,
-            table,
+            shuffle: Shuffle::new(layout, permuters).with_preparation(preparation.product_count),
+            preparation,
+            tables: [low_bit_count, report.key_bit_count - low_bit_count].map(create_table),
         })
+    }
+
+    /// Returns the number of rows, padding included.
+    pub fn get_row_count(&self) -> usize {
+        self.shuffle.layout.network.get_row_count()
     }
 
     /// Returns the number of stages up to the end of the shuffle.
@@ -184,16 +187,15 @@ impl<'a> OrderedReport<'a> {
     /// The sum ends in an even layer, so the first shuffle layer is the opening that stores it.
     fn build_sum_stage(&self) -> Step {
         let mut builder = Builder::new(Field::Binary);
-        let keys = self.report.compute_keys(&mut builder, self.table.row_count);
-        let keys = self.shuffle.arrange_blocks(&mut builder, keys);
+        let byte_planes = self.report.compute_keys(&mut builder, self.get_row_count());
+        let keys = self.shuffle.arrange_blocks(&mut builder, &byte_planes);
         let keys = self.shuffle.apply_layers(&mut builder, keys, 0..1);
         builder.store_variable(KEY_BYTES, keys);
-        self.shuffle.retain_products(&mut builder);
         if let Some(sample) = &self.shuffle.layout.sample {
-            let selectors = sample.compute_selectors(&mut builder, &self.report.permuters.banks);
-            for (variable, selector) in SELECTORS.into_iter().zip(selectors) {
-                builder.store_variable(variable, selector);
-            }
+            let selectors = sample.compute_selectors(&mut builder, self.report.sample_banks);
+            let candidates = sample.select_candidates(&mut builder, &byte_planes, selectors[0]);
+            builder.store_variable(SAMPLE_CANDIDATES, candidates);
+            builder.store_variable(SELECTORS[1], selectors[1]);
         }
         Step::Stage(builder.compile_stage())
     }
@@ -201,39 +203,78 @@ impl<'a> OrderedReport<'a> {
     /// Continues the shuffle. Stage 1 also draws the sample and reveals its order.
     fn build_shuffle_stage(&self, stage_index: usize) -> Step {
         let mut builder = Builder::new(Field::Binary);
-        let keys = builder.read_elements(KEY_BYTES, self.table.get_length() / 8);
-        let start = 1 + (stage_index - 1) * MAX_SHUFFLE_LAYER_COUNT;
-        let end = self
-            .shuffle
-            .get_layer_count()
-            .min(start + MAX_SHUFFLE_LAYER_COUNT);
+        let masked_keys = (stage_index == 1 && self.report.is_prepared())
+            .then(|| self.read_masked_keys(&mut builder));
+        let (keys, start) = match &masked_keys {
+            Some(byte_planes) => (self.shuffle.arrange_blocks(&mut builder, byte_planes), 0),
+            None => (
+                builder.read_elements(KEY_BYTES, self.tables[1].get_length() / 8),
+                1 + (stage_index - 1) * MAX_SHUFFLE_LAYER_COUNT,
+            ),
+        };
+        let end = (self.shuffle.get_layer_count()).min(1 + stage_index * MAX_SHUFFLE_LAYER_COUNT);
         let shuffled = self.shuffle.apply_layers(&mut builder, keys, start..end);
         if end == self.shuffle.get_layer_count() {
             let bits = builder.unpack_bytes(shuffled);
-            builder.store_variable(KEY_BITS, bits);
+            builder.store_variable(KEY_BITS[1], bits);
         } else {
             builder.store_variable(KEY_BYTES, shuffled);
         }
-        match &self.shuffle.layout.sample {
+        let sample = self.shuffle.layout.sample.as_ref();
+        match sample {
             Some(sample) if stage_index == 1 => {
-                let draw_count = sample.plan.sample_size;
-                let radices = sample.get_selector_radices();
-                let selectors = [0, 1]
-                    .map(|index| builder.read_bits(SELECTORS[index], draw_count * radices[index]));
-                let bits = sample.draw_keys(&mut builder, keys, &self.table, selectors);
-                builder.store_variable(SAMPLE_BITS, bits);
-                let table = sample.get_table(self.table.key_bit_count);
-                let planes = table.load_all_rows(&mut builder, bits);
-                let results = compare_rows(
-                    &mut builder,
-                    &planes,
-                    &Partitions::list_all_pairs(draw_count),
-                );
-                builder.reveal_value(results);
+                self.reveal_sample(&mut builder, sample, masked_keys.as_deref())
             }
-            Some(_) => builder.retain_variable(SAMPLE_BITS),
+            Some(_) => builder.retain_variable(SAMPLE_BITS[1]),
             None => {}
         }
+        if self.preparation.index_size_bytes > 0 {
+            builder.retain_variable(KEY_BITS[0]);
+            if sample.is_some() {
+                builder.retain_variable(SAMPLE_BITS[0]);
+            }
+        }
         Step::Stage(builder.compile_stage())
+    }
+
+    /// Returns one public plane per masked key byte that the preparation has not shuffled.
+    fn read_masked_keys(&self, builder: &mut Builder) -> Vec<NodeId> {
+        let length = self.report.parameters.counterparty_count;
+        let totals: Vec<NodeId> = (0..self.report.count_total_bits())
+            .map(|bit| builder.read_published(VariableArray::MaskedTotals.get_id(bit), length))
+            .collect();
+        pack_keys(builder, self.report.layout, &totals, self.get_row_count())
+            .split_off(self.preparation.index_size_bytes)
+    }
+
+    /// Completes the draws, from `masked_keys` after a preparation, and reveals their order.
+    fn reveal_sample(
+        &self,
+        builder: &mut Builder,
+        sample: &SampleLayout,
+        masked_keys: Option<&[NodeId]>,
+    ) {
+        let (draw_count, table) = (sample.plan.sample_size, self.tables[1]);
+        let draws = if let Some(byte_planes) = masked_keys {
+            let selectors = [0, 1].map(|index| sample.read_selector(builder, index));
+            let masked_draws = sample.draw_keys(builder, byte_planes, selectors);
+            let mask = builder.read_elements(SAMPLE_MASK, draw_count * table.get_key_size_bytes());
+            builder.add_values(&[masked_draws, mask])
+        } else {
+            let length = sample.count_candidates() * table.get_key_size_bytes();
+            let candidates = builder.read_elements(SAMPLE_CANDIDATES, length);
+            let selector = sample.read_selector(builder, 1);
+            sample.select_draws(builder, candidates, selector)
+        };
+        let low_results = (self.preparation.index_size_bytes > 0)
+            .then(|| builder.read_bits(SAMPLE_LOW_RESULTS, count_pairs(draw_count)));
+        let results = sample.compare_draws(
+            builder,
+            draws,
+            table.key_bit_count,
+            SAMPLE_BITS[1],
+            low_results,
+        );
+        builder.reveal_value(results);
     }
 }

@@ -3,14 +3,16 @@
 mod job;
 mod radix;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use job::Job;
 use quorate_circuit::cleartext::CleartextError;
 use quorate_circuit::report::{
     AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView, TopKAlgorithm,
 };
-use quorate_circuit::stage::Step;
-use quorate_circuit::{Program, ProgramError, evaluate_cleartext};
+use quorate_circuit::stage::{Encoding, NodeId, Operation, Step, Term};
+use quorate_circuit::{Phase, Program, ProgramContext, ProgramError, evaluate_cleartext};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -84,6 +86,85 @@ fn a_preparation_gives_the_same_rows_for_every_distribution() -> TestResult {
             let all_banks = (0..bank_count).collect();
             assert_eq!(job.run_prepared(all_banks)?, job.compute_expected_rows());
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_preparation_gives_the_same_rows_with_a_sample_and_every_network() -> TestResult {
+    for (seed, (bank_count, threshold, stage_count)) in
+        (0..).zip([(11, 3, 3), (9, 2, 3), (5, 1, 5), (6, 3, 5), (8, 5, 7)])
+    {
+        let parameters = ReportParameters {
+            shuffle_stage_count: Some(stage_count),
+            has_ranks_view: threshold == 2,
+            rounding_unit_hundredths: if threshold == 2 { 1000 } else { 1 },
+            ..ReportParameters::new(if seed == 0 { 40_000 } else { 20_000 }, 200)
+        };
+        for draw in [DISTRIBUTIONS[0], DISTRIBUTIONS[1]] {
+            let job = Job::new(parameters.clone(), bank_count, threshold, draw, seed)?;
+            for early_banks in [1..bank_count, 0..bank_count] {
+                assert_eq!(
+                    job.run_prepared(early_banks.collect())?,
+                    job.compute_expected_rows()
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn each_prepared_mask_covers_one_value() -> TestResult {
+    let context = ProgramContext {
+        fresh_banks: (0..10).collect(),
+        phase: Phase::Remainder((0..10).collect()),
+        ..ProgramContext::with_fresh_banks(3, 0..11)
+    };
+    for row_count in [10, 500, 40_000, 400_000] {
+        let program = Program::Report(ReportParameters::new(row_count, 5));
+        let (revealed, mut masks) = (program.estimate_reveals(&context), BTreeSet::new());
+        for stage_index in 0..revealed.len() {
+            let Step::Stage(stage) = program.build_step(&context, &revealed[..stage_index])? else {
+                return Err(format!("step {stage_index} is no stage").into());
+            };
+            for (id, node) in (0..).map(NodeId).zip(&stage.nodes) {
+                let Operation::PreparedMask { index, is_bits } = node.operation else {
+                    continue;
+                };
+                assert!(masks.insert((index, is_bits)));
+                let is_mask =
+                    |term: &Term| matches!(*term, Term::Scaled(1, operand) if operand == id);
+                let readers =
+                    (stage.openings.iter()).filter(|opening| opening.terms.iter().any(is_mask));
+                let expected = if is_bits {
+                    Encoding::Bits
+                } else {
+                    Encoding::Elements
+                };
+                assert!(readers.map(|opening| opening.encoding).eq([expected]));
+            }
+        }
+        assert!(masks.len() >= 55);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_sample_has_the_digits_of_more_banks_than_a_coalition_and_all_keys_mask_them() -> TestResult {
+    let program = Program::Report(ReportParameters::new(40_000, 200));
+    assert!(!program.get_input_layout(0)[2].is_bank_randomness);
+    for phase in [Phase::Whole, Phase::Preparation] {
+        let context = ProgramContext {
+            fresh_banks: vec![1, 2, 5, 6, 8],
+            phase,
+            ..ProgramContext::with_fresh_banks(3, 0..11)
+        };
+        let Step::Stage(stage) = program.build_step(&context, &[])? else {
+            return Err("step 0 is no stage".into());
+        };
+        let inputs = stage.get_inputs().into_iter().filter(|id| id.part == 2);
+        assert!(inputs.map(|id| id.bank).eq([1, 2, 5, 6]));
     }
     Ok(())
 }

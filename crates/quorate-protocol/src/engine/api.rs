@@ -51,7 +51,8 @@ impl Assignment {
         };
         let randomness = JobRandomness::new(keys, self.plan, attempt);
         let own_preparation = self.is_preparation().then_some(self);
-        Some(match own_preparation.or(self.get_preparation(attempt)) {
+        // A retry reads no result of the preparation, but must use its permutation.
+        Some(match own_preparation.or(self.preparation.as_deref()) {
             Some(preparation) => randomness.with_preparation(keys, preparation.plan),
             None => randomness,
         })
@@ -211,4 +212,69 @@ pub struct EngineStatistics {
     pub repeated_dealing_count: u64,
     /// Bytes of its own shares of checkpoints that this party recovered from peers.
     pub recovered_share_bytes: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::Builder;
+    use quorate_circuit::report::ReportParameters;
+    use quorate_math::{
+        Field, PermutationShape, PrssDealer, SharingParameters, Subset, reconstruct_vector,
+    };
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::evaluation::{Checkpoint, StageEvaluator};
+
+    /// Returns the PRSS permutation of `attempt` of the plan with the digest byte `plan`, or of its
+    /// preparation if `plan` equals `preparation`.
+    fn open_permutation(plan: u8, preparation: u8, attempt: u32) -> Vec<u8> {
+        let parameters = SharingParameters::new(3, 1).unwrap();
+        let dealer =
+            PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
+        let mut builder = Builder::new(Field::Binary);
+        let rows = builder.create_literal((0..64).collect());
+        let shape = PermutationShape {
+            block_count: 1,
+            row_length: 1,
+            block_size: 64,
+        };
+        let permuted = builder.permute_rows(rows, Subset::from_members([0]), shape);
+        builder.reveal_value(permuted);
+        let stage = Arc::new(builder.compile_stage());
+        let shares = [0, 1, 2].map(|party| {
+            let keys = Arc::new(dealer.build_party_keys(party).unwrap());
+            let build_assignment = |digest, phase, preparation| Assignment {
+                plan: Digest([digest; 32]),
+                due_at: Timestamp::default(),
+                program: Arc::new(Program::Report(ReportParameters::new(64, 1))),
+                program_context: ProgramContext {
+                    phase,
+                    ..ProgramContext::with_fresh_banks(1, 0..3)
+                },
+                randomness: RandomnessSource::Prss(keys.clone()),
+                preparation,
+                is_final: true,
+            };
+            let mut assignment = build_assignment(preparation, Phase::Preparation, None);
+            if plan != preparation {
+                assignment = build_assignment(plan, Phase::Whole, Some(Arc::new(assignment)));
+            }
+            let randomness = Arc::new(assignment.derive_randomness(attempt).unwrap());
+            let evaluator =
+                StageEvaluator::new(stage.clone(), randomness, Checkpoint::default(), [].into());
+            evaluator.unwrap().compute_shares()
+        });
+        let shares = Vec::from_iter(shares.iter().map(|share| &share[..]).enumerate());
+        reconstruct_vector(Field::Binary, 2, &shares).unwrap()
+    }
+
+    #[test]
+    fn a_preparation_and_every_attempt_of_its_plan_have_one_permutation() {
+        let prepared = open_permutation(1, 1, 0);
+        assert_eq!(prepared, open_permutation(2, 1, 0));
+        assert_eq!(prepared, open_permutation(2, 1, 1));
+        assert_ne!(prepared, open_permutation(2, 3, 0));
+    }
 }

@@ -140,7 +140,9 @@ impl SecretSource for StageBackend {
                 };
                 shares.write_secret(secret, output);
             }
-            Secret::PreparedMask(index) => self.randomness.write_prepared_mask(index, output),
+            Secret::PreparedMask { index, is_bits } => {
+                self.randomness.write_prepared_mask(index, is_bits, output)
+            }
             Secret::Permutation(subset) => self.randomness.write_permutation(subset, output),
             Secret::Mask { id, offset } => {
                 self.write_mask(id, offset, output);

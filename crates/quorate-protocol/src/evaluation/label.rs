@@ -32,6 +32,17 @@ impl Label {
     /// The stage index has 30 bits in a stream number.
     pub const MAX_STAGE_COUNT: usize = 1 << 30;
 
+    /// Returns the number of the keystream of a prepared mask, under the keys of the preparation.
+    /// A preparation has one stage, so no opening has these stage indices.
+    pub(super) fn get_prepared_mask_stream(index: u32, is_bits: bool) -> u64 {
+        let label = Self {
+            attempt: Self::PREPARATION_ATTEMPT,
+            stage_index: Self::MAX_STAGE_COUNT as u32 - 1 - u32::from(is_bits),
+            opening_index: index,
+        };
+        label.to_stream(Purpose::OpeningMask)
+    }
+
     /// Returns the number of the keystream under the keys of this label's attempt.
     pub(super) fn to_stream(self, purpose: Purpose) -> u64 {
         (purpose as u64) << 62 | u64::from(self.stage_index) << 32 | u64::from(self.opening_index)

@@ -18,7 +18,7 @@ pub struct JobRandomness {
     plan: Digest,
     attempt: u32,
     source: Source,
-    /// The keys of the preparation that this attempt computes or reads.
+    /// The keys of the preparation that this plan computes or names.
     preparation_keys: Option<PrssKeys>,
     pub(super) mask_cache: MaskCache,
     /// Filled in debug builds only.
@@ -144,17 +144,23 @@ impl JobRandomness {
     ///
     /// It must not depend on the attempt. The banks' permutations do not, and the comparison results
     /// of two shuffles that differ only in a known permutation would reveal the order of the inputs.
+    /// A preparation and all attempts of the plans that name it have the same permutation.
     pub(super) fn write_permutation(&self, subset: Subset, output: &mut [u8]) {
         let Source::Prss { plan_keys, .. } = &self.source else {
             unreachable!("no stage for dealt randomness has a permutation");
         };
-        (plan_keys.derive_keys(b"permutation")).fill_permutation(subset, output);
+        let keys = self.preparation_keys.as_ref().unwrap_or(plan_keys);
+        (keys.derive_keys(b"permutation")).fill_permutation(subset, output);
     }
 
     /// Overwrites `output` with degree-t shares of the prepared mask with `index`.
-    pub(super) fn write_prepared_mask(&self, index: u32, output: &mut [u8]) {
-        let keys = self.get_preparation_keys().derive_keys(b"prepared masks");
-        keys.fill_random_elements(Field::Binary, index.into(), 0, output);
+    pub(super) fn write_prepared_mask(&self, index: u32, is_bits: bool, output: &mut [u8]) {
+        let keys = self.get_preparation_keys();
+        let stream = Label::get_prepared_mask_stream(index, is_bits);
+        match is_bits {
+            true => keys.fill_random_bits(stream, 0, output),
+            false => keys.fill_random_elements(Field::Binary, stream, 0, output),
+        }
     }
 
     fn get_preparation_keys(&self) -> &PrssKeys {

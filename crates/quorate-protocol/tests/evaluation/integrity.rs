@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quorate_circuit::InputKind;
-use quorate_circuit::stage::{Encoding, Stage, Term};
+use quorate_circuit::stage::{Encoding, Operation, Stage, Term, VariableId};
+use quorate_circuit::{Builder, InputKind};
 use quorate_math::{Field, MatrixShape, Subset, check_degree, reconstruct_vector};
 use quorate_protocol::evaluation::{CheckError, CheckShare, Checkpoint, verify_check};
 use quorate_protocol::ids::{Digest, encode_value};
@@ -13,7 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::cluster::Hooks;
 use crate::corruption::{Corruption, Location};
 use crate::fixture::{
-    FIELDS, Fixture, INPUT, LENGTH, NoHooks, StageBuilder, build_permutation_stage, get_input_kind,
+    FIELDS, Fixture, INPUT, LENGTH, NoHooks, PERMUTATION_SHAPE, StageBuilder,
+    build_permutation_stage, get_input_kind,
 };
 
 const CLUSTER_SIZES: [(usize, usize); 3] = [(3, 1), (7, 2), (11, 3)];
@@ -119,6 +120,57 @@ fn corrupted_permutation_or_permuted_operand_is_caught() {
                 let result = run_first_stage(&fixture, &corruption).result;
                 assert!(result.is_err(), "n={party_count}: {corruption:?}");
             }
+        }
+    }
+}
+
+/// The permutation of a public variable is a local product, whose operands the check does not hash.
+#[test]
+fn corrupted_public_variable_or_its_local_permutation_is_caught_or_harmless() {
+    let mut rng = ChaCha8Rng::seed_from_u64(5);
+    let (variable, length) = (VariableId(0), PERMUTATION_SHAPE.get_length());
+    for (party_count, threshold) in CLUSTER_SIZES {
+        let mut fixture = Fixture::new(Field::Binary, party_count, threshold);
+        let mut builder = Builder::new(Field::Binary);
+        let zeros = builder.create_constant(0, length);
+        let literal = builder.create_literal((0..length as u8).collect());
+        let published = builder.publish_masked(literal, zeros);
+        builder.store_published(variable, published);
+        fixture
+            .cluster
+            .run_stage(&Arc::new(builder.compile_stage()), &NoHooks);
+
+        let mut builder = Builder::new(Field::Binary);
+        let values = builder.read_published(variable, length);
+        let subset = Subset::from_members(party_count - threshold..party_count);
+        let permuted = builder.permute_rows(values, subset, PERMUTATION_SHAPE);
+        builder.store_variable(variable, permuted);
+        fixture.stages[0] = Arc::new(builder.compile_stage());
+        let expected = run_first_stage(&fixture, &NoHooks);
+        assert_eq!(expected.result, Ok(()));
+        for (node_index, node) in fixture.stages[0].nodes.iter().enumerate() {
+            assert!(matches!(
+                node.operation,
+                Operation::PublicVariable(_) | Operation::Permutation(_)
+            ));
+            let mut caught_count = 0;
+            for index in 0..node.length {
+                let corruption = Corruption::draw_errors(
+                    &fixture.cluster,
+                    Location::Node(node_index),
+                    index,
+                    &mut rng,
+                );
+                let outcome = run_first_stage(&fixture, &corruption);
+                // The parties of `subset` multiply the variable with zero.
+                let is_harmless = outcome.checkpoints == expected.checkpoints;
+                assert!(
+                    outcome.result.is_err() || is_harmless,
+                    "n={party_count}: {corruption:?}"
+                );
+                caught_count += usize::from(outcome.result.is_err());
+            }
+            assert!(caught_count * 2 > node.length, "caught {caught_count}");
         }
     }
 }

@@ -13,18 +13,18 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::Cluster;
 
-const MASK_LENGTH: usize = 32;
+const MASK_LENGTH: usize = 128;
 
 /// Returns the prepared mask with `index`, by publishing zeros under it.
-fn open_prepared_mask(plan: u8, preparation: u8, index: u32) -> Bytes {
+fn open_prepared_mask(plan: u8, preparation: u8, index: u32, is_bits: bool) -> Bytes {
     let parameters = SharingParameters::new(4, 1).expect("the parameters are allowed");
     let dealer = PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1));
     let dealer = dealer.expect("a small cluster");
     let mut builder = Builder::new(Field::Binary);
     let zeros = builder.create_constant(0, MASK_LENGTH);
-    let mask = builder.read_prepared_mask(index, MASK_LENGTH);
+    let mask = builder.read_prepared_mask(index, MASK_LENGTH, is_bits);
     let published = builder.publish_masked(zeros, mask);
-    builder.store_variable(VariableId(0), published);
+    builder.store_published(VariableId(0), published);
     let stage = Arc::new(builder.compile_stage());
 
     let mut cluster = Cluster::new(&dealer, parameters);
@@ -40,8 +40,17 @@ fn open_prepared_mask(plan: u8, preparation: u8, index: u32) -> Bytes {
 
 #[test]
 fn a_prepared_mask_depends_on_its_preparation_and_index_and_not_on_the_plan() {
-    let mask = open_prepared_mask(0, 1, 0);
-    assert_eq!(mask, open_prepared_mask(2, 1, 0));
-    assert_ne!(mask, open_prepared_mask(0, 2, 0));
-    assert_ne!(mask, open_prepared_mask(0, 1, 1));
+    for is_bits in [false, true] {
+        let mask = open_prepared_mask(0, 1, 0, is_bits);
+        assert_eq!(mask, open_prepared_mask(2, 1, 0, is_bits));
+        assert_ne!(mask, open_prepared_mask(0, 2, 0, is_bits));
+        assert_ne!(mask, open_prepared_mask(0, 1, 1, is_bits));
+    }
+}
+
+#[test]
+fn prepared_bits_and_bytes_with_one_index_have_different_keystreams() {
+    let [bytes, bits] = [false, true].map(|is_bits| open_prepared_mask(0, 1, 0, is_bits));
+    assert_eq!(bits.len(), MASK_LENGTH / 8);
+    assert!(!bytes.starts_with(&bits));
 }

@@ -230,10 +230,11 @@ impl Job {
                 let base_layer = execution.get_base_layer();
                 let is_final = self.assignment.is_final;
                 let shares = unsent_shares.take_if(|_| {
-                    if stage.has_reveal((header.layer - base_layer) as usize) {
+                    let round = (header.layer - base_layer) as usize;
+                    if stage.has_reveal(round) {
                         is_final && run.checks.get_certified_layer() >= base_layer
                     } else {
-                        is_final || !stage.has_prepared_mask()
+                        is_final || !stage.has_prepared_mask(round)
                     }
                 });
                 if has_deferred_work && unsent_shares.is_none() {

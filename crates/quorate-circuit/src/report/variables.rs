@@ -1,0 +1,39 @@
+//! The checkpoint variables of a report.
+
+use crate::stage::VariableId;
+
+/// Key bytes, before and during the shuffle.
+pub(super) const KEY_BYTES: VariableId = VariableId(0);
+/// Bits of the shuffled keys: the low ones, which a preparation may store, and the others.
+pub(super) const KEY_BITS: [VariableId; 2] = [VariableId(1), VariableId(2)];
+/// Bits of the sample's keys, divided like [`KEY_BITS`].
+pub(super) const SAMPLE_BITS: [VariableId; 2] = [VariableId(3), VariableId(4)];
+/// The one-hot indices of the sample.
+pub(super) const SELECTORS: [VariableId; 2] = [VariableId(5), VariableId(6)];
+/// The keys that the first selector of each draw leaves.
+pub(super) const SAMPLE_CANDIDATES: VariableId = VariableId(7);
+/// Prepared: the drawn rows of the mask of the totals.
+pub(super) const SAMPLE_MASK: VariableId = VariableId(8);
+/// Prepared: the results of all pairs of the sample for the low key bits.
+pub(super) const SAMPLE_LOW_RESULTS: VariableId = VariableId(9);
+/// Bit planes of the selected rows' totals, in rounding units.
+pub(super) const ROUNDED_BITS: VariableId = VariableId(10);
+/// One-hot digits of the rows of the previous partition stage.
+pub(super) const DIGITS: VariableId = VariableId(11);
+
+/// A numbered sequence of variables.
+#[derive(Clone, Copy)]
+pub(super) enum VariableArray {
+    /// Prepared: the bit planes of the sum of the early amounts.
+    PartialSum = 1,
+    /// Prepared: the product of each mask of the shuffle with the layer after it.
+    MaskProducts,
+    /// The public bit planes of the totals plus their prepared masks.
+    MaskedTotals,
+}
+
+impl VariableArray {
+    pub fn get_id(self, index: usize) -> VariableId {
+        VariableId((self as u32) << 8 | index as u32)
+    }
+}
