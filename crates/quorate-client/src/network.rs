@@ -6,10 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
 use quorate_protocol::directory::{Request, RequestBody, Response};
 use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{PartySet, encode_value};
+use quorate_protocol::ids::PartySet;
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
 use quorate_transport::membership::{MembershipConfig, read_toml_file};
@@ -146,7 +145,7 @@ async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<
                 *parties = parties.without_party(party);
             }
             ClientEvent::Response { party, frame } => {
-                match postcard::from_bytes(&frame.into_bytes()) {
+                match Response::from_frame(frame.into_bytes()) {
                     Ok(Response { id, body }) => {
                         channels.deliver_event(Some(id), ChannelEvent::Response(party, body))
                     }
@@ -212,13 +211,13 @@ impl Channel for NetworkChannel {
             id: self.id,
             body: body.clone(),
         };
-        let frame = Bytes::from(encode_value(&request));
+        let frame = request.to_frame();
         let endpoint = &self.environment.endpoint;
         for party in parties.iter() {
             if request.is_upload() {
-                endpoint.send_upload(party, vec![frame.clone()]);
+                endpoint.send_upload(party, frame.clone());
             } else {
-                endpoint.send_request(party, vec![frame.clone()]);
+                endpoint.send_request(party, frame.clone());
             }
         }
     }

@@ -95,6 +95,30 @@ unsafe impl GlobalAlloc for Allocator {
             }
         }
     }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
+        // SAFETY: as above. The caller guarantees that `size_bytes` is valid for the alignment, and
+        // both blocks hold the copied bytes.
+        unsafe {
+            if is_buffer(layout.size()) && is_buffer(size_bytes) {
+                // A buffer that grows in place touches no new pages for its old content.
+                let resized = System.realloc(pointer, layout, size_bytes);
+                if !resized.is_null() {
+                    LIVE_BYTES.fetch_sub(layout.size(), Relaxed);
+                }
+                return record_buffer(resized, size_bytes);
+            }
+            let moved = self.alloc(Layout::from_size_align_unchecked(
+                size_bytes,
+                layout.align(),
+            ));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(pointer, size_bytes.min(layout.size()));
+                self.dealloc(pointer, layout);
+            }
+            moved
+        }
+    }
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -47,8 +47,7 @@ impl EventSender {
                 Ok(message) => Event::Message(from, message, frame),
                 Err(error) => return tracing::warn!(%from, %error, "dropping a malformed message"),
             },
-            PartyEvent::Request { client, frame } => match postcard::from_bytes(&frame.get_bytes())
-            {
+            PartyEvent::Request { client, frame } => match Request::from_frame(frame.get_bytes()) {
                 Ok(request) => Event::Request(client, request, frame),
                 Err(error) => {
                     return tracing::warn!(?client, %error, "dropping a malformed request");

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use quorate_protocol::action::{Action, Task};
-use quorate_protocol::ids::encode_value;
 use quorate_protocol::party::Party;
 use quorate_protocol::time::TICK_INTERVAL;
 use quorate_transport::{PartyEndpoint, create_ticker};
@@ -139,8 +138,7 @@ impl EventLoop {
                     self.endpoint.cancel_sends(receivers, group, sequences);
                 }
                 Action::Respond { client, response } => {
-                    self.endpoint
-                        .send_response(client, vec![encode_value(&response).into()]);
+                    self.endpoint.send_response(client, response.to_frame());
                 }
                 Action::WriteRecords { id, records } => self.storage.write_records(id, records),
                 Action::WriteBlob { id, name, data } => self.storage.write_blob(id, name, data),

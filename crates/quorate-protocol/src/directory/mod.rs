@@ -3,6 +3,7 @@
 //! All durable state is in write-once registers and content blobs. Everything else is derived
 //! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
+mod client_frame;
 mod dealt_inputs;
 mod events;
 mod execution;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use quorate_math::Field;
 use serde::{Deserialize, Serialize};
 
+use super::client_frame::{deserialize_blob, deserialize_blobs};
 use super::job_id::JobId;
 use super::plan::{InputRecord, JobFailure, Participation, Plan};
 use super::refusal::Refusal;
@@ -52,7 +53,7 @@ pub enum RequestBody {
     /// Drops the unanswered request with the same ID. It has no response.
     Withdraw,
     /// Stores the program and counterparty list of a new job. Answered with `Done`.
-    StoreContent(Vec<Bytes>),
+    StoreContent(#[serde(deserialize_with = "deserialize_blobs")] Vec<Bytes>),
     /// Proposes a job whose content 2t+1 parties have stored. Answered with the decided `Definition`.
     CreateJob(Box<Signed<Definition>>),
     /// Answered with `Definition`.
@@ -68,6 +69,7 @@ pub enum RequestBody {
         /// The postcard encoding of the signed header.
         header: Bytes,
         /// The masked parts.
+        #[serde(deserialize_with = "deserialize_blobs")]
         parts: Vec<Bytes>,
     },
     /// Waits for one revision of the client's own slot. Answered with `InputSaved`.
@@ -125,7 +127,7 @@ pub enum ResponseBody {
     /// The decided definition.
     Definition(Box<Signed<Definition>>),
     /// A blob.
-    Content(Bytes),
+    Content(#[serde(deserialize_with = "deserialize_blob")] Bytes),
     /// The client's own slot.
     Slot(SlotStatus),
     /// The party's signature on [`super::BundleStored`].

@@ -42,6 +42,8 @@ pub(super) struct VerifiedUpload {
 
 struct UnwrittenUpload {
     requester: Requester,
+    /// The blobs share one buffer, which the last unwritten one keeps in memory.
+    size_bytes: usize,
     remaining_blobs: BTreeSet<Digest>,
     response: ResponseBody,
 }
@@ -82,7 +84,13 @@ impl Directory {
         requester: Requester,
         body: RequestBody,
     ) -> Outcome {
-        if self.uploads.unverified_bytes + self.content.get_unwritten_bytes() >= MAX_BUFFERED_BYTES
+        let upload_sizes = self
+            .uploads
+            .unwritten
+            .iter()
+            .map(|upload| upload.size_bytes);
+        let unwritten_bytes = self.content.get_unwritten_bytes().max(upload_sizes.sum());
+        if self.uploads.unverified_bytes + unwritten_bytes >= MAX_BUFFERED_BYTES
             || self.uploads.unverified_count + self.uploads.unwritten.len()
                 >= MAX_BUFFERED_UPLOAD_COUNT
         {
@@ -118,6 +126,7 @@ impl Directory {
         }
         self.uploads.unwritten.push(UnwrittenUpload {
             requester,
+            size_bytes: upload.size_bytes,
             remaining_blobs,
             response,
         });

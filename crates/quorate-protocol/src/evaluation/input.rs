@@ -8,6 +8,9 @@ use quorate_circuit::InputKind;
 use quorate_circuit::machine::{BitInput, WireVector};
 use quorate_math::{PrssDealer, PrssKeys};
 
+/// A bank expands this much of a mask at a time.
+const MASK_BLOCK_BYTES: usize = 64 << 10;
+
 /// Shares of an input part, expanded on demand.
 #[derive(Debug)]
 pub struct InputShares {
@@ -21,10 +24,15 @@ pub struct InputShares {
 /// No other part may use the same `stream` of `dealer`.
 pub fn mask_input(kind: InputKind, part: &[u8], dealer: &PrssDealer, stream: u64) -> Vec<u8> {
     let field = WireVector::from_input(kind, Bytes::new()).field;
-    let mut mask = zeroize::Zeroizing::new(vec![0; part.len()]);
-    dealer.add_secret_elements(field, stream, 0, &mut mask);
     let mut masked = part.to_vec();
-    field.subtract_vector(&mut masked, &mask);
+    let mut mask = zeroize::Zeroizing::new(vec![0; part.len().min(MASK_BLOCK_BYTES)]);
+    for (index, block) in masked.chunks_mut(MASK_BLOCK_BYTES).enumerate() {
+        let mask = &mut mask[..block.len()];
+        mask.fill(0);
+        let offset = index * MASK_BLOCK_BYTES / field.get_element_size_bytes();
+        dealer.add_secret_elements(field, stream, offset, mask);
+        field.subtract_vector(block, mask);
+    }
     masked
 }
 
