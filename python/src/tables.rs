@@ -97,7 +97,7 @@ impl ArrayTable {
         program: &CustomProgram,
     ) -> Result<Vec<i64>, ClientError> {
         let file = match self {
-            Self::Content(bytes) => InputFile::parse_bytes(TABLE_NAME, &bytes)?,
+            Self::Content(bytes) => InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into())?,
             Self::File(path) => InputFile::read_file(&path)?,
             Self::Arrays(arrays) => {
                 let bank = program

@@ -1,47 +1,31 @@
 //! A bank's exposures, netted per counterparty.
 
-use std::borrow::Cow;
 use std::fmt;
-use std::hash::BuildHasher;
 use std::path::Path;
 
 use foldhash::HashSet;
-use indexmap::IndexMap;
-use indexmap::map::RawEntryApiV1;
-use zeroize::Zeroizing;
 
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalMark, MarkEvidence, scan_amount};
 use crate::counterparties::{
     CounterpartyList, ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id, normalize_id,
 };
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
+use crate::net_table::{BATCH_SIZE, NetTable};
 use crate::table::{Cell, Column, MAX_ROW_COUNT, parse_file, read_table};
 
-/// The number of IDs whose lookups overlap.
-const LOOKUP_BATCH_SIZE: usize = 256;
+/// The size of a legal entity identifier.
+const USUAL_ID_BYTES: usize = 20;
 
 const AMOUNT_COLUMN: Column = Column {
     name: "exposure",
     is_required: true,
 };
 
-/// The rows of one counterparty.
-struct NetExposure {
-    /// The first spelling of the ID, if that is not its normalized form.
-    spelling: Option<Box<str>>,
-    first_line: usize,
-    last_line: usize,
-    hundredths: Zeroizing<i128>,
-}
-
-/// By normalized ID, in order of first appearance.
-type NetExposures = IndexMap<Box<str>, NetExposure, foldhash::fast::RandomState>;
-
 /// Valid exposures whose IDs have not yet been compared with a counterparty list.
 pub struct Exposures {
     file_name: String,
     row_count: usize,
-    net_exposures: NetExposures,
+    net_exposures: NetTable,
 }
 
 impl fmt::Debug for Exposures {
@@ -61,9 +45,18 @@ impl Exposures {
 
     /// Parses the content of a CSV file or a workbook. Errors name it `file_name`.
     pub fn parse_bytes(file_name: &str, bytes: &[u8]) -> Result<Self, FileError> {
-        let mut builder = ExposuresBuilder::default();
-        let line_count = bytes.iter().filter(|&&byte| byte == b'\n').count();
-        (builder.net_exposures).reserve(line_count.min(MAX_COUNTERPARTY_COUNT));
+        let count_lines = |chunk: &[u8]| {
+            chunk
+                .iter()
+                .map(|&byte| u8::from(byte == b'\n'))
+                .sum::<u8>()
+        };
+        let line_count: usize = bytes.chunks(128).map(count_lines).map(usize::from).sum();
+        let entry_count = line_count.min(MAX_COUNTERPARTY_COUNT);
+        let mut builder = ExposuresBuilder {
+            net_exposures: NetTable::with_capacity(entry_count, entry_count * USUAL_ID_BYTES),
+            ..ExposuresBuilder::default()
+        };
         read_table(bytes, &[ID_COLUMN, AMOUNT_COLUMN], |line, [id, amount]| {
             builder.add_row(line, id, amount)
         })
@@ -109,7 +102,8 @@ impl Exposures {
 
     /// Returns the sum of all rows in hundredths.
     pub fn get_total(&self) -> i128 {
-        self.net_exposures.values().map(|net| *net.hundredths).sum()
+        let entries = self.net_exposures.get_entries();
+        entries.iter().map(|net| *net.hundredths).sum()
     }
 
     /// Returns the net amount in hundredths of each counterparty of `list`, or the first unknown ID.
@@ -117,25 +111,24 @@ impl Exposures {
         let ids = list
             .iter_counterparties()
             .map(|counterparty| normalize_id(counterparty.id));
+        let table = &self.net_exposures;
         let mut known_count = 0;
         let mut amounts = Vec::with_capacity(list.len());
         let mut remaining_ids = ids.clone();
         while amounts.len() < list.len() {
-            let batch = Vec::from_iter(remaining_ids.by_ref().take(LOOKUP_BATCH_SIZE));
-            for net in self.find_exposures(&batch) {
+            let batch = Vec::from_iter(remaining_ids.by_ref().take(BATCH_SIZE));
+            for net in table.find_entries(&batch) {
                 known_count += usize::from(net.is_some());
                 // `finish_rows` checked the range.
                 amounts.push(net.map_or(0, |net| *net.hundredths as i64));
             }
         }
-        if known_count < self.net_exposures.len() {
+        if known_count < table.get_entries().len() {
             let known_ids: HashSet<_> = ids.collect();
-            if let Some((id, net)) = self
-                .net_exposures
-                .iter()
-                .find(|(id, _)| !known_ids.contains(&***id))
+            if let Some(net) = (table.get_entries().iter())
+                .find(|net| !known_ids.contains(&normalize_id(table.get_spelling(net))))
             {
-                let kind = FileErrorKind::UnknownId(net.get_spelling(id));
+                let kind = FileErrorKind::UnknownId(table.get_spelling(net).to_owned());
                 return Err(kind
                     .attach_line(net.first_line)
                     .attach_file(&self.file_name));
@@ -143,34 +136,12 @@ impl Exposures {
         }
         Ok(amounts)
     }
-
-    /// Looks up normalized `ids`. A lookup has three dependent cache misses: the table, the entry
-    /// and the key. One short loop per step lets the misses of different IDs overlap.
-    fn find_exposures(&self, ids: &[Cow<'_, str>]) -> impl Iterator<Item = Option<&NetExposure>> {
-        let map = &self.net_exposures;
-        let hashes = Vec::from_iter(ids.iter().map(|id| map.hasher().hash_one(&**id)));
-        let find_candidate = |&hash: &u64| map.raw_entry_v1().index_from_hash(hash, |_| true);
-        let indices = Vec::from_iter(hashes.iter().map(find_candidate));
-        let get_entry =
-            |index: &Option<usize>| map.get_index((*index)?).map(|(key, net)| (&**key, net));
-        let entries = Vec::from_iter(indices.iter().map(get_entry));
-        ids.iter().zip(entries).map(|(id, entry)| match entry? {
-            (key, net) if key == id => Some(net),
-            _ => map.get(&**id),
-        })
-    }
-}
-
-impl NetExposure {
-    fn get_spelling(&self, normalized_id: &str) -> String {
-        self.spelling.as_deref().unwrap_or(normalized_id).to_owned()
-    }
 }
 
 #[derive(Default)]
 struct ExposuresBuilder {
     row_count: usize,
-    net_exposures: NetExposures,
+    net_exposures: NetTable,
     /// The decimal mark of the file, and the first line that proves it.
     proven_mark: Option<(DecimalMark, usize)>,
     /// For each decimal mark, the line and the text of the first amount that requires it.
@@ -195,18 +166,7 @@ impl ExposuresBuilder {
                 text: truncate_cell(amount.text),
                 cause,
             })?;
-        let normalized_id = normalize_id(id.text);
-        let net = self
-            .net_exposures
-            .entry((*normalized_id).into())
-            .or_insert_with(|| NetExposure {
-                spelling: (normalized_id != id.text).then(|| id.text.into()),
-                first_line: line,
-                last_line: line,
-                hundredths: Zeroizing::new(0),
-            });
-        net.last_line = line;
-        *net.hundredths += i128::from(hundredths);
+        self.net_exposures.push_row(line, id.text, hundredths);
         Ok(())
     }
 
@@ -243,13 +203,13 @@ impl ExposuresBuilder {
             }
             .attach_line(line));
         }
-        let out_of_range = (self.net_exposures.iter())
-            .filter(|(_, net)| net.hundredths.abs() >= AMOUNT_LIMIT_HUNDREDTHS.into())
-            .min_by_key(|(_, net)| net.last_line);
-        if let Some((id, net)) = out_of_range {
-            return Err(
-                FileErrorKind::NetOutOfRange(net.get_spelling(id)).attach_line(net.last_line)
-            );
+        self.net_exposures.merge_rows();
+        let out_of_range = (self.net_exposures.get_entries().iter())
+            .filter(|net| net.hundredths.abs() >= AMOUNT_LIMIT_HUNDREDTHS.into())
+            .min_by_key(|net| net.last_line);
+        if let Some(net) = out_of_range {
+            let id = self.net_exposures.get_spelling(net).to_owned();
+            return Err(FileErrorKind::NetOutOfRange(id).attach_line(net.last_line));
         }
         Ok(Exposures {
             file_name: file_name.to_owned(),

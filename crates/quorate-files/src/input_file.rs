@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 use crate::error::{FileError, FileErrorKind};
 use crate::exposures::Exposures;
 use crate::program_input::{has_program_header, parse_program_input};
-use crate::table::parse_file;
+use crate::table::read_file_bytes;
 
 /// An input file that is validated as far as that is possible without its job.
 pub struct InputFile {
@@ -21,15 +21,15 @@ pub struct InputFile {
 impl InputFile {
     /// Reads a CSV file or a workbook.
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
-        parse_file(path, Self::parse_bytes)
+        Self::parse_bytes(&path.display().to_string(), read_file_bytes(path)?)
     }
 
     /// Parses the content of a CSV file or a workbook. Errors name it `file_name`.
-    pub fn parse_bytes(file_name: &str, bytes: &[u8]) -> Result<Self, FileError> {
-        let exposures = match Exposures::parse_bytes(file_name, bytes) {
+    pub fn parse_bytes(file_name: &str, bytes: Zeroizing<Vec<u8>>) -> Result<Self, FileError> {
+        let exposures = match Exposures::parse_bytes(file_name, &bytes) {
             Err(error)
                 if matches!(error.kind, FileErrorKind::MissingHeader(_))
-                    && has_program_header(bytes) =>
+                    && has_program_header(&bytes) =>
             {
                 Err(error)
             }
@@ -37,7 +37,7 @@ impl InputFile {
         };
         Ok(Self {
             file_name: file_name.to_owned(),
-            bytes: Zeroizing::new(bytes.to_vec()),
+            bytes,
             exposures,
         })
     }

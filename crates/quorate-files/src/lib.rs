@@ -8,6 +8,7 @@ mod counterparties;
 mod error;
 mod exposures;
 mod input_file;
+mod net_table;
 mod output;
 mod program_input;
 mod program_result;

@@ -269,3 +269,17 @@ fn each_counterparty_of_a_long_list_gets_its_own_amount() {
         Vec::from_iter(expected)
     );
 }
+
+#[test]
+fn distant_rows_of_one_counterparty_are_netted() {
+    const ID_COUNT: i64 = 5000;
+    let list_rows = String::from_iter((0..=ID_COUNT).map(|index| format!("É{index}\n")));
+    let list_text = format!("counterparty_id\n{list_rows}");
+    let list = CounterpartyList::parse_bytes("list.csv", list_text.as_bytes()).unwrap();
+    let rows = ["é", "É", "é"].into_iter().flat_map(|prefix| {
+        (0..ID_COUNT).map(move |index| (format!("{prefix}{index}"), format!("{index}.00")))
+    });
+    let exposures = Exposures::from_rows("rows", rows).unwrap();
+    let expected = Vec::from_iter((0..ID_COUNT).map(|index| 300 * index).chain([0]));
+    assert_eq!(exposures.compute_net_amounts(&list).unwrap(), expected);
+}

@@ -166,7 +166,7 @@ impl Upload {
     }
 
     pub(crate) fn parse_input_file(&self) -> Result<InputFile, ApiError> {
-        Ok(InputFile::parse_bytes(FILE_NAME, &self.bytes)?)
+        Ok(InputFile::parse_bytes(FILE_NAME, self.bytes.clone())?)
     }
 
     pub(crate) fn parse_program(&self) -> Result<CustomProgram, ApiError> {

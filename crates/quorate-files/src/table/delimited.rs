@@ -16,15 +16,7 @@ pub(super) fn read_text<const N: usize>(
 ) -> Result<(), LineError> {
     // A byte-order mark selects UTF-16.
     let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
-    for (index, line) in text
-        .split('\n')
-        .enumerate()
-        .filter(|(_, line)| line.len() > MAX_LINE_BYTES)
-    {
-        let longest_bytes = line.split('\r').map(str::len).max().unwrap_or(0);
-        check_limit("the line length in bytes", longest_bytes, MAX_LINE_BYTES)
-            .map_err(|kind| kind.attach_line(index + 1))?;
-    }
+    check_line_lengths(&text)?;
     // With the required column alone in a row, any separator matches, so the widest header decides.
     let count_columns = |separator: &u8| {
         let mut records = build_parser(&text, *separator)
@@ -40,6 +32,21 @@ pub(super) fn read_text<const N: usize>(
     };
     let separator = SEPARATORS.into_iter().rev().max_by_key(count_columns);
     read_records(&text, separator.unwrap_or(b','), reader)
+}
+
+fn check_line_lengths(text: &str) -> Result<(), LineError> {
+    // A line above the limit covers a whole block.
+    let mut blocks = text.as_bytes().chunks_exact(MAX_LINE_BYTES / 2);
+    if blocks.all(|block| block.contains(&b'\n')) {
+        return Ok(());
+    }
+    let lines = text.split('\n').enumerate();
+    for (index, line) in lines.filter(|(_, line)| line.len() > MAX_LINE_BYTES) {
+        let longest_bytes = line.split('\r').map(str::len).max().unwrap_or(0);
+        check_limit("the line length in bytes", longest_bytes, MAX_LINE_BYTES)
+            .map_err(|kind| kind.attach_line(index + 1))?;
+    }
+    Ok(())
 }
 
 fn build_parser(text: &str, separator: u8) -> csv::Reader<&[u8]> {
@@ -138,13 +145,13 @@ struct LineCounter<'a> {
 impl LineCounter<'_> {
     /// Moves to the first byte from `record_offset` on that is not a line break, and returns its line.
     fn advance_to_record(&mut self, record_offset: usize) -> usize {
-        while let Some(&byte) = self.text.get(self.offset)
-            && (self.offset < record_offset || is_line_break(byte))
-        {
-            self.offset += 1;
-            let is_lone_return = byte == b'\r' && self.text.get(self.offset) != Some(&b'\n');
-            self.line += usize::from(byte == b'\n' || is_lone_return);
-        }
+        let start = self.offset;
+        self.offset = start.max(record_offset);
+        let rest = self.text[self.offset..].iter();
+        self.offset += rest.take_while(|&&byte| is_line_break(byte)).count();
+        let is_line_end = |index: &usize| !self.text[start + index..].starts_with(b"\r\n");
+        let breaks = memchr::memchr2_iter(b'\r', b'\n', &self.text[start..self.offset]);
+        self.line += breaks.filter(is_line_end).count();
         self.line
     }
 }

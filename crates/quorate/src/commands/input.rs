@@ -178,7 +178,7 @@ fn run_with_input<T>(
 ) -> anyhow::Result<T> {
     let (file_name, bytes) = (path.display().to_string(), read_file_bytes(path)?);
     connection.run_with_client(async |client, deadline| {
-        let parsing = spawn_blocking(move || InputFile::parse_bytes(&file_name, &bytes));
+        let parsing = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes));
         let (file, job) = tokio::try_join!(async { anyhow::Ok(parsing.await??) }, async {
             Ok(client.get_job(id, deadline).await)
         })?;
