@@ -243,3 +243,30 @@ async fn an_upload_replaces_a_copy_that_was_lost_unnoticed() {
         .unwrap();
     assert_eq!(cluster.count_blobs(), expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupted_header_is_read_again_with_backoff() {
+    let cluster = Cluster::start_default().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    let job_blobs = cluster.lock_world().nodes[0].blobs.clone();
+    cluster.submit_input(&job, 0, 1).await.unwrap();
+    // Party 0 is needed for the quorum, and the mock disk verifies no checksum.
+    cluster.stop_parties([3]);
+    let mut input_blobs = cluster.lock_world().nodes[0].blobs.clone();
+    input_blobs.retain(|name, _| !job_blobs.contains_key(name));
+    let corrupted_blobs =
+        (input_blobs.iter()).map(|(name, data)| (*name, vec![0; data.len()].into()));
+    cluster.lock_world().nodes[0].blobs.extend(corrupted_blobs);
+    cluster.submit_inputs(&job, 1..4, 1).await;
+    sleep_seconds(10).await;
+
+    cluster.lock_world().nodes[0].blob_read_count = 0;
+    sleep_seconds(20).await;
+    let read_count = cluster.lock_world().nodes[0].blob_read_count;
+    assert!((1..50).contains(&read_count), "read_count is {read_count}");
+    cluster.lock_world().nodes[0].blobs.extend(input_blobs);
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+}

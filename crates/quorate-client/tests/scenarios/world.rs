@@ -26,6 +26,7 @@ pub struct Node {
     pub party: Option<Party>,
     pub stored: StoredState,
     pub blobs: BTreeMap<BlobName, Bytes>,
+    pub blob_read_count: usize,
     pub is_disk_full: bool,
     /// Requests are dropped as if the clients' links to this party were cut.
     pub ignores_clients: bool,
@@ -53,6 +54,7 @@ impl World {
             party: None,
             stored: StoredState::default(),
             blobs: BTreeMap::new(),
+            blob_read_count: 0,
             is_disk_full: false,
             ignores_clients: false,
         };
@@ -165,6 +167,7 @@ impl World {
                     party.handle_written(now, id, Ok(()));
                 }
                 Action::ReadBlob(name) => {
+                    node.blob_read_count += 1;
                     party.handle_read(now, name, node.blobs.get(&name).cloned())
                 }
                 Action::DeleteBlob(name) => drop(node.blobs.remove(&name)),

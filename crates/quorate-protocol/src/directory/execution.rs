@@ -8,7 +8,7 @@ use quorate_circuit::{Phase, Program, ProgramContext};
 use super::Directory;
 use super::job::HashedPlan;
 use super::job_id::JobId;
-use super::plan::{JobFailure, Participation, Plan};
+use super::plan::{JobFailure, Participation};
 use super::slot::Certainty;
 use super::specification::SpecificationError;
 use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
@@ -36,6 +36,7 @@ impl Directory {
             return;
         }
         let program = job.program.clone();
+        let (job_digest, preparation_bytes) = (job.digest, job.preparation_bytes);
         let threshold = self.roster.get_parameters().threshold;
         let key_epoch = match job.failure.clone() {
             Some(failure) => Err(failure),
@@ -44,8 +45,8 @@ impl Directory {
         if !is_started {
             self.stop_run(context, engine, id);
         }
-        let source = key_epoch.and_then(|epoch| self.find_randomness(&plan.value, epoch));
-        let is_preparable = source.is_ok() && self.estimate_preparation_bytes(id).is_some();
+        let source = key_epoch.and_then(|epoch| self.find_randomness(job_digest, epoch));
+        let is_preparable = source.is_ok() && preparation_bytes.is_some();
         let preparation = (plan.value.find_preparation(threshold)).filter(|_| is_preparable);
         let preparation = self.set_preparation(context, engine, id, preparation);
         let Some(job) = self.jobs.get_mut(id) else {
@@ -75,14 +76,13 @@ impl Directory {
         }
     }
 
-    /// Returns the randomness of `plan`, or `None` if the keys of `key_epoch` are not known yet.
-    fn find_randomness(
+    /// Returns the randomness of `job`, or `None` if the keys of `key_epoch` are not known yet.
+    pub(super) fn find_randomness(
         &self,
-        plan: &Plan,
+        job: Digest,
         key_epoch: u64,
     ) -> Result<Option<RandomnessSource>, JobFailure> {
         if let Some(inputs) = &self.dealt_inputs {
-            let job = plan.job.compute_digest();
             return Ok(Some(RandomnessSource::Dealt(inputs.keys.clone(), job)));
         }
         let keys = self.keys.find_keys(&self.registers, key_epoch)?;
@@ -131,8 +131,7 @@ impl Directory {
             .and_then(|job| job.started_plan.take())
         {
             self.started_plans.remove(&plan.digest);
-            self.input_loads
-                .retain(|(digest, _), _| *digest != plan.digest);
+            self.cancel_input_loads(plan.digest);
             if let Some(inputs) = &mut self.dealt_inputs {
                 inputs.remove_readers(plan.digest);
             }
@@ -159,8 +158,8 @@ impl Directory {
             self.requests.restart_requests(id);
         }
         job.ended_at.get_or_insert(context.now);
-        self.input_loads.retain(|(digest, _), _| *digest != plan);
         self.changed_jobs.insert(id.clone());
+        self.cancel_input_loads(plan);
     }
 
     pub(super) fn decode_programs(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
@@ -183,7 +182,11 @@ impl Directory {
     ) {
         if let Some(job) = self.jobs.get_mut(&id) {
             match program {
-                Ok(program) => job.program = Some(Arc::new(program)),
+                Ok(program) => {
+                    job.preparation_bytes =
+                        program.estimate_preparation_bytes(self.roster.get_parameters());
+                    job.program = Some(Arc::new(program));
+                }
                 Err(error) => job.failure = Some(JobFailure::Execution(error.to_string())),
             }
             self.changed_jobs.insert(id);

@@ -1,6 +1,7 @@
 //! Loads and opens the input parts that the engine requests.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_circuit::stage::InputId;
@@ -14,24 +15,32 @@ use super::task::{Computed, spawn_task};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId};
 
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The engine's request for one input part.
+#[derive(Clone, Copy)]
+pub(super) struct InputRequest {
+    pub(super) plan: Digest,
+    pub(super) input: InputId,
+    pub(super) priority: u64,
+    /// The delay before this attempt, which is zero for the first.
+    pub(super) retry_delay: Duration,
+}
+
 /// The input parts that the engine waits for, by plan.
 pub(super) type InputLoads = BTreeMap<(Digest, InputId), InputLoad>;
 
 pub(super) struct InputLoad {
     opener: BundleOpener,
-    priority: u64,
+    request: InputRequest,
     /// The header and the part, with their data once it is loaded.
     blobs: [(Digest, Option<Bytes>); 2],
 }
 
 impl Directory {
-    pub(super) fn load_input(
-        &mut self,
-        context: &mut Context,
-        plan: Digest,
-        input: InputId,
-        priority: u64,
-    ) {
+    pub(super) fn load_input(&mut self, context: &mut Context, request: InputRequest) {
+        let (plan, input, priority) = (request.plan, request.input, request.priority);
         if let Some(header) = self
             .find_record(plan, input)
             .map(|(_, record)| record.bundle.header.digest)
@@ -46,7 +55,7 @@ impl Directory {
             );
             return inputs.read_share(context, &mut self.content, id, reader, priority);
         }
-        let Some(load) = self.build_input_load(context.party, plan, input, priority) else {
+        let Some(load) = self.build_input_load(context.party, request) else {
             return;
         };
         for (digest, _) in &load.blobs {
@@ -65,17 +74,38 @@ impl Directory {
                 return true;
             };
             let (opener, header, part) = (load.opener.clone(), header.clone(), part.clone());
-            let (header_digest, priority) = (*header_digest, load.priority);
-            spawn_task(context, priority, move || {
+            let (header_digest, request) = (*header_digest, load.request);
+            spawn_task(context, request.priority, move || {
                 match opener.open_part(&header, input.part, part) {
                     Err(_) if Digest::from_bytes(&header) != header_digest => {
-                        Computed::CorruptedHeader(plan, input, priority)
+                        Computed::CorruptedHeader(request)
                     }
                     outcome => Computed::Input(plan, input, outcome),
                 }
             });
             false
         });
+    }
+
+    /// Repeats `request` with exponential backoff, because faulty memory may corrupt every read.
+    pub(super) fn schedule_input_retry(&mut self, context: &Context, mut request: InputRequest) {
+        let InputRequest { plan, input, .. } = request;
+        tracing::warn!(%plan, ?input, "the header of an input was corrupted in memory");
+        request.retry_delay = (2 * request.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        (self.input_retries).push((context.now + request.retry_delay, request));
+    }
+
+    /// Starts the retries that are due.
+    pub(super) fn retry_inputs(&mut self, context: &mut Context) {
+        let due_retries = (self.input_retries).extract_if(.., |(time, _)| *time <= context.now);
+        for (_, request) in Vec::from_iter(due_retries) {
+            self.load_input(context, request);
+        }
+    }
+
+    pub(super) fn cancel_input_loads(&mut self, plan: Digest) {
+        self.input_loads.retain(|(digest, _), _| *digest != plan);
+        (self.input_retries).retain(|(_, request)| request.plan != plan);
     }
 
     fn find_record(&self, plan: Digest, input: InputId) -> Option<(&Job, &InputRecord)> {
@@ -86,13 +116,8 @@ impl Directory {
         Some((job, inputs.get(input.bank)?.as_ref()?))
     }
 
-    fn build_input_load(
-        &self,
-        party: PartyId,
-        plan: Digest,
-        input: InputId,
-        priority: u64,
-    ) -> Option<InputLoad> {
+    fn build_input_load(&self, party: PartyId, request: InputRequest) -> Option<InputLoad> {
+        let InputRequest { plan, input, .. } = request;
         let (job, record) = self.find_record(plan, input)?;
         let part = record.bundle.parts.get(input.part)?;
         let opener = BundleOpener {
@@ -105,7 +130,7 @@ impl Directory {
         };
         Some(InputLoad {
             opener,
-            priority,
+            request,
             blobs: [(record.bundle.header.digest, None), (part.digest, None)],
         })
     }

@@ -35,6 +35,8 @@ pub(super) struct Job {
     /// The preparation that `started_plan` reads, or that the job is expected to read.
     pub(super) preparation: Option<HashedPlan>,
     pub(super) program: Option<Arc<Program>>,
+    /// The size of the result of the preparation, if `program` is known and has one.
+    pub(super) preparation_bytes: Option<usize>,
     pub(super) failure: Option<JobFailure>,
     pub(super) ended_at: Option<Timestamp>,
     /// The views that the engine is computing.
@@ -80,6 +82,7 @@ impl Job {
             is_started_final: false,
             preparation: None,
             program: None,
+            preparation_bytes: None,
             failure: None,
             ended_at: None,
             requested_views: BTreeSet::new(),

@@ -45,7 +45,7 @@ use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
 use self::dealt_inputs::DealtInputs;
-use self::input_loads::InputLoads;
+use self::input_loads::{InputLoads, InputRequest};
 use self::job::Job;
 pub use self::job_id::{JobId, JobIdError};
 use self::keys::KeyEpochs;
@@ -80,6 +80,7 @@ use crate::key_setup;
 use crate::register::{self, Registers};
 use crate::roster::Roster;
 use crate::storage::{StoredState, WriteError, WriteId};
+use crate::time::Timestamp;
 
 /// A directory message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +142,8 @@ pub struct Directory {
     /// The jobs that wait for each program blob.
     program_loads: BTreeMap<Digest, Vec<JobId>>,
     input_loads: InputLoads,
+    /// The loads whose header was corrupted, with the time of the next attempt.
+    input_retries: Vec<(Timestamp, InputRequest)>,
     /// Present with dealt randomness, where it replaces `keys` and `input_loads`.
     dealt_inputs: Option<DealtInputs>,
     requests: PendingRequests,
@@ -180,6 +183,7 @@ impl Directory {
             stocked_jobs: BTreeMap::new(),
             program_loads: BTreeMap::new(),
             input_loads: InputLoads::new(),
+            input_retries: Vec::new(),
             dealt_inputs: (roster.get_parameters().is_dealt)
                 .then(|| DealtInputs::new(PairwiseKeys::new(&roster, &identity, context.party))),
             requests: PendingRequests::default(),
@@ -281,6 +285,7 @@ impl Directory {
     pub fn handle_tick(&mut self, context: &mut Context, engine: &mut Engine) {
         self.registers.handle_tick(context);
         self.content.handle_tick(context);
+        self.retry_inputs(context);
         self.advance_dealt_inputs(context);
         if self.registers.is_synced() && self.dealt_inputs.is_none() {
             self.keys
@@ -347,10 +352,7 @@ impl Directory {
             Computed::Input(plan, input, Err(error)) => {
                 tracing::error!(%plan, ?input, %error, "an input part does not open");
             }
-            Computed::CorruptedHeader(plan, input, priority) => {
-                tracing::warn!(%plan, ?input, "the header of an input was corrupted in memory");
-                self.load_input(context, plan, input, priority);
-            }
+            Computed::CorruptedHeader(request) => self.schedule_input_retry(context, request),
             Computed::RelayedRequest(requester, body) => {
                 self.renew_relayed_origin(context.now, requester.origin);
                 self.accept_request(context, engine, requester, body);
@@ -378,7 +380,15 @@ impl Directory {
                 plan,
                 input,
                 priority,
-            } => self.load_input(context, plan, input, priority),
+            } => {
+                let request = InputRequest {
+                    plan,
+                    input,
+                    priority,
+                    retry_delay: Duration::ZERO,
+                };
+                self.load_input(context, request)
+            }
             EngineEvent::ReleaseReady {
                 plan,
                 token,

@@ -72,16 +72,15 @@ impl Directory {
         else {
             return;
         };
-        let (Some(size_bytes), Ok(Some(keys))) = (
-            self.estimate_preparation_bytes(id),
-            self.keys.find_keys(&self.registers, key_epoch),
+        let (Some(size_bytes), Ok(Some(randomness))) = (
+            job.preparation_bytes,
+            self.find_randomness(job.digest, key_epoch),
         ) else {
             return;
         };
         let rank = job.instance.get_deadline() + RANK_DELAY;
         let plan = job.predict_preparation(key_epoch, self.roster.get_parameters().threshold);
         let plan = plan.filter(|_| self.count_held_bytes(id) + size_bytes <= MAX_HELD_BYTES);
-        let randomness = RandomnessSource::Prss(keys);
         if let Some(plan) = self.set_preparation(context, engine, id, plan) {
             engine.start_job(
                 context,
@@ -106,9 +105,8 @@ impl Directory {
         let previous = std::mem::replace(&mut self.jobs.get_mut(id)?.preparation, plan.clone());
         if let Some(previous) = previous.filter(|previous| Some(previous.digest) != digest) {
             self.preparations.remove(&previous.digest);
-            self.input_loads
-                .retain(|(plan, _), _| *plan != previous.digest);
-            engine.remove_preparation(context, previous.digest);
+            self.cancel_input_loads(previous.digest);
+            engine.stop_job(context, previous.digest);
         }
         self.preparations
             .extend(digest.map(|digest| (digest, id.clone())));
@@ -140,19 +138,9 @@ impl Directory {
     /// Returns the size of the preparations of the open jobs other than `id`.
     fn count_held_bytes(&self, id: &JobId) -> usize {
         let others = self.open_jobs.iter().filter(|other| *other != id);
-        others
-            .filter(|other| {
-                self.jobs
-                    .get(other)
-                    .is_some_and(|job| job.preparation.is_some())
-            })
-            .filter_map(|other| self.estimate_preparation_bytes(other))
+        (others.filter_map(|other| self.jobs.get(other)))
+            .filter(|job| job.preparation.is_some())
+            .filter_map(|job| job.preparation_bytes)
             .sum()
-    }
-
-    /// Returns the size of the job's preparation, if its program is known and has one.
-    pub(super) fn estimate_preparation_bytes(&self, id: &JobId) -> Option<usize> {
-        let program = self.jobs.get(id)?.program.as_ref()?;
-        program.estimate_preparation_bytes(self.roster.get_parameters())
     }
 }

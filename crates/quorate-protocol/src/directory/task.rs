@@ -4,6 +4,7 @@ use bytes::Bytes;
 use quorate_circuit::Program;
 use quorate_circuit::stage::InputId;
 
+use super::input_loads::InputRequest;
 use super::job_id::JobId;
 use super::pending::Requester;
 use super::request::{RequestBody, ResponseBody};
@@ -27,8 +28,8 @@ pub(super) enum Computed {
     Upload(VerifiedUpload),
     Program(JobId, Result<Program, SpecificationError>),
     Input(Digest, InputId, Result<InputShares, BundleError>),
-    /// The header of an input was corrupted in memory, so it is loaded again with this priority.
-    CorruptedHeader(Digest, InputId, u64),
+    /// The header of an input was corrupted in memory, so it is loaded again.
+    CorruptedHeader(InputRequest),
     RepairPiece(PartyId, RepairMessage),
     Correction(PartySet, Option<(Digest, Bytes)>),
     Response(Requester, ResponseBody),

@@ -262,7 +262,8 @@ impl Engine {
         self.advance_preparation(context, plan);
     }
 
-    fn stop_job(&mut self, context: &mut Context, plan: Digest) {
+    /// Stops a job or a preparation, and drops what it holds in memory.
+    pub fn stop_job(&mut self, context: &mut Context, plan: Digest) {
         if let Some(mut job) = self.jobs.remove(&plan) {
             job.stop_run(context, &mut self.shared);
             self.active_jobs.remove(&plan);

@@ -30,7 +30,7 @@ impl Engine {
         };
         match job.get_preparation_need(context) {
             PreparationNeed::Undecided => {}
-            PreparationNeed::Obsolete => self.remove_preparation(context, preparation.plan),
+            PreparationNeed::Obsolete => self.stop_job(context, preparation.plan),
             PreparationNeed::Missing => {
                 let layer_rank = Duration::from_millis(self.shared.config.layer_rank_ms.into());
                 let lead_us = (layer_rank * RANK_LEAD_LAYER_COUNT).as_micros() as u64;
@@ -38,11 +38,6 @@ impl Engine {
                 self.await_preparation(context, plan, &preparation, due_at);
             }
         }
-    }
-
-    /// Stops a preparation and drops its result.
-    pub fn remove_preparation(&mut self, context: &mut Context, plan: Digest) {
-        self.stop_job(context, plan);
     }
 
     /// Ranks `preparation` at `due_at`, and gives its outcome to `dependent` once it has one.
