@@ -76,8 +76,8 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
-            "e2a92b28e398adf29b52232673bba0a06400d410880895daa9dff3f01e9fe2c6",
-            "92668b589a56cedc6a08cec05baf2d6d8a3cf8c6c629c48d9b42c40aefa38c02"
+            "e8e5f86d765e314b5607bae31bf9e4b894b069212b6497a2a13e5d5a58149f03",
+            "9be080ce4ed53d5930d8e089bc8b74d6c80d05cbe491d49b4f1f6c737760d431"
         ]
     );
 }

@@ -128,6 +128,9 @@ impl PrefixNetwork {
             // The candidates extend a shorter prefix, from the longest to a power of two.
             let mut start = if end.is_power_of_two() {
                 end / 2
+            } else if end > 4 && end % 4 == 3 && max_layer % 2 == 1 {
+                // This opens an early factor instead of a late state, so that the later rounds are small.
+                end - 3
             } else {
                 end & (end - 1)
             };

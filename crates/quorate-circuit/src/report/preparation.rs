@@ -94,8 +94,7 @@ impl Report<'_> {
             builder.store_variable(VariableArray::PartialSum.get_id(bit), plane);
         }
         if let Some(ordered) = OrderedReport::new(self) {
-            let last_round = find_last_round(&builder, &planes);
-            ordered.prepare_shuffle(&mut builder, last_round);
+            ordered.prepare_shuffle(&mut builder);
         }
         Step::Stage(builder.compile_stage())
     }
@@ -118,7 +117,9 @@ impl OrderedReport<'_> {
         let totals = self
             .report
             .compute_totals(&mut builder, SumReader::PlaneOpenings);
-        let last_round = find_last_round(&builder, &totals);
+        let last_round = totals
+            .iter()
+            .fold(0, |round, &plane| round.max(builder.get_layer(plane) / 2));
         let masks = self.report.read_total_masks(&mut builder);
         for (bit, (total, mask)) in totals.into_iter().zip(masks).enumerate() {
             let mask = builder.delay_value(mask, last_round);
@@ -129,19 +130,15 @@ impl OrderedReport<'_> {
         Step::Stage(builder.compile_stage())
     }
 
-    /// The sum's first round is its largest, and only in the later ones can the parties compute while
-    /// they wait. So the large products are spread over the rounds from 1 to `last_round`.
-    fn prepare_shuffle(&self, builder: &mut Builder, last_round: usize) {
+    /// The products join the sum's first round, which is large enough for the coded form anyway.
+    fn prepare_shuffle(&self, builder: &mut Builder) {
         let (report, plan, row_count) = (self.report, self.preparation, self.get_row_count());
-        let get_round = |index: usize| last_round - index % last_round.max(1);
         let masks = report.read_total_masks(builder);
         let mask_planes =
             pack_totals(builder, report.layout, &masks, row_count).split_off(plan.index_size_bytes);
         let first_mask = self.shuffle.arrange_blocks(builder, &mask_planes);
         for index in 0..plan.product_count {
-            let product =
-                self.shuffle
-                    .compute_product(builder, first_mask, index, get_round(1 + index));
+            let product = self.shuffle.compute_product(builder, first_mask, index);
             builder.store_variable(VariableArray::MaskProducts.get_id(index), product);
         }
         let index_planes: Vec<NodeId> = (0..plan.index_size_bytes)
@@ -202,13 +199,4 @@ impl OrderedReport<'_> {
             builder.retain_variable(variable);
         }
     }
-}
-
-/// Returns the first zero-based round by which each of `planes` can have an opening of its own.
-fn find_last_round(builder: &Builder, planes: &[NodeId]) -> usize {
-    planes
-        .iter()
-        .map(|&plane| builder.get_layer(plane) / 2)
-        .max()
-        .unwrap_or(0)
 }

@@ -7,6 +7,7 @@ use quorate_math::{MatrixShape, PermutationShape, Subset};
 
 use super::layout::{SHUFFLE_PART, ShuffleLayout};
 use super::permuters::Permuters;
+use super::preparation::PreparationPlan;
 use super::variables::VariableArray;
 use crate::Builder;
 use crate::stage::{InputId, NodeId};
@@ -31,6 +32,8 @@ pub(super) struct Shuffle<'a> {
     /// published as `c = x + r` for a prepared mask `r`, and that layer with the factor `M` is the
     /// local `cM + rM`. Without it, the compiler opens `rM` in the round of `c`.
     product_count: usize,
+    /// Whether the shuffle of the indices in the preparation asserts the parities of all matrices.
+    has_checked_matrices: bool,
 }
 
 impl<'a> Shuffle<'a> {
@@ -45,15 +48,15 @@ impl<'a> Shuffle<'a> {
             layout,
             layers: layers.collect(),
             product_count: 0,
+            has_checked_matrices: false,
         }
     }
 
-    /// Returns the same permutation with `product_count` mask products.
-    pub fn with_preparation(self, product_count: usize) -> Self {
-        Self {
-            product_count,
-            ..self
-        }
+    /// Returns the same permutation, computed from the results of `plan`.
+    pub fn with_preparation(mut self, plan: PreparationPlan) -> Self {
+        self.product_count = plan.product_count;
+        self.has_checked_matrices = plan.index_size_bytes > 0;
+        self
     }
 
     pub fn get_layer_count(&self) -> usize {
@@ -98,19 +101,17 @@ impl<'a> Shuffle<'a> {
         })
     }
 
-    /// Returns the mask product with `index`, opened in `round`. `first_mask` is that of the operand of layer 0.
+    /// Returns the mask product with `index`. `first_mask` is that of the operand of layer 0.
     pub fn compute_product(
         &self,
         builder: &mut Builder,
         first_mask: NodeId,
         index: usize,
-        round: usize,
     ) -> NodeId {
         let mask = match index {
             0 => first_mask,
             _ => builder.read_prepared_mask(index as u32, builder.get_length(first_mask), false),
         };
-        let mask = builder.delay_value(mask, round);
         self.apply_layer(builder, mask, 2 * index)
     }
 
@@ -142,8 +143,10 @@ impl<'a> Shuffle<'a> {
         };
         let length = self.layout.network.get_row_count() * size;
         let matrices = builder.read_input(source, self.layout.matrix_offsets[stage], length);
-        assert_odd_weight(builder, matrices, size, 1);
-        assert_odd_weight(builder, matrices, size, size);
+        if !self.has_checked_matrices {
+            assert_odd_weight(builder, matrices, size, 1);
+            assert_odd_weight(builder, matrices, size, size);
+        }
         matrices
     }
 

@@ -166,7 +166,7 @@ impl<'a> OrderedReport<'a> {
         };
         Some(Self {
             report,
-            shuffle: Shuffle::new(layout, permuters).with_preparation(preparation.product_count),
+            shuffle: Shuffle::new(layout, permuters).with_preparation(preparation),
             preparation,
             tables: [low_bit_count, report.key_bit_count - low_bit_count].map(create_table),
         })

@@ -305,6 +305,14 @@ fn flipped_bit_in_a_shuffle_part_fails_the_check() -> TestResult {
             matches!(result, Err(CleartextError::Check(..))),
             "byte {index} of part {part}"
         );
+        let error = job
+            .run_prepared(vec![0, 1])
+            .err()
+            .ok_or("no check failed")?;
+        assert!(matches!(
+            error.downcast_ref(),
+            Some(CleartextError::Check(0, _))
+        ));
         flip_bit(&mut job);
     }
     Ok(())
