@@ -170,8 +170,9 @@ impl Party {
         self.outbox.has_control_message_for(self.peers)
     }
 
-    /// Sets the round-trip time to each party, which the party reports to clients.
+    /// Sets the round-trip time to each party.
     pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
+        self.engine.set_round_trip_times(round_trip_times.clone());
         self.directory.links.round_trip_times = round_trip_times;
     }
 

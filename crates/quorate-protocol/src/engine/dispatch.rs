@@ -93,6 +93,7 @@ impl Engine {
     fn dispatch_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
         match message {
             Message::Progress { jobs, .. } => self.handle_progress(context, sender, jobs),
+            Message::Latencies(row) => self.shared.latencies.set_row(sender, row),
             Message::Job {
                 plan: job,
                 body: Body::Stock(body),

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::certificate::{Certificate, CheckClaim, CheckVote};
 use super::job::DealtBody;
+use super::latency::LatencyRow;
 use super::progress::Progress;
 use super::stock::StockBody;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{Digest, PartyId, PartySet};
 
 /// An engine message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub enum Message {
         #[serde(skip)]
         payload: Bytes,
     },
+    /// The sender's round-trip time to each party, in units of 10 ms.
+    Latencies(LatencyRow),
 }
 
 /// The content of a [`Message::Job`].
@@ -77,10 +80,20 @@ pub struct LayerHeader {
 pub enum PieceKind {
     /// Direct form: the sender's shares of the whole value.
     Shares,
-    /// Coded form, first hop: the sender's shares of the receiver's symbol.
-    SymbolShares,
-    /// Coded form, second hop: the sender's opened symbol.
-    Symbol,
+    /// Coded form, first hop: the sender's shares of the named party's symbol.
+    SymbolShares(PartyId),
+    /// Coded form, second hop: the named party's opened symbol.
+    Symbol(PartyId),
     /// The opened value, in answer to [`Body::RequestValue`].
     Value,
+}
+
+impl PieceKind {
+    /// Returns the party whose symbol a piece of the coded form belongs to.
+    pub fn get_symbol(self) -> Option<PartyId> {
+        match self {
+            Self::SymbolShares(symbol) | Self::Symbol(symbol) => Some(symbol),
+            Self::Shares | Self::Value => None,
+        }
+    }
 }

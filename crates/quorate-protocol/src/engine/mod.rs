@@ -12,6 +12,7 @@ mod early;
 mod error;
 mod health;
 mod job;
+mod latency;
 mod message;
 mod opening;
 mod preparation;
@@ -22,9 +23,11 @@ mod shared;
 mod snapshot;
 mod stock;
 mod task;
+mod wire_form;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_circuit::stage::InputId;
 
@@ -37,11 +40,13 @@ use self::early::EarlyMessages;
 use self::health::PeerHealth;
 pub use self::job::{DealtBody, list_snapshot_names};
 use self::job::{Job, Summary, get_summary_key};
+use self::latency::LatencyMatrix;
 pub use self::message::{Body, LayerHeader, Message, PieceKind};
 use self::shared::Shared;
 use self::stock::OpenJobs;
 pub use self::stock::StockBody;
 pub use self::task::TaskOutput;
+use self::wire_form::LinkLoad;
 use crate::action::Action;
 use crate::context::Context;
 use crate::dealing::{RecoveryRequests, SegmentId};
@@ -105,6 +110,8 @@ impl Engine {
                 preparation_count: 0,
                 execution_count: 0,
                 relaying: Relaying::default(),
+                latencies: LatencyMatrix::new(party_count),
+                link_load: LinkLoad::default(),
                 config,
                 roster,
                 identity,
@@ -238,6 +245,11 @@ impl Engine {
     pub fn set_relaying(&mut self, relaying: Relaying) {
         self.shared.relaying = relaying;
         self.shared.catch_up.indirect_sources = relaying.unheard_peers;
+    }
+
+    /// Sets the measured round-trip time to each party.
+    pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
+        self.shared.latencies.set_measured(round_trip_times);
     }
 
     /// Applies `change` to a job, if it exists, and starts what has become possible.

@@ -6,6 +6,9 @@
 //! linear, so a receiver of direct shares can derive the sender's shares of its own symbol. One
 //! coded piece therefore switches a party to broadcasting its symbol, and every mix completes.
 //!
+//! A sender may also give the shares of an absent party's symbol to a substitute. If 2t+1 senders
+//! choose the same one, it opens that symbol too, and the second hop need not wait for every party.
+//!
 //! An opening needs no state of the job, so a party that is catching up takes part in it.
 
 use std::borrow::Cow;
@@ -22,44 +25,60 @@ use crate::time::Timestamp;
 
 type Pieces = BTreeMap<PartyId, Bytes>;
 
-/// This party's shares of a layer, in the form that it sends.
-#[derive(Clone)]
-pub enum OwnShares {
-    /// The same bytes for every receiver.
-    Direct(Bytes),
-    /// One symbol per party.
-    Coded(Vec<Bytes>),
+/// A party that opens another party's symbol besides its own.
+#[derive(Clone, Copy)]
+pub struct Substitute {
+    /// The absent party.
+    pub symbol: PartyId,
+    /// The party that gets the shares.
+    pub opener: PartyId,
 }
 
+/// The form in which this party sends a layer.
+pub enum Coding {
+    /// One hop.
+    Direct,
+    /// Two hops.
+    Coded(Vec<Substitute>),
+}
+
+/// This party's shares of a layer, as pieces with the parties that they are for.
+pub struct OwnShares(Vec<(PartySet, PieceKind, Bytes)>);
+
 impl OwnShares {
-    /// Encodes `shares` if `is_coded`.
+    /// Splits `shares` into the pieces of the first hop.
     pub fn new(
         header: &LayerHeader,
         parameters: SharingParameters,
         shares: Bytes,
-        is_coded: bool,
+        coding: &Coding,
     ) -> Self {
-        if !is_coded {
-            return Self::Direct(shares);
-        }
+        let parties = PartySet::with_all(parameters.party_count);
+        let Coding::Coded(substitutes) = coding else {
+            return Self(vec![(parties, PieceKind::Shares, shares)]);
+        };
         let symbols = ReedSolomon::new(header.field, parameters).encode_symbols(&shares);
-        Self::Coded(
-            symbols
-                .into_iter()
-                .map(|symbol| convert_symbol(&shares, symbol))
-                .collect(),
-        )
+        let pieces = parties.iter().zip(symbols).map(|(party, symbol)| {
+            let openers = (substitutes.iter())
+                .filter(|substitute| substitute.symbol == party)
+                .map(|substitute| substitute.opener);
+            (
+                openers.chain([party]).collect(),
+                PieceKind::SymbolShares(party),
+                convert_symbol(&shares, symbol),
+            )
+        });
+        Self(pieces.collect())
     }
 
-    /// Returns the piece for `receiver`.
-    pub fn get_piece(&self, receiver: PartyId) -> (PieceKind, Bytes) {
-        match self {
-            Self::Direct(shares) => (PieceKind::Shares, shares.clone()),
-            Self::Coded(symbols) => (
-                PieceKind::SymbolShares,
-                symbols[receiver.to_index()].clone(),
-            ),
-        }
+    /// Returns the pieces for any of `parties`, each with its receivers among them.
+    pub fn select_pieces(
+        &self,
+        parties: PartySet,
+    ) -> impl Iterator<Item = (PartySet, PieceKind, Bytes)> {
+        (self.0.iter())
+            .filter(move |(receivers, ..)| !(*receivers & parties).is_empty())
+            .map(move |(receivers, kind, payload)| (*receivers & parties, *kind, payload.clone()))
     }
 }
 
@@ -76,8 +95,13 @@ pub struct Opening {
     parameters: SharingParameters,
     code: Arc<ReedSolomon>,
     shares: Pieces,
-    symbol_shares: Pieces,
+    /// The shares of each symbol that this party has yet to open.
+    symbol_shares: BTreeMap<PartyId, Pieces>,
     symbols: Pieces,
+    /// The symbols that this party has opened or is opening.
+    own_symbols: PartySet,
+    /// The parties whose pieces have arrived, for the first hop and for the second.
+    senders: [PartySet; 2],
     value: Option<Bytes>,
     is_coded: bool,
     /// Whether the parties that use the coded form may still depend on this party's symbol.
@@ -96,8 +120,10 @@ impl Opening {
             parameters,
             code: Arc::new(ReedSolomon::new(header.field, parameters)),
             shares: Pieces::new(),
-            symbol_shares: Pieces::new(),
+            symbol_shares: BTreeMap::new(),
             symbols: Pieces::new(),
+            own_symbols: PartySet::default(),
+            senders: Default::default(),
             value: None,
             is_coded: false,
             is_symbol_owed: true,
@@ -111,16 +137,15 @@ impl Opening {
         self.value.as_ref()
     }
 
-    /// Returns the symbol that `party` opened, while the value is unknown.
-    pub fn get_symbol(&self, party: PartyId) -> Option<&Bytes> {
-        self.symbols.get(&party)
+    /// Returns the symbols that this party has opened, while the value is unknown.
+    pub fn iter_own_symbols(&self) -> impl Iterator<Item = (PartyId, &Bytes)> {
+        (self.own_symbols.iter()).filter_map(|symbol| Some((symbol, self.symbols.get(&symbol)?)))
     }
 
     /// Returns the size of the retained pieces.
     pub fn get_size_bytes(&self) -> usize {
-        let pieces = [&self.shares, &self.symbol_shares, &self.symbols];
-        pieces
-            .into_iter()
+        (self.symbol_shares.values())
+            .chain([&self.shares, &self.symbols])
             .flat_map(Pieces::values)
             .chain(&self.value)
             .map(Bytes::len)
@@ -135,15 +160,8 @@ impl Opening {
     /// Returns the parties whose pieces have arrived for the hop that is incomplete, and the time
     /// at which t+1 of them had.
     pub fn get_pending_hop(&self) -> (PartySet, Option<Timestamp>) {
-        let senders = self.get_share_senders();
-        if senders.len() < self.parameters.get_quorum_size() {
-            (senders, self.majority_times[0])
-        } else {
-            (
-                self.symbols.keys().copied().collect(),
-                self.majority_times[1],
-            )
-        }
+        let hop = usize::from(self.senders[0].len() >= self.parameters.get_quorum_size());
+        (self.senders[hop], self.majority_times[hop])
     }
 
     /// Adds a piece of `sender`, which may be this party.
@@ -155,40 +173,42 @@ impl Opening {
         kind: PieceKind,
         payload: Bytes,
     ) -> Result<(), AttemptError> {
-        let is_symbol_sized = matches!(kind, PieceKind::SymbolShares | PieceKind::Symbol);
-        let expected_size_bytes = if is_symbol_sized {
-            self.code.get_symbol_size_bytes(header.size_bytes)
-        } else {
-            header.size_bytes
+        let symbol = kind.get_symbol();
+        let expected_size_bytes = match symbol {
+            Some(_) => self.code.get_symbol_size_bytes(header.size_bytes),
+            None => header.size_bytes,
         };
-        if *header != self.header || payload.len() != expected_size_bytes {
+        if *header != self.header
+            || payload.len() != expected_size_bytes
+            || symbol.is_some_and(|symbol| symbol.to_index() >= self.parameters.party_count)
+        {
             return Err(AttemptError::TranscriptMismatch {
                 layer: header.layer,
             });
         }
-        self.is_coded |= is_symbol_sized;
+        self.is_coded |= symbol.is_some();
         if self.value.is_some() {
             return Ok(());
         }
         match kind {
             PieceKind::Shares => drop(self.shares.insert(sender, payload)),
-            PieceKind::SymbolShares if !self.is_symbol_owed => {
-                drop(self.symbol_shares.insert(sender, Bytes::new()))
+            PieceKind::SymbolShares(symbol) if self.own_symbols.contains(symbol) => {}
+            PieceKind::SymbolShares(symbol) => {
+                (self.symbol_shares.entry(symbol).or_default()).insert(sender, payload);
             }
-            PieceKind::SymbolShares => drop(self.symbol_shares.insert(sender, payload)),
-            PieceKind::Symbol => drop(self.symbols.insert(sender, payload)),
+            PieceKind::Symbol(symbol) => drop(self.symbols.insert(symbol, payload)),
             PieceKind::Value => {
                 self.is_symbol_owed &= self.shares.len() >= self.parameters.get_quorum_size();
                 self.value = Some(payload);
                 self.own_shares = None;
                 (self.shares, self.symbol_shares, self.symbols) = Default::default();
+                return Ok(());
             }
         }
-        let counts = [self.get_share_senders().len(), self.symbols.len()];
-        for (time, count) in self.majority_times.iter_mut().zip(counts) {
-            if count > self.parameters.threshold {
-                time.get_or_insert(now);
-            }
+        let hop = usize::from(matches!(kind, PieceKind::Symbol(_)));
+        self.senders[hop].insert(sender);
+        if self.senders[hop].len() > self.parameters.threshold {
+            self.majority_times[hop].get_or_insert(now);
         }
         Ok(())
     }
@@ -204,9 +224,15 @@ impl Opening {
             self.is_value_started = true;
             return Some((PieceKind::Value, work));
         }
-        let work = self.poll_symbol_work(party)?;
-        self.is_symbol_owed = false;
-        Some((PieceKind::Symbol, work))
+        if !self.is_coded || !self.is_symbol_owed {
+            return None;
+        }
+        let symbols: PartySet = self.symbol_shares.keys().copied().chain([party]).collect();
+        (symbols - self.own_symbols).iter().find_map(|symbol| {
+            let work = self.poll_symbol_work(symbol)?;
+            self.own_symbols.insert(symbol);
+            Some((PieceKind::Symbol(symbol), work))
+        })
     }
 
     fn poll_value_work(&self) -> Option<OpeningWork> {
@@ -228,26 +254,24 @@ impl Opening {
         }))
     }
 
-    fn poll_symbol_work(&mut self, party: PartyId) -> Option<OpeningWork> {
+    fn poll_symbol_work(&mut self, symbol: PartyId) -> Option<OpeningWork> {
         let (header, parameters) = (self.header, self.parameters);
-        if !self.is_coded || !self.is_symbol_owed {
-            return None;
-        }
         let code = self.code.clone();
         let encode_symbol =
-            move |data: &Bytes| convert_symbol(data, code.encode_symbol(data, party.to_index()));
+            move |data: &Bytes| convert_symbol(data, code.encode_symbol(data, symbol.to_index()));
         if let Some(value) = self.value.clone() {
             return Some(Box::new(move || encode_symbol(&value)));
         }
-        if self.get_share_senders().len() < parameters.get_quorum_size() {
+        let pieces = self
+            .symbol_shares
+            .get(&symbol)
+            .into_iter()
+            .chain([&self.shares]);
+        let senders: PartySet = pieces.flat_map(Pieces::keys).copied().collect();
+        if senders.len() < parameters.get_quorum_size() {
             return None;
         }
-        // The keys remain, as the record of who has sent.
-        let mut symbol_shares: Pieces = self
-            .symbol_shares
-            .iter_mut()
-            .map(|(&sender, piece)| (sender, std::mem::take(piece)))
-            .collect();
+        let mut symbol_shares = self.symbol_shares.remove(&symbol).unwrap_or_default();
         let shares = self.shares.clone();
         Some(Box::new(move || {
             for (sender, shares) in &shares {
@@ -257,14 +281,6 @@ impl Opening {
             }
             interpolate_shares(&header, parameters, &symbol_shares)
         }))
-    }
-
-    fn get_share_senders(&self) -> PartySet {
-        self.shares
-            .keys()
-            .chain(self.symbol_shares.keys())
-            .copied()
-            .collect()
     }
 }
 
@@ -324,15 +340,20 @@ mod tests {
     }
 
     /// Seven parties open a value, in random delivery order. Bit `i` of `forms` makes the `i`th of
-    /// them use the coded form.
-    fn open_among_quorum(field: Field, forms: u64) {
+    /// them use the coded form. With `has_substitutes`, four of them also open the symbols of the
+    /// absent parties, and the symbols of the other three are lost.
+    fn open_among_quorum(field: Field, forms: u64, has_substitutes: bool) {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(forms);
         let secret: Vec<u8> = (0..25u64).flat_map(u64::to_le_bytes).collect();
         let header = build_header(field, secret.len());
         let shares = share_vector(field, &secret, 6, 11, &mut random);
         let mut parties: Vec<_> = PartySet::with_all(11).iter().collect();
         parties.shuffle(&mut random);
-        parties.truncate(7);
+        let absent_parties = parties.split_off(7);
+        let substitutes: Vec<_> = (absent_parties.into_iter().zip(&parties))
+            .filter(|_| has_substitutes)
+            .map(|(symbol, &opener)| Substitute { symbol, opener })
+            .collect();
         let mut openings: BTreeMap<_, _> = parties
             .iter()
             .map(|&party| (party, Opening::new(header, get_parameters())))
@@ -343,13 +364,20 @@ mod tests {
                 &header,
                 get_parameters(),
                 shares[sender.to_index()].clone().into(),
-                forms >> index & 1 == 1,
+                &match forms >> index & 1 {
+                    0 => Coding::Direct,
+                    _ => Coding::Coded(substitutes.clone()),
+                },
             );
-            queue.extend(
-                parties
-                    .iter()
-                    .map(|&receiver| (sender, receiver, own_shares.get_piece(receiver))),
-            );
+            for (receivers, kind, payload) in
+                own_shares.select_pieces(parties.iter().copied().collect())
+            {
+                queue.extend(
+                    receivers
+                        .iter()
+                        .map(|receiver| (sender, receiver, (kind, payload.clone()))),
+                );
+            }
         }
         while let Some((sender, receiver, (kind, payload))) = {
             queue.shuffle(&mut random);
@@ -361,9 +389,11 @@ mod tests {
                 .unwrap();
             while let Some((kind, work)) = opening.poll_work(receiver) {
                 let payload = work();
+                let is_lost = has_substitutes && parties[4..].contains(&receiver);
+                let is_broadcast = kind != PieceKind::Value && !is_lost;
                 let targets = parties
                     .iter()
-                    .filter(|&&target| kind == PieceKind::Symbol || target == receiver);
+                    .filter(|&&target| is_broadcast || target == receiver);
                 queue.extend(targets.map(|&target| (receiver, target, (kind, payload.clone()))));
             }
         }
@@ -375,8 +405,16 @@ mod tests {
     #[test]
     fn every_mix_of_forms_opens_among_exactly_a_quorum() {
         for forms in 0..128 {
-            open_among_quorum(Field::Binary, forms);
-            open_among_quorum(Field::Prime, forms);
+            open_among_quorum(Field::Binary, forms, false);
+            open_among_quorum(Field::Prime, forms, false);
+        }
+    }
+
+    #[test]
+    fn symbols_of_the_substitutes_suffice() {
+        for forms in 1..128 {
+            open_among_quorum(Field::Binary, forms, true);
+            open_among_quorum(Field::Prime, forms, true);
         }
     }
 

@@ -9,7 +9,7 @@ use quorate_math::{Field, SharingParameters};
 use super::Assignment;
 use super::error::AttemptError;
 use super::message::LayerHeader;
-use super::opening::OwnShares;
+use super::opening::{Coding, OwnShares};
 use super::progress::Mark;
 use super::snapshot::Snapshot;
 use super::task::{Evaluated, StageCosts};
@@ -20,7 +20,8 @@ use crate::ids::Digest;
 pub struct RoundTask {
     pub assignment: Assignment,
     pub parameters: SharingParameters,
-    pub direct_limit_bytes: usize,
+    /// The form of the layer after `values`.
+    pub coding: Coding,
     /// The snapshot before `stage`.
     pub base: Arc<Snapshot>,
     pub stage: Arc<Stage>,
@@ -56,12 +57,11 @@ impl RoundTask {
             );
             header = self.build_header(header.layer + 1, transcript);
         }
-        let is_coded = header.size_bytes > self.direct_limit_bytes;
         let shares = OwnShares::new(
             &header,
             self.parameters,
             evaluator.compute_shares().into(),
-            is_coded,
+            &self.coding,
         );
         Ok(Evaluated::Round {
             evaluator,

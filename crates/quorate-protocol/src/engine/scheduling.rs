@@ -112,6 +112,9 @@ impl Engine {
             || std::mem::replace(&mut self.announced_suspects, suspects) != suspects;
         if is_full {
             self.next_full_announcement_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
+            let row = self.shared.latencies.publish_row(context.party);
+            let message = crate::message::Message::Engine(Message::Latencies(row));
+            (context.outbox).send_message(context.peers, message, Delivery::Control);
         }
         let parameters = self.shared.parameters;
         let is_layer_due = !parameters.is_dealt || context.now >= self.next_layer_announcement_at;

@@ -16,6 +16,7 @@ impl Job {
     /// Releases the job's share of the queues and budgets.
     pub fn stop_run(&mut self, context: &mut Context, shared: &mut Shared) {
         self.run = None;
+        shared.link_load.set_layer(self.assignment.plan, None);
         if let Some(dealt) = &mut self.dealt {
             dealt.stop_attempt();
         }

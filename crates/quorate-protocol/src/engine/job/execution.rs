@@ -125,6 +125,9 @@ impl Job {
 
     /// Admits or preempts the job. A preempted job keeps its opened values and replays them later.
     pub fn set_admitted(&mut self, shared: &mut Shared, is_admitted: bool) {
+        let demand = (self.run.as_ref().filter(|_| is_admitted))
+            .and_then(|run| self.get_demand(run.execution.get_base_layer()));
+        shared.link_load.set_layer(self.assignment.plan, demand);
         if std::mem::replace(&mut self.is_admitted, is_admitted)
             && !is_admitted
             && let Some(run) = &mut self.run
@@ -325,7 +328,7 @@ impl Job {
     fn spawn_round(
         &self,
         context: &mut Context,
-        shared: &Shared,
+        shared: &mut Shared,
         stage: Arc<Stage>,
         header: Option<LayerHeader>,
         get_evaluator: impl FnOnce() -> Result<Box<StageEvaluator>, AttemptError> + Send + 'static,
@@ -334,17 +337,14 @@ impl Job {
         let base = run.execution.base.clone();
         let first_layer = header.map_or(base.mark.layer, |header| header.layer);
         let layers = first_layer..base.mark.layer + stage.get_round_count() as u32;
+        let values: Vec<_> = layers
+            .map_while(|layer| run.layers.get_value(layer))
+            .collect();
         let task = RoundTask {
             assignment: self.assignment.clone(),
             parameters: shared.parameters,
-            direct_limit_bytes: shared.get_direct_limit_bytes(
-                context,
-                &self.assignment.program,
-                self.is_background(),
-            ),
-            values: layers
-                .map_while(|layer| run.layers.get_value(layer))
-                .collect(),
+            coding: self.choose_coding(context, shared, first_layer + values.len() as u32),
+            values,
             base,
             stage,
             header,

@@ -13,7 +13,7 @@ use crate::engine::message::{LayerHeader, PieceKind};
 use crate::engine::opening::{Opening, OwnShares};
 use crate::engine::shared::Shared;
 use crate::engine::task::JobOutput;
-use crate::ids::PartyId;
+use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
 
 /// The openings since the last certified snapshot.
@@ -170,7 +170,7 @@ impl Job {
         kind: PieceKind,
         payload: Bytes,
     ) -> Result<(), AttemptError> {
-        if kind == PieceKind::Symbol && self.run.is_some() {
+        if matches!(kind, PieceKind::Symbol(_)) && self.run.is_some() {
             self.send_piece(
                 context,
                 shared,
@@ -192,8 +192,9 @@ impl Job {
         shares: OwnShares,
     ) -> Result<(), AttemptError> {
         tracing::debug!(plan = ?self.assignment.plan, layer = header.layer, "shares sent");
-        let (kind, payload) = shares.get_piece(context.party);
-        self.add_piece(context, shared, context.party, header, kind, payload)?;
+        for (_, kind, payload) in shares.select_pieces(PartySet::from_iter([context.party])) {
+            self.add_piece(context, shared, context.party, header, kind, payload)?;
+        }
         self.send_own_shares(
             context,
             shared,

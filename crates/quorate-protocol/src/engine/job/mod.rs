@@ -11,6 +11,7 @@ mod pieces;
 mod preparation;
 mod receivers;
 mod recovery;
+mod senders;
 
 use std::sync::Arc;
 

@@ -25,8 +25,7 @@ impl Job {
     ) {
         let Some(run) = &self.run else { return };
         for (layer, opening) in run.layers.iter_openings(layers) {
-            let symbol = opening.get_symbol(context.party);
-            if opening.own_shares.is_some() || symbol.is_some() {
+            if opening.own_shares.is_some() || opening.iter_own_symbols().next().is_some() {
                 self.cancel_pieces(
                     context,
                     receivers,
@@ -36,14 +35,14 @@ impl Job {
             if let Some(shares) = &opening.own_shares {
                 self.send_own_shares(context, shared, receivers, opening.header, shares);
             }
-            if let Some(symbol) = symbol {
+            for (symbol, payload) in opening.iter_own_symbols() {
                 self.send_piece(
                     context,
                     shared,
                     receivers,
                     opening.header,
-                    PieceKind::Symbol,
-                    symbol.clone(),
+                    PieceKind::Symbol(symbol),
+                    payload.clone(),
                 );
             }
         }
@@ -151,26 +150,8 @@ impl Job {
         header: LayerHeader,
         shares: &OwnShares,
     ) {
-        if let OwnShares::Direct(payload) = shares {
-            return self.send_piece(
-                context,
-                shared,
-                receivers,
-                header,
-                PieceKind::Shares,
-                payload.clone(),
-            );
-        }
-        for receiver in receivers.iter() {
-            let (kind, payload) = shares.get_piece(receiver);
-            self.send_piece(
-                context,
-                shared,
-                PartySet::from_iter([receiver]),
-                header,
-                kind,
-                payload,
-            );
+        for (receivers, kind, payload) in shares.select_pieces(receivers) {
+            self.send_piece(context, shared, receivers, header, kind, payload);
         }
     }
 
@@ -194,7 +175,8 @@ impl Job {
         let receivers = receivers - finished_peers - lagging_peers;
         let tag = SendTag {
             group: self.assignment.plan.to_prefix(),
-            sequence: self.get_sequence(header.layer) + u64::from(kind != PieceKind::SymbolShares),
+            sequence: self.get_sequence(header.layer)
+                + u64::from(!matches!(kind, PieceKind::SymbolShares(_))),
         };
         let delivery = Delivery::Bulk {
             class: TrafficClass::Live,
