@@ -57,8 +57,8 @@ pub struct Router {
 pub struct Relaying {
     /// The peers whose messages cost the bandwidth of a relay too.
     pub relayed_peers: PartySet,
-    /// The responsive peers whose messages do not arrive directly.
-    pub unheard_peers: PartySet,
+    /// The responsive peers whose direct heartbeat is overdue by half an interval.
+    pub late_peers: PartySet,
     /// If `relayed_peers` is not empty, a large set of parties that all hear each other directly.
     pub clique: PartySet,
 }
@@ -101,9 +101,13 @@ impl Router {
         let relayed_peers: PartySet = (self.responsive_peers.iter())
             .filter(|&peer| self.get_relay(peer).is_some())
             .collect();
+        let is_late = |peer: &PartyId| {
+            let last_message_at = self.peers[peer.to_index()].last_message_at;
+            last_message_at.is_none_or(|time| now - time > self.heartbeat_interval * 3 / 2)
+        };
         Relaying {
             relayed_peers,
-            unheard_peers: self.responsive_peers - self.get_heard_parties(now),
+            late_peers: self.responsive_peers.iter().filter(is_late).collect(),
             clique: if relayed_peers.is_empty() {
                 PartySet::default()
             } else {

@@ -14,6 +14,8 @@ const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MIN_REQUEST_BYTES: usize = 16 << 10;
 const MIN_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(12);
+/// After this long without a request, earlier response times say nothing about the links.
+const RESPONSE_TIME_LIFETIME: Duration = MAX_TIMEOUT;
 
 /// What a lagging party asks a peer for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +30,8 @@ struct Request {
     source: PartyId,
     size_bytes: usize,
     sent_at: Timestamp,
+    /// Whether the request replaces one to another source.
+    is_repeated: bool,
 }
 
 /// The outstanding requests.
@@ -38,8 +42,7 @@ pub struct CatchUpBudget {
     timeout: Duration,
     /// The smoothed time that each party took to answer.
     response_times: Vec<Duration>,
-    /// The parties whose answers need a relay. They are asked only if no other source exists.
-    pub indirect_sources: PartySet,
+    last_request_at: Timestamp,
 }
 
 impl CatchUpBudget {
@@ -51,27 +54,42 @@ impl CatchUpBudget {
             window_bytes: max_window_bytes,
             timeout: MIN_TIMEOUT,
             response_times: vec![Duration::from_millis(200); party_count],
-            indirect_sources: PartySet::default(),
+            last_request_at: Timestamp::default(),
+        }
+    }
+
+    /// Sets the response times that the next catch-up starts from.
+    pub fn set_round_trip_times(&mut self, now: Timestamp, round_trip_times: &[Option<Duration>]) {
+        if now - self.last_request_at > RESPONSE_TIME_LIFETIME {
+            for (time, round_trip_time) in self.response_times.iter_mut().zip(round_trip_times) {
+                *time = round_trip_time.unwrap_or(*time);
+            }
         }
     }
 
     /// Registers a request and returns the source to ask, unless the item is already requested from
-    /// one of `sources` or the window is full. Requests are striped over the fastest sources.
+    /// one of `sources` or the window is full. Requests are striped over the fastest sources,
+    /// and go to others than `preferred_sources` only if none of those is a source. A request
+    /// is repeated once if its source stops being preferred.
     pub fn start_request(
         &mut self,
         now: Timestamp,
         key: (Digest, CatchUpItem),
         size_bytes: usize,
         sources: PartySet,
+        preferred_sources: PartySet,
     ) -> Option<PartyId> {
-        if self
-            .requests
-            .get(&key)
-            .is_some_and(|request| sources.contains(request.source))
-        {
+        let has_preferred_source = !(sources & preferred_sources).is_empty();
+        let is_pending = |request: &Request| {
+            sources.contains(request.source)
+                && (preferred_sources.contains(request.source)
+                    || !has_preferred_source
+                    || request.is_repeated)
+        };
+        if self.requests.get(&key).is_some_and(is_pending) {
             return None;
         }
-        self.requests.remove(&key);
+        let is_repeated = self.requests.remove(&key).is_some();
         let mut loads_bytes = vec![0; self.response_times.len()];
         for request in self.requests.values() {
             loads_bytes[request.source.to_index()] += request.size_bytes;
@@ -82,8 +100,9 @@ impl CatchUpBudget {
         let source = sources.iter().min_by_key(|source| {
             let queue_length = loads_bytes[source.to_index()] + self.window_bytes / 8;
             let cost = self.response_times[source.to_index()].as_micros() * queue_length as u128;
-            (self.indirect_sources.contains(*source), cost)
+            (!preferred_sources.contains(*source), cost)
         })?;
+        self.last_request_at = now;
         let size_bytes = size_bytes.max(MIN_REQUEST_BYTES);
         self.requests.insert(
             key,
@@ -91,6 +110,7 @@ impl CatchUpBudget {
                 source,
                 size_bytes,
                 sent_at: now,
+                is_repeated,
             },
         );
         Some(source)
@@ -113,6 +133,14 @@ impl CatchUpBudget {
     pub fn cancel_requests(&mut self, plan: Digest, is_obsolete: impl Fn(CatchUpItem) -> bool) {
         self.requests
             .retain(|&(request_plan, item), _| request_plan != plan || !is_obsolete(item));
+    }
+
+    /// Drops the request for the snapshot of `plan`, if it went to `source`.
+    pub fn cancel_snapshot_request(&mut self, plan: Digest, source: PartyId) {
+        let key = (plan, CatchUpItem::Snapshot);
+        if (self.requests.get(&key)).is_some_and(|request| request.source == source) {
+            self.requests.remove(&key);
+        }
     }
 
     /// Drops the requests to `source`, whose connection has lost messages.
@@ -154,21 +182,39 @@ mod tests {
 
     fn request_all(budget: &mut CatchUpBudget, now: Timestamp) -> Vec<PartyId> {
         let keys = (0..30).map(|job| (Digest([job; 32]), CatchUpItem::Snapshot));
-        keys.filter_map(|key| budget.start_request(now, key, MIB, PartySet::with_all(4)))
+        let (sources, preferred_sources) = (PartySet::with_all(6), PartySet::with_all(4));
+        keys.filter_map(|key| budget.start_request(now, key, MIB, sources, preferred_sources))
             .collect()
     }
 
     #[test]
     fn window_is_shared_by_all_jobs_and_striped_over_sources() {
-        let mut budget = CatchUpBudget::new(4, 8 * MIB);
+        let mut budget = CatchUpBudget::new(6, 8 * MIB);
         let sources = request_all(&mut budget, Timestamp(0));
         assert_eq!(sources, [0, 1, 2, 3, 0, 1, 2, 3].map(PartyId));
         assert!(request_all(&mut budget, Timestamp(1)).is_empty());
     }
 
     #[test]
+    fn request_moves_once_to_a_preferred_source() {
+        let mut budget = CatchUpBudget::new(6, 8 * MIB);
+        let sources = [0, 0, 1, 2].map(|preferred| {
+            let key = (Digest([0; 32]), CatchUpItem::Snapshot);
+            let preferred_sources = PartySet::from_iter([PartyId(preferred)]);
+            budget.start_request(
+                Timestamp(0),
+                key,
+                MIB,
+                PartySet::with_all(4),
+                preferred_sources,
+            )
+        });
+        assert_eq!(sources, [Some(PartyId(0)), None, Some(PartyId(1)), None]);
+    }
+
+    #[test]
     fn timeout_halves_the_window() {
-        let mut budget = CatchUpBudget::new(4, 8 * MIB);
+        let mut budget = CatchUpBudget::new(6, 8 * MIB);
         request_all(&mut budget, Timestamp(0));
         let now = Timestamp(0) + MIN_TIMEOUT * 2;
         budget.expire_requests(now);

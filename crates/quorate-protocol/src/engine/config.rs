@@ -34,7 +34,7 @@ impl Default for EngineConfig {
             committee_size: None,
             memory_budget_bytes: 512 * MIB,
             buffer_budget_bytes: 1024 * MIB,
-            catch_up_window_bytes: 16 * MIB,
+            catch_up_window_bytes: 64 * MIB,
             coding_threshold_bytes: 1_700_000,
             hop_bytes: 8 * MIB,
             layer_rank_ms: 200,

@@ -30,6 +30,11 @@ impl LatencyMatrix {
         self.measured = round_trip_times;
     }
 
+    /// Returns this party's current round-trip times.
+    pub fn get_measured(&self) -> &[Option<Duration>] {
+        &self.measured
+    }
+
     /// Updates the row of `party`, which is this party, and returns it for an announcement.
     pub fn publish_row(&mut self, party: PartyId) -> LatencyRow {
         let to_units = |time: Duration| time.div_duration_f32(UNIT) as u8;

@@ -105,7 +105,7 @@ impl Engine {
                 events: VecDeque::new(),
                 health: PeerHealth::new(party_count, parameters.threshold),
                 catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
-                mask_recovery: RecoveryRequests::new(parameters, 4 * config.catch_up_window_bytes),
+                mask_recovery: RecoveryRequests::new(parameters, config.catch_up_window_bytes),
                 statistics: EngineStatistics::default(),
                 preparation_count: 0,
                 execution_count: 0,
@@ -244,7 +244,6 @@ impl Engine {
     /// Sets where messages need a relay.
     pub fn set_relaying(&mut self, relaying: Relaying) {
         self.shared.relaying = relaying;
-        self.shared.catch_up.indirect_sources = relaying.unheard_peers;
     }
 
     /// Sets the measured round-trip time to each party.

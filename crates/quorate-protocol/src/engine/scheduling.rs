@@ -25,6 +25,8 @@ impl Engine {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.early_messages.expire_messages(context.now);
         self.shared.catch_up.expire_requests(context.now);
+        let round_trip_times = self.shared.latencies.get_measured();
+        (self.shared.catch_up).set_round_trip_times(context.now, round_trip_times);
         self.shared.mask_recovery.expire_requests(context);
         self.advance_open_jobs(context);
         if self.active_jobs.is_empty() {

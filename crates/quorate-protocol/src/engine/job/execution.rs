@@ -157,7 +157,13 @@ impl Job {
         shared: &mut Shared,
     ) -> Result<(), AttemptError> {
         let (priority, is_stage_unknown) = (self.get_rank(), self.is_stage_unknown(context));
-        let Some(run) = self.run.as_mut().filter(|_| !is_stage_unknown) else {
+        // With PRSS, a peer's snapshot replaces whatever this stage would compute.
+        let is_superseded = self.dealt.is_none() && self.is_acquiring_snapshot(context);
+        let Some(run) = self
+            .run
+            .as_mut()
+            .filter(|_| !is_stage_unknown && !is_superseded)
+        else {
             return Ok(());
         };
         let execution = &mut run.execution;

@@ -150,6 +150,12 @@ impl Job {
                 context.peers,
                 0..self.get_sequence(last_opened) + 1,
             );
+            // A peer that returns pulls every value, and queued symbols would only delay that.
+            self.cancel_pieces(
+                context,
+                context.peers - context.responsive_peers,
+                0..self.get_sequence(last_opened) + 2,
+            );
         }
         for (kind, work) in works {
             self.spawn_task(context, move || JobOutput::Piece {

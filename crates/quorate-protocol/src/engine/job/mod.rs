@@ -191,6 +191,10 @@ impl Job {
             .record_progress(context.now, sender, &progress);
         self.follow_attempt(context, shared, progress.attempt);
         self.cancel_delivered_pieces(context, sender, previous, progress);
+        if previous.is_some_and(|previous| previous.certified < progress.certified) {
+            // The sender has dropped its answer, if it was still queued.
+            (shared.catch_up).cancel_snapshot_request(self.assignment.plan, sender);
+        }
         if previous.is_none_or(|previous| !previous.has_same_snapshots(&progress)) {
             self.mark_snapshots_changed();
             self.update_committed_layer(context, shared);
@@ -302,7 +306,7 @@ impl Job {
         self.update_relayed_receivers(context, shared, healthy_parties);
         self.detect_slow_disk(context, shared);
         self.run_dealt_timers(context, shared, is_first);
-        self.request_missing_data(context, shared);
+        self.request_missing_data(context, shared, healthy_parties);
         self.advance_state(context, shared);
     }
 

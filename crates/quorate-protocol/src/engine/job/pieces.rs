@@ -76,17 +76,20 @@ impl Job {
                 context,
                 shared,
                 receiver,
+                Some(layer),
                 Body::Piece(header, PieceKind::Value),
                 value,
             );
         }
     }
 
+    /// Answers a lagging party. A snapshot after `layer` cancels the answer.
     pub(super) fn send_catch_up(
         &self,
         context: &mut Context,
         shared: &mut Shared,
         receiver: PartyId,
+        layer: Option<u32>,
         body: Body,
         payload: Bytes,
     ) {
@@ -94,7 +97,10 @@ impl Job {
         let delivery = Delivery::Bulk {
             class: TrafficClass::CatchUp,
             priority: self.get_rank(),
-            tag: None,
+            tag: layer.map(|layer| SendTag {
+                group: self.get_catch_up_group(),
+                sequence: layer.into(),
+            }),
         };
         self.send_body(
             context,
@@ -103,6 +109,19 @@ impl Job {
             payload,
             delivery,
         );
+    }
+
+    /// Drops the queued values and snapshots that the snapshot before `layer` supersedes.
+    pub(super) fn cancel_catch_up(&self, context: &mut Context, layer: u32) {
+        context.outbox.push_action(Action::CancelSends {
+            receivers: context.peers,
+            group: self.get_catch_up_group(),
+            sequences: 0..layer.into(),
+        });
+    }
+
+    fn get_catch_up_group(&self) -> u64 {
+        !self.assignment.plan.to_prefix()
     }
 
     /// Drops the queued pieces of the layers that `peer` has opened without them.

@@ -22,7 +22,7 @@ const MAX_REQUESTED_LAYER_COUNT: usize = 64;
 /// The timers of one attempt.
 #[derive(Default)]
 pub struct Recovery {
-    /// The layers that peers had opened when this party adopted a snapshot are pulled without delay.
+    /// The pieces of the layers before this one were missed, so their values are pulled without delay.
     pub missed_layer_count: u32,
     gap_until: Timestamp,
     /// The peers whose pieces may have been lost in a reconnect, and until when that matters.
@@ -147,10 +147,18 @@ impl Job {
         }
     }
 
-    pub(super) fn request_missing_data(&mut self, context: &mut Context, shared: &mut Shared) {
+    pub(super) fn request_missing_data(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        healthy_parties: PartySet,
+    ) {
         if self.commit.is_reading() {
             return;
         }
+        // After a freeze of this party, old heartbeats make a peer that has stopped since then look
+        // responsive. The reports of the others show that it is not.
+        let preferred_sources = healthy_parties - shared.relaying.late_peers;
         let sources = self.find_snapshot_sources(context);
         let mut first_layer = (self.get_handoff_target())
             .map_or(0, |mark| if mark.is_result { u32::MAX } else { mark.layer });
@@ -165,6 +173,7 @@ impl Job {
                 CatchUpItem::Snapshot,
                 ASSUMED_SIZE_BYTES,
                 sources,
+                preferred_sources,
             );
             // The values after the snapshot are fetched at the same time.
             let marks = self
@@ -176,19 +185,29 @@ impl Job {
                 .unwrap_or(0);
         }
         if self.committee.is_member() && !self.lacks_base() {
-            self.request_values(context, shared, first_layer);
+            self.request_values(context, shared, first_layer, preferred_sources);
             self.request_certificate(context, shared);
         }
     }
 
-    fn request_values(&mut self, context: &mut Context, shared: &mut Shared, first_layer: u32) {
+    fn request_values(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+        first_layer: u32,
+        preferred_sources: PartySet,
+    ) {
         let front_layer = self.get_front_layer(context.responsive_peers);
+        let is_degraded = self.is_degraded(context, shared, front_layer);
         let reset_peers = (self.run.as_ref())
             .map(|run| run.recovery.get_reset_peers(context.now))
             .unwrap_or_default();
         // After a reconnect, a peer repeats its pieces of only the layers that it has not opened.
         let lost_layer = self.get_front_layer(reset_peers & context.responsive_peers);
         let Some(run) = &mut self.run else { return };
+        if context.now < run.recovery.gap_until || shared.health.is_thawing(context.now) {
+            run.recovery.missed_layer_count = front_layer;
+        }
         let lost_layer = lost_layer.max(run.recovery.missed_layer_count.min(front_layer));
         let next_layer = run.layers.get_opened_count();
         let lag_count = front_layer - next_layer;
@@ -213,15 +232,17 @@ impl Job {
 
         // The pieces of the layer just behind the front are usually in flight. Senders drop older ones.
         let has_gap = run.layers.has_gap() || lag_count > 2;
-        let is_gap_expected =
-            context.now < run.recovery.gap_until || shared.health.is_thawing(context.now);
-        let end_layer = if is_gap_expected || lag_duration > shared.health.get_timeout(300, 3) {
-            front_layer
-        } else if has_gap || lag_duration > shared.health.get_timeout(100, 1) {
-            lost_layer.max(front_layer.saturating_sub(1))
-        } else {
-            lost_layer
-        };
+        // Without slack, the next layer waits for this party, and a peer may have opened this one
+        // with the last pieces of a party that has stopped.
+        let is_late = lag_duration > shared.health.get_timeout(100, 1);
+        let end_layer =
+            if (is_late && is_degraded) || lag_duration > shared.health.get_timeout(300, 3) {
+                front_layer
+            } else if has_gap || is_late {
+                lost_layer.max(front_layer.saturating_sub(1))
+            } else {
+                lost_layer
+            };
         let missing_layers: Vec<_> = (next_layer.max(first_layer)..end_layer)
             .filter(|&layer| run.layers.get_value(layer).is_none())
             .take(MAX_REQUESTED_LAYER_COUNT)
@@ -244,6 +265,7 @@ impl Job {
                 CatchUpItem::Value(layer),
                 size_bytes,
                 sources,
+                preferred_sources,
             );
         }
     }
@@ -280,12 +302,15 @@ impl Job {
         item: CatchUpItem,
         size_bytes: usize,
         sources: PartySet,
+        preferred_sources: PartySet,
     ) {
         let key = (self.assignment.plan, item);
-        if let Some(source) = shared
-            .catch_up
-            .start_request(context.now, key, size_bytes, sources)
+        if let Some(source) =
+            shared
+                .catch_up
+                .start_request(context.now, key, size_bytes, sources, preferred_sources)
         {
+            tracing::debug!(plan = ?key.0, ?item, %source, "requested");
             let body = match item {
                 CatchUpItem::Snapshot => Body::RequestSnapshot,
                 CatchUpItem::Value(layer) => Body::RequestValue(layer),

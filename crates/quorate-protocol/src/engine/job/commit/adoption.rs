@@ -124,6 +124,7 @@ impl Job {
         let (plan, mark) = (self.assignment.plan, certified.snapshot.mark);
         // Only the parties of a decided plan vote.
         self.assignment.is_final = true;
+        self.cancel_catch_up(context, mark.layer);
         if mark.is_result {
             if self.assignment.is_preparation() {
                 tracing::info!(?plan, "the preparation is complete");

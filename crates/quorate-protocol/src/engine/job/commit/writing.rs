@@ -123,6 +123,7 @@ impl Job {
                 context,
                 shared,
                 receiver,
+                Some(mark.layer),
                 Body::Snapshot,
                 certified.encoded.clone(),
             );

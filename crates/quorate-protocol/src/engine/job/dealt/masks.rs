@@ -234,6 +234,7 @@ impl Job {
                     context,
                     shared,
                     receiver,
+                    None,
                     Body::Dealt(DealtBody::MaskPiece(chunk, helpers)),
                     piece,
                 );
