@@ -50,6 +50,7 @@ pub struct Router {
     heartbeat_interval: Duration,
     next_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
+    thawed_at: Option<Timestamp>,
 }
 
 /// Where messages need a relay.
@@ -83,6 +84,7 @@ impl Router {
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
             next_heartbeat_at: now,
             last_event_at: now,
+            thawed_at: None,
         }
     }
 
@@ -147,6 +149,7 @@ impl Router {
     pub fn advance_time(&mut self, now: Timestamp) -> Option<Duration> {
         let gap = now - std::mem::replace(&mut self.last_event_at, now);
         if gap > FREEZE_THRESHOLD {
+            self.thawed_at = Some(now);
             for peer in &mut self.peers {
                 peer.last_message_at = peer.last_message_at.map(|time| time + gap);
                 peer.report = peer.report.map(|(report, time)| (report, time + gap));
@@ -173,10 +176,17 @@ impl Router {
     /// Applies the reports of a heartbeat.
     pub fn handle_heartbeat(&mut self, now: Timestamp, sender: PartyId, reports: &[LinkReport]) {
         let heard_parties = self.get_heard_parties(now);
-        for &report in reports.iter().filter(|report| report.party != self.party) {
+        let is_thawing = self.thawed_at.is_some_and(|time| self.is_recent(now, time));
+        for mut report in (reports.iter().copied()).filter(|report| report.party != self.party) {
             let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
                 continue;
             };
+            // A report from the time of this party's freeze says nothing about the link from it.
+            let was_heard =
+                (peer.report).is_some_and(|(known, _)| known.heard_parties.contains(self.party));
+            if is_thawing && was_heard {
+                report.heard_parties.insert(self.party);
+            }
             let is_newer = peer
                 .report
                 .is_none_or(|(known, _)| report.time > known.time);
@@ -386,6 +396,28 @@ mod tests {
         assert!(routers[0].update_routes(now).rerouted_peers.is_empty());
         assert!(routers[0].get_responsive_peers().contains(PartyId(3)));
         assert_eq!(routers[0].get_relay(PartyId(3)), None);
+    }
+
+    #[test]
+    fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
+        let (mut routers, now) = run_routers(|_, _| true);
+        let thawed_at = now + Duration::from_secs(2);
+        let responsive_counts = [0, 150, 300, 450].map(|elapsed_ms| {
+            let now = thawed_at + Duration::from_millis(elapsed_ms);
+            routers[0].advance_time(now);
+            let peers = PartySet::with_all(4).without_party(PartyId(0));
+            for party in peers.iter() {
+                let report = LinkReport {
+                    party,
+                    time: now,
+                    heard_parties: peers,
+                };
+                routers[0].handle_heartbeat(now, party, &[report]);
+            }
+            routers[0].update_routes(now);
+            routers[0].get_responsive_peers().len()
+        });
+        assert_eq!(responsive_counts, [3, 3, 3, 0]);
     }
 
     #[test]

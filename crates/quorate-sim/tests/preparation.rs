@@ -150,6 +150,44 @@ fn parties_that_missed_a_preparation_fetch_it_from_its_last_three_holders() -> T
     Ok(())
 }
 
+/// Returns the catch-up traffic of four parties that return from `outage` in the second stage.
+fn measure_catch_up_bytes(outage: FaultKind) -> TestResult<u64> {
+    let mut job = JobScript::new(
+        "job",
+        ReportShape {
+            counterparty_count: 1000,
+            ..SHAPE
+        },
+        PartySet::with_all(PARTY_COUNT).iter(),
+    );
+    job.submissions[4].delay = LATE_DELAY;
+    let mut simulation = start_job(job, 7)?;
+    wait_for_preparations(&mut simulation, 11)?;
+    let outage = simulation.start_fault(outage, select_parties(7..11));
+    let count_hops =
+        |simulation: &Simulation| sum_statistics(simulation, |engine| engine.hop_count);
+    let prepared_hop_count = count_hops(&simulation);
+    simulation.run_until("7 parties open 6 layers", TIMEOUT, |simulation| {
+        count_hops(simulation) >= prepared_hop_count + 7 * 6
+    })?;
+    simulation.start_fault(FaultKind::Freeze, select_parties(0..4));
+    simulation.end_fault(outage);
+    simulation.run_until("the job ends", TIMEOUT, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    let size_bytes = sum_statistics(&simulation, |engine| engine.catch_up_sent_bytes);
+    finish_job(&mut simulation)?;
+    Ok(size_bytes)
+}
+
+#[test]
+fn parties_that_hold_the_preparation_fetch_smaller_snapshots() -> TestResult {
+    let thawed_bytes = measure_catch_up_bytes(FaultKind::Freeze)?;
+    let restarted_bytes = measure_catch_up_bytes(FaultKind::Kill)?;
+    assert!((1..restarted_bytes / 2).contains(&thawed_bytes));
+    Ok(())
+}
+
 #[test]
 fn a_job_whose_preparation_met_corruption_runs_from_the_inputs() -> TestResult {
     let mut failed_count = 0;

@@ -19,8 +19,8 @@ pub struct EngineConfig {
     /// A layer of a report takes the two-hop coded form if that saves more than this many bytes.
     /// A larger value makes a lone job faster, at the cost of traffic (`journal/wire-forms.md`).
     pub coding_threshold_bytes: usize,
-    /// What the party can send in the time of one hop. Any layer is coded if the saving exceeds
-    /// this when it is counted once for each running job.
+    /// What the party can send in the time of one hop without faults. The part that coded layers
+    /// would leave idle is spent on direct ones.
     pub hop_bytes: usize,
     /// How much later each layer ranks than the one before it. With zero, jobs run strictly in the
     /// order in which they became due, which lowers the median job time of a burst and raises its

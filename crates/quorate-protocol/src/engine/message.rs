@@ -55,7 +55,10 @@ pub enum Body {
     /// Asks for a certificate of this layer or a later one, or else for the receiver's check share.
     RequestCertificate(u32),
     /// Asks for the receiver's latest certified snapshot.
-    RequestSnapshot,
+    RequestSnapshot {
+        /// Whether the answer may omit the variables of the job's preparation.
+        has_preparation: bool,
+    },
     /// The recovery of shares of dealt masks.
     Dealt(DealtBody),
     /// Dealing, which belongs to no plan or attempt.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::job::PreparationNeed;
+use super::job::{Job, PreparationNeed};
 use super::{Assignment, Engine};
 use crate::context::Context;
 use crate::ids::Digest;
@@ -31,6 +31,18 @@ impl Engine {
         match job.get_preparation_need(context) {
             PreparationNeed::Undecided => {}
             PreparationNeed::Obsolete => self.stop_job(context, preparation.plan),
+            PreparationNeed::Optional => {
+                let outcome = self
+                    .jobs
+                    .get(&preparation.plan)
+                    .and_then(Job::get_preparation_outcome);
+                self.stop_job(context, preparation.plan);
+                if let Some(outcome @ Ok(_)) = outcome {
+                    self.update_job(context, plan, |job, context, shared| {
+                        job.accept_preparation(context, shared, outcome)
+                    });
+                }
+            }
             PreparationNeed::Missing => {
                 let layer_rank = Duration::from_millis(self.shared.config.layer_rank_ms.into());
                 let lead_us = (layer_rank * RANK_LEAD_LAYER_COUNT).as_micros() as u64;

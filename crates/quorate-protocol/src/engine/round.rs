@@ -88,6 +88,8 @@ impl RoundTask {
         layer: u32,
     ) -> Result<Evaluated, AttemptError> {
         let checkpoint = evaluator.get_checkpoint();
+        // The variables keep their hashes, which the event loop needs next.
+        checkpoint.get_digest();
         let next_stage = build_stage(&self.assignment, self.base.mark.attempt, &checkpoint)?;
         let mark = Mark {
             attempt: self.base.mark.attempt,

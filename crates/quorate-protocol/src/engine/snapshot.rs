@@ -1,15 +1,19 @@
 //! Checkpoints as they are certified, stored and handed off.
+//!
+//! The encoding ends with the variables that come unchanged from the job's preparation. They can be
+//! most of a snapshot, and a peer that holds the preparation gets only the part before them.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::machine::Buffer;
+use quorate_circuit::stage::VariableId;
 use serde::{Deserialize, Serialize};
 
 use super::RandomnessSource;
 use super::certificate::Certificate;
 use super::progress::Mark;
-use crate::evaluation::{Checkpoint, MaskShares};
+use crate::evaluation::{Checkpoint, MaskShares, MaskedVariable};
 use crate::ids::{Digest, append_encoding};
 use crate::roster::Roster;
 
@@ -93,6 +97,8 @@ pub struct CertifiedSnapshot {
     pub certificate: Certificate,
     /// The encoding of both, which peers get.
     pub encoded: Bytes,
+    /// The size of the part of `encoded` before the prepared variables.
+    pub head_size_bytes: usize,
     /// What is written to disk, if anything: `encoded`, followed by any dealt masks.
     pub disk_form: Option<Bytes>,
 }
@@ -105,29 +111,59 @@ impl CertifiedSnapshot {
         certificate: Certificate,
         randomness: &RandomnessSource,
     ) -> Option<Self> {
-        let encoded: Bytes = append_encoding(&[FORMAT_VERSION], &(&certificate, &snapshot)).into();
+        let mut head = (*snapshot).clone();
+        let prepared = head.checkpoint.take_prepared_variables();
+        let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
+        let head = append_encoding(&[FORMAT_VERSION], &(&certificate, head, ids));
+        let head_size_bytes = head.len();
+        let encoded = append_variables(head.into(), &variables);
         let masks = snapshot.masks.clone();
         let public = Self {
             snapshot,
             certificate,
             disk_form: Some(encoded.clone()),
             encoded,
+            head_size_bytes,
         };
         public.with_masks(randomness, masks)
     }
 
     /// Decodes a snapshot of `plan` from a peer. Returns `None` unless it matches a valid
-    /// certificate.
-    pub fn decode_verified(data: Bytes, plan: Digest, roster: &Roster) -> Option<Self> {
+    /// certificate. `prepared_state` supplies the prepared variables if `data` omits them.
+    pub fn decode_verified(
+        mut data: Bytes,
+        plan: Digest,
+        roster: &Roster,
+        prepared_state: Option<&Checkpoint>,
+    ) -> Option<Self> {
         let content = data.strip_prefix(&[FORMAT_VERSION])?;
-        let ((certificate, snapshot), rest): ((Certificate, Snapshot), _) =
-            postcard::take_from_bytes(content).ok()?;
+        let ((certificate, mut snapshot, ids), rest): (
+            (Certificate, Snapshot, Vec<VariableId>),
+            _,
+        ) = postcard::take_from_bytes(content).ok()?;
+        let head_size_bytes = data.len() - rest.len();
+        if rest.is_empty() {
+            let variables = ids
+                .iter()
+                .map(|id| prepared_state?.variables.get(id).cloned());
+            data = append_variables(data, &variables.collect::<Option<Vec<_>>>()?);
+        }
+        let mut rest = &data[head_size_bytes..];
+        if !ids.is_empty() {
+            let variables: Vec<_>;
+            (variables, rest) = postcard::take_from_bytes(rest).ok()?;
+            snapshot
+                .checkpoint
+                .variables
+                .extend(ids.into_iter().zip(variables));
+        }
         let is_valid = certificate.claim.digest == snapshot.get_digest(plan)
             && certificate.is_valid(plan, snapshot.mark.attempt, roster);
         is_valid.then(|| Self {
             snapshot: Arc::new(snapshot),
             certificate,
             encoded: data.slice(..data.len() - rest.len()),
+            head_size_bytes,
             disk_form: Some(data.clone()),
         })
     }
@@ -180,5 +216,12 @@ impl CertifiedSnapshot {
             self.encoded = disk_form.slice(..self.encoded.len());
         }
         Some(self)
+    }
+}
+
+fn append_variables(head: Bytes, variables: &[Arc<MaskedVariable>]) -> Bytes {
+    match variables {
+        [] => head,
+        _ => append_encoding(&head, &variables).into(),
     }
 }

@@ -89,6 +89,15 @@ impl Checkpoint {
         }
     }
 
+    /// Removes and returns the variables that come unchanged from the preparation.
+    pub fn take_prepared_variables(&mut self) -> BTreeMap<VariableId, Arc<MaskedVariable>> {
+        (self.variables)
+            .extract_if(.., |_, variable| {
+                variable.label.attempt == Label::PREPARATION_ATTEMPT
+            })
+            .collect()
+    }
+
     /// Returns the total size of the variables and of the revealed outputs.
     pub fn get_size_bytes(&self) -> usize {
         let variables = self

@@ -225,7 +225,9 @@ impl Job {
                     payload,
                 );
             }
-            Body::RequestSnapshot => return self.serve_snapshot(sender),
+            Body::RequestSnapshot { has_preparation } => {
+                return self.serve_snapshot(sender, has_preparation);
+            }
             Body::Dealt(body) => {
                 return self.handle_dealt_message(context, shared, sender, body, payload);
             }

@@ -12,6 +12,8 @@ pub enum PreparationNeed {
     Missing,
     /// The job has it or does not compute yet, but this party or a peer may still need it.
     Undecided,
+    /// The job is fetching a snapshot, which is smaller if this party holds the preparation's result.
+    Optional,
     /// The job is past its first stage, or in an attempt that does not read it.
     Obsolete,
 }
@@ -24,10 +26,13 @@ impl Job {
 
     /// Returns what this job, which has a preparation in its assignment, requires of it.
     pub fn get_preparation_need(&self, context: &Context) -> PreparationNeed {
-        let is_superseded = self.commit.get_certified().is_some()
-            || (!self.is_evaluating() && self.is_acquiring_snapshot(context));
-        if !self.is_running() || self.attempt > 0 || is_superseded {
+        if !self.is_running() || self.attempt > 0 || self.commit.get_certified().is_some() {
             PreparationNeed::Obsolete
+        } else if !self.is_evaluating() && self.is_acquiring_snapshot(context) {
+            match self.lacks_preparation() {
+                true => PreparationNeed::Optional,
+                false => PreparationNeed::Obsolete,
+            }
         } else if self.lacks_preparation()
             && self.committee.is_member()
             && !self.commit.is_reading()
@@ -60,6 +65,20 @@ impl Job {
             }
         });
         self.handle_outcome(context, shared, outcome);
+    }
+
+    /// Returns the accepted result of the preparation, until the first stage has ended.
+    pub(super) fn get_prepared_state(&self) -> Option<&Checkpoint> {
+        self.run.as_ref()?.execution.prepared_state.as_ref()
+    }
+
+    /// Drops a prepared state that may be corrupted, so that the next snapshot is fetched whole.
+    pub(super) fn discard_prepared_state(&mut self, shared: &mut Shared) {
+        if let Some(run) = &mut self.run
+            && run.execution.prepared_state.take().is_some()
+        {
+            self.set_admitted(shared, false);
+        }
     }
 
     /// Returns whether the current stage reads a preparation that has not been accepted yet.

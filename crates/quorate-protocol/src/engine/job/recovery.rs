@@ -312,7 +312,9 @@ impl Job {
         {
             tracing::debug!(plan = ?key.0, ?item, %source, "requested");
             let body = match item {
-                CatchUpItem::Snapshot => Body::RequestSnapshot,
+                CatchUpItem::Snapshot => Body::RequestSnapshot {
+                    has_preparation: self.get_prepared_state().is_some(),
+                },
                 CatchUpItem::Value(layer) => Body::RequestValue(layer),
             };
             self.send_control(context, PartySet::from_iter([source]), body);

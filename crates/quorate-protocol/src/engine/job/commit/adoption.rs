@@ -47,8 +47,14 @@ impl Job {
     ) {
         let (plan, roster) = (self.assignment.plan, shared.roster.clone());
         let randomness = self.assignment.randomness.clone();
+        let prepared_state = self.get_prepared_state().cloned();
         self.spawn_task(context, move || {
-            let snapshot = match CertifiedSnapshot::decode_verified(encoded, plan, &roster) {
+            let snapshot = match CertifiedSnapshot::decode_verified(
+                encoded,
+                plan,
+                &roster,
+                prepared_state.as_ref(),
+            ) {
                 Some(snapshot) if matches!(source, SnapshotSource::Disk(_)) => {
                     snapshot.with_stored_masks(&randomness)
                 }
@@ -90,13 +96,14 @@ impl Job {
                     .catch_up
                     .finish_request(context.now, (plan, CatchUpItem::Snapshot), sender);
             }
+            SnapshotSource::Peer(_) => self.discard_prepared_state(shared),
             SnapshotSource::Disk(_) => {
                 self.commit.is_reading = false;
                 if self.commit.cache.is_none() && self.commit.stored != mark {
                     self.discard_stored_result(context, shared);
                 }
             }
-            _ => {}
+            SnapshotSource::OwnExecution => {}
         }
         let Some((certified, mark)) = certified.zip(mark) else {
             return;

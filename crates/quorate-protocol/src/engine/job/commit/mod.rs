@@ -4,13 +4,14 @@ mod adoption;
 mod summary;
 mod writing;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use self::summary::{Summary, get_summary_key};
 use super::dealt::Slots;
 use crate::engine::progress::Mark;
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::ids::PartySet;
+use crate::ids::PartyId;
 use crate::storage::WriteId;
 use crate::time::Timestamp;
 
@@ -27,7 +28,8 @@ pub struct Commit {
     /// The greatest mark that 2t+1 parties have reported as stored.
     committed: Option<Mark>,
     finished_at: Option<Timestamp>,
-    waiting_peers: PartySet,
+    /// The peers that have asked for the snapshot, and whether each holds the job's preparation.
+    waiting_peers: BTreeMap<PartyId, bool>,
     /// The view and the token of each requested release.
     waiting_releases: Vec<(usize, u64)>,
     /// Present with dealt randomness. Then `stored` is the snapshot that was last in use, and a

@@ -59,9 +59,13 @@ impl Job {
         }
     }
 
-    pub(in crate::engine::job) fn serve_snapshot(&mut self, receiver: PartyId) {
+    pub(in crate::engine::job) fn serve_snapshot(
+        &mut self,
+        receiver: PartyId,
+        has_preparation: bool,
+    ) {
         if self.commit.get_certified().is_some() {
-            self.commit.waiting_peers.insert(receiver);
+            self.commit.waiting_peers.insert(receiver, has_preparation);
         }
     }
 
@@ -118,14 +122,18 @@ impl Job {
         } else if is_stored && is_disk_free && commit.slots.is_some() {
             self.use_stored_slot(context, shared, mark);
         }
-        for receiver in std::mem::take(&mut self.commit.waiting_peers).iter() {
+        for (receiver, has_preparation) in std::mem::take(&mut self.commit.waiting_peers) {
+            let mut encoded = certified.encoded.clone();
+            if has_preparation {
+                encoded.truncate(certified.head_size_bytes);
+            }
             self.send_catch_up(
                 context,
                 shared,
                 receiver,
                 Some(mark.layer),
                 Body::Snapshot,
-                certified.encoded.clone(),
+                encoded,
             );
         }
         if mark.is_result && is_stored {
