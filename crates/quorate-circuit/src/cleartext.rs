@@ -90,7 +90,6 @@ impl CleartextEvaluator {
             evaluator: self,
             stage: &stage,
             empty_hash: LinearHash::new(stage.field, b"cleartext"),
-            last_mask: None,
             residuals: BTreeMap::new(),
         };
         let mut machine = Machine::new(Arc::clone(&stage), &backend)
@@ -110,13 +109,7 @@ impl CleartextEvaluator {
             let size_bytes = masked.length * stage.field.get_element_size_bytes();
             let (mut elements, mut mask) = (vec![0; size_bytes], vec![0; size_bytes]);
             masked.write_elements(0, &mut elements);
-            backend.write_secret(
-                Secret::Mask {
-                    id: opening,
-                    offset: 0,
-                },
-                &mut mask,
-            );
+            backend.write_secret(Secret::Mask(opening), &mut mask);
             stage.field.subtract_vector(&mut elements, &mask);
             variables.insert(id, Variable { masked, elements });
         }
@@ -146,7 +139,7 @@ impl SecretSource for &CleartextEvaluator {
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
         match secret {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
-            Secret::Variable(id) => output.copy_from_slice(&self.variables[&id].elements),
+            Secret::Variable { id, .. } => output.copy_from_slice(&self.variables[&id].elements),
             Secret::Permutation(_) => write_permutation_share(&PrssSeed::default(), 1, output),
             Secret::PreparedMask { index, is_bits } => {
                 StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output);
@@ -154,7 +147,7 @@ impl SecretSource for &CleartextEvaluator {
                     output.iter_mut().for_each(|element| *element &= 1);
                 }
             }
-            Secret::Mask { .. } => unreachable!("a release has no openings"),
+            Secret::Mask(_) => unreachable!("a release has no openings"),
         }
     }
 }
@@ -163,8 +156,6 @@ struct CleartextBackend<'a> {
     evaluator: &'a CleartextEvaluator,
     stage: &'a Stage,
     empty_hash: LinearHash,
-    /// The mask whose parts are being read.
-    last_mask: Option<WireVector>,
     /// The hash of each identity, which must end as zero.
     residuals: BTreeMap<Subject, LinearHash>,
 }
@@ -179,26 +170,21 @@ impl SecretSource for CleartextBackend<'_> {
     }
 
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
-        let Secret::Mask { id, offset } = secret else {
+        let Secret::Mask(id) = secret else {
             return self.evaluator.write_secret(secret, output);
         };
         let (field, opening) = (self.stage.field, &self.stage.openings[id.0 as usize]);
         let stage_index = self.evaluator.revealed.len() as u64;
-        let mask = match &mut self.last_mask {
-            Some(mask) if offset > 0 => mask,
-            last_mask => {
-                let mut rng = StdRng::seed_from_u64(stage_index << 32 | u64::from(id.0));
-                last_mask.insert(WireVector {
-                    field,
-                    is_packed: opening.encoding != Encoding::Elements,
-                    length: opening.get_mask_length(),
-                    data: field
-                        .sample_vector(opening.get_wire_length(), &mut rng)
-                        .into(),
-                })
-            }
+        let mut rng = StdRng::seed_from_u64(stage_index << 32 | u64::from(id.0));
+        let mask = WireVector {
+            field,
+            is_packed: opening.encoding != Encoding::Elements,
+            length: opening.get_mask_length(),
+            data: field
+                .sample_vector(opening.get_wire_length(), &mut rng)
+                .into(),
         };
-        mask.write_elements(offset, output);
+        mask.write_elements(0, output);
     }
 }
 

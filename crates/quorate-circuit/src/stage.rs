@@ -79,7 +79,12 @@ pub enum Operation {
         offset: usize,
     },
     /// A whole secret variable of the previous checkpoint.
-    Variable(VariableId),
+    Variable {
+        /// The variable that is read.
+        id: VariableId,
+        /// Whether it must be the result of an opening with a mask of bits, if the field is binary.
+        is_bits: bool,
+    },
     /// The public result of the opening that a variable of the previous checkpoint keeps.
     PublicVariable(VariableId),
     /// A uniform permutation that is hidden from this t-subset only, as the second operand of

@@ -77,12 +77,16 @@ impl Builder {
 
     /// Returns a variable of the previous checkpoint that holds arbitrary field elements.
     pub fn read_elements(&mut self, variable: VariableId, length: usize) -> NodeId {
-        self.push_leaf(Operation::Variable(variable), length, false, false)
+        self.read_variable(variable, length, false)
     }
 
     /// Returns a variable of the previous checkpoint that holds bits.
     pub fn read_bits(&mut self, variable: VariableId, length: usize) -> NodeId {
-        self.push_leaf(Operation::Variable(variable), length, false, true)
+        self.read_variable(variable, length, true)
+    }
+
+    fn read_variable(&mut self, id: VariableId, length: usize, is_bits: bool) -> NodeId {
+        self.push_leaf(Operation::Variable { id, is_bits }, length, false, is_bits)
     }
 
     /// Returns a variable of the previous checkpoint that holds a result of [`Self::publish_masked`].

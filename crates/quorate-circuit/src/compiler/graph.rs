@@ -100,7 +100,7 @@ pub(crate) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         Operation::Constant(_)
         | Operation::Literal(_)
         | Operation::Input { .. }
-        | Operation::Variable(_)
+        | Operation::Variable { .. }
         | Operation::Permutation(_)
         | Operation::PublicVariable(_)
         | Operation::PreparedMask { .. }

@@ -5,6 +5,7 @@ use quorate_math::Field;
 use super::Secret;
 use super::graph::{Graph, Kind};
 use super::placement::Usage;
+use super::reader::MATRIX_TILE_BYTES;
 use crate::stage::{Encoding, Stage, Term};
 
 /// Where the shares of input bits and mask bits lie.
@@ -27,12 +28,13 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
         let are_operands_in_subfield = operands.iter().all(|id| is_in_subfield[id.0 as usize]);
         let is_member = match &value.kind {
             Kind::Secret(Secret::Input { .. }) | Kind::Unpack(_) => true,
-            Kind::Secret(Secret::Mask { id, .. }) => {
+            Kind::Secret(Secret::Mask(id)) => {
                 stage.openings[id.0 as usize].encoding != Encoding::Elements
             }
             Kind::Secret(
-                Secret::Variable(_) | Secret::Permutation(_) | Secret::PreparedMask { .. },
-            )
+                Secret::Variable { is_bits, .. } | Secret::PreparedMask { is_bits, .. },
+            ) => *is_bits,
+            Kind::Secret(Secret::Permutation(_))
             | Kind::Literal(_)
             | Kind::PublicVariable(_)
             | Kind::Map(..)
@@ -51,7 +53,12 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
         };
         is_in_subfield.push(is_member);
         value.is_in_subfield = is_member;
-        value.is_compact =
-            is_member && !usage.is_indexed && matches!(value.kind, Kind::Secret(_) | Kind::Sum(_));
+        let is_packable = match value.kind {
+            Kind::Secret(_) | Kind::Sum(_) => true,
+            // A gather is packed from one tile.
+            Kind::Strided(..) | Kind::List(..) => value.length <= MATRIX_TILE_BYTES,
+            _ => false,
+        };
+        value.is_compact = is_member && is_packable && !usage.is_indexed;
     }
 }

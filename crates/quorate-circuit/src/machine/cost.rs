@@ -155,7 +155,7 @@ impl Stage {
         for (round, ends) in schedule.rounds.iter().enumerate() {
             let size_bytes = self.get_round_size_bytes(round);
             opened_bytes += size_bytes;
-            let kept_bytes = self.count_kept_elements(round) * self.field.get_element_size_bytes();
+            let kept_bytes = self.count_kept_bytes(round, bit_shares);
             let input_bytes = (input_sizes_bytes.iter())
                 .filter(|(id, _)| {
                     last_reads
@@ -189,17 +189,28 @@ impl Stage {
         3 * lengths.max().unwrap_or(0)
     }
 
-    /// Counts the elements of the output variables up to `round`, and of the retained variables that
-    /// are read.
-    fn count_kept_elements(&self, round: usize) -> usize {
+    /// Returns the size of the masks of the output variables up to `round`, and of the retained
+    /// variables that are read.
+    fn count_kept_bytes(&self, round: usize, bit_shares: BitShares) -> usize {
+        let to_bytes = |length: usize, is_bits| match (self.field, bit_shares) {
+            (Field::Binary, BitShares::Subfield) if is_bits => length / 2,
+            (field, _) => length * field.get_element_size_bytes(),
+        };
         let outputs = self
             .outputs
             .iter()
             .map(|(_, id)| &self.openings[id.0 as usize])
             .filter(|opening| opening.round <= round)
-            .map(Opening::get_mask_length);
+            .map(|opening| {
+                to_bytes(
+                    opening.get_mask_length(),
+                    opening.encoding != Encoding::Elements,
+                )
+            });
         let retained = self.nodes.iter().map(|node| match node.operation {
-            Operation::Variable(id) if self.retained.contains(&id) => node.length,
+            Operation::Variable { id, is_bits } if self.retained.contains(&id) => {
+                to_bytes(node.length, is_bits)
+            }
             _ => 0,
         });
         outputs.chain(retained).sum()

@@ -88,7 +88,7 @@ impl Executor {
                 match (&value.kind, self.take_streamed_sum(id)) {
                     (_, Some(sum)) => buffer.copy_from_slice(&sum),
                     (&Kind::Secret(secret), _) if value.is_compact => {
-                        self.write_compact_secret(secret, value.length, source, &mut buffer);
+                        Self::write_compact_secret(secret, value.length, source, &mut buffer);
                     }
                     (&Kind::Secret(secret), _) => source.write_secret(secret, &mut buffer),
                     (&Kind::PublicVariable(id), _)
@@ -133,20 +133,26 @@ impl Executor {
     }
 
     fn write_compact_secret(
-        &self,
-        secret: Secret,
+        mut secret: Secret,
         length: usize,
         source: &mut impl SecretSource,
         output: &mut [u8],
     ) {
-        for (index, nibbles) in output.chunks_mut(SECRET_TILE_LENGTH / 2).enumerate() {
-            let start = index * SECRET_TILE_LENGTH;
-            if !source.try_write_nibbles(secret.skip_elements(start), nibbles) {
-                let mut elements = self
-                    .scratch
-                    .take_tile(SECRET_TILE_LENGTH.min(length - start));
-                source.write_secret(secret.skip_elements(start), &mut elements);
-                pack_nibbles(nibbles, &elements);
+        if source.try_write_nibbles(secret, output) {
+            return;
+        }
+        // Only an input can be read in parts.
+        let tile_length = match secret {
+            Secret::Input { .. } => SECRET_TILE_LENGTH.min(length),
+            _ => length,
+        };
+        let mut tile = Buffer::new(tile_length);
+        for (index, nibbles) in output.chunks_mut(tile_length.div_ceil(2)).enumerate() {
+            let elements = &mut tile[..tile_length.min(length - index * tile_length)];
+            source.write_secret(secret, elements);
+            pack_nibbles(nibbles, elements);
+            if let Secret::Input { offset, .. } = &mut secret {
+                *offset += tile_length;
             }
         }
     }

@@ -221,7 +221,7 @@ impl Graph {
         let (round, mask_length) = (opening.round, opening.get_mask_length());
         let mask = match opening.is_revealed {
             true => Kind::Constant(0),
-            false => Kind::Secret(Secret::Mask { id, offset: 0 }),
+            false => Kind::Secret(Secret::Mask(id)),
         };
         let mask = self.push_value(mask_length, mask);
         let wire = Kind::Wire {
@@ -250,7 +250,7 @@ impl Graph {
             Operation::Constant(scalar) => Kind::Constant(scalar),
             Operation::Literal(ref bytes) => Kind::Literal(bytes.clone()),
             Operation::Input { source, offset } => Kind::Secret(Secret::Input { source, offset }),
-            Operation::Variable(id) => Kind::Secret(Secret::Variable(id)),
+            Operation::Variable { id, is_bits } => Kind::Secret(Secret::Variable { id, is_bits }),
             Operation::Permutation(subset) => Kind::Secret(Secret::Permutation(subset)),
             Operation::PublicVariable(id) => Kind::PublicVariable(id),
             Operation::PreparedMask { index, is_bits } => {

@@ -86,13 +86,25 @@ impl<'a> Reader<'a> {
     /// Overwrites `output` with the whole value `id`, which is not a secret from the backend.
     pub fn write_value(self, id: NodeId, output: &mut [u8]) {
         let (field, value) = (self.graph.field, self.graph.get_value(id));
-        let read_whole = |source| self.read_range(source, 0..self.graph.get_value(source).length);
+        let mut gather_elements = |source, copy_elements: &dyn Fn(&[u8], &mut [u8])| {
+            let source = self.read_range(source, 0..self.graph.get_value(source).length);
+            if !value.is_compact {
+                return copy_elements(&source, output);
+            }
+            let mut elements = self.take_tile(value.length);
+            copy_elements(&source, &mut elements);
+            pack_nibbles(output, &elements);
+        };
         match value.kind {
             Kind::List(source, ref indices) => {
-                indices.copy_elements(field, &read_whole(source), output)
+                gather_elements(source, &|source, output| {
+                    indices.copy_elements(field, source, output)
+                });
             }
             Kind::Strided(source, ref view) if !view.has_long_runs(field) => {
-                view.copy_elements(field, &read_whole(source), output);
+                gather_elements(source, &|source, output| {
+                    view.copy_elements(field, source, output)
+                });
             }
             Kind::SumAxis {
                 source,

@@ -1,10 +1,10 @@
 //! The secret vectors that enter a stage from outside.
 
 use bytes::Bytes;
-use quorate_math::{Field, Subset, pack_nibbles, unpack_bits};
+use quorate_math::{Field, Subset, spread_bits, unpack_bits};
 use serde::{Deserialize, Serialize};
 
-use super::{Buffer, Defect, StageError};
+use super::{Defect, StageError};
 use crate::InputKind;
 use crate::stage::{InputId, Node, OpeningId, Operation, VariableId};
 
@@ -18,8 +18,13 @@ pub enum Secret {
         /// Index of the first element.
         offset: usize,
     },
-    /// A variable of the previous checkpoint.
-    Variable(VariableId),
+    /// An [`Operation::Variable`].
+    Variable {
+        /// The variable of the previous checkpoint.
+        id: VariableId,
+        /// Whether the elements are bits.
+        is_bits: bool,
+    },
     /// The permutation that is hidden from this subset.
     Permutation(Subset),
     /// An [`Operation::PreparedMask`].
@@ -30,23 +35,7 @@ pub enum Secret {
         is_bits: bool,
     },
     /// The mask of an opening, one element per bit unless its encoding is `Elements`.
-    Mask {
-        /// The opening that the mask belongs to.
-        id: OpeningId,
-        /// Index of the first element. It is zero unless the mask is [`super::BitShares::Subfield`] bits,
-        /// which are read in consecutive parts.
-        offset: usize,
-    },
-}
-
-impl Secret {
-    /// Returns the part of an input or a mask that starts `count` elements later.
-    pub(super) fn skip_elements(mut self, count: usize) -> Self {
-        if let Self::Input { offset, .. } | Self::Mask { offset, .. } = &mut self {
-            *offset += count;
-        }
-        self
-    }
+    Mask(OpeningId),
 }
 
 /// Supplies secret vectors, as cleartext values or as one party's shares.
@@ -70,15 +59,20 @@ pub trait SecretSource {
 /// An input part of bits, whose shares lie in GF(16).
 pub trait BitInput: Send + Sync {
     /// Overwrites `nibbles` with the shares from element `offset` on, a multiple of 8, in the form of
-    /// [`pack_nibbles`].
+    /// [`quorate_math::pack_nibbles`].
     fn write_nibbles(&self, offset: usize, nibbles: &mut [u8]);
 }
 
 impl BitInput for WireVector {
     fn write_nibbles(&self, offset: usize, nibbles: &mut [u8]) {
-        let mut elements = Buffer::new((2 * nibbles.len()).min(self.length - offset));
-        self.write_elements(offset, &mut elements);
-        pack_nibbles(nibbles, &elements);
+        let bits = &self.data[offset / 8..];
+        let (whole, tail) = nibbles.split_at_mut(nibbles.len() / 4 * 4);
+        spread_bits(whole, &bits[..whole.len() / 4]);
+        if !tail.is_empty() {
+            let mut group = [0; 4];
+            spread_bits(&mut group, &bits[whole.len() / 4..][..1]);
+            tail.copy_from_slice(&group[..tail.len()]);
+        }
     }
 }
 
@@ -158,14 +152,18 @@ pub(super) fn validate_secrets(
     source: &impl SecretSource,
 ) -> Result<(), StageError> {
     for (index, node) in nodes.iter().enumerate() {
+        let requires_bits = field == Field::Binary
+            && matches!(node.operation, Operation::Variable { is_bits: true, .. });
         let (vector, allowed_lengths, defect) = match node.operation {
             Operation::Input { source: id, offset } => (
                 source.get_input(id),
                 offset.saturating_add(node.length)..=usize::MAX,
                 Defect::MissingInput(id),
             ),
-            Operation::Variable(id) | Operation::PublicVariable(id) => (
-                source.get_variable(id),
+            Operation::Variable { id, .. } | Operation::PublicVariable(id) => (
+                source
+                    .get_variable(id)
+                    .filter(|vector| vector.is_packed || !requires_bits),
                 node.length..=node.length,
                 Defect::MissingVariable(id.0),
             ),

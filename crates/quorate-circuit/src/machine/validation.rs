@@ -187,7 +187,7 @@ impl<'a> Validator<'a> {
                 require_length(bytes.len(), size_bytes)?;
             }
             Operation::Input { .. }
-            | Operation::Variable(_)
+            | Operation::Variable { .. }
             | Operation::Permutation(_)
             | Operation::PreparedMask { .. } => facts.degree = 1,
             Operation::PublicVariable(_) => {}

@@ -7,6 +7,7 @@ use quorate_circuit::machine::{
     Backend, BitInput, BitShares, Buffer, CheckTerm, Secret, SecretSource, WireVector,
 };
 use quorate_circuit::stage::{Encoding, InputId, OpeningId, Stage, VariableId};
+use quorate_math::{Field, unpack_nibbles};
 
 use super::check::CheckAccumulator;
 use super::checkpoint::Checkpoint;
@@ -33,39 +34,50 @@ impl SecretSource for CheckpointShares<'_> {
     }
 
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
-        let Secret::Variable(id) = secret else {
+        let Secret::Variable { id, .. } = secret else {
             unreachable!("a checkpoint has only variables");
         };
+        self.write_variable(id, false, output);
+    }
+}
+
+impl CheckpointShares<'_> {
+    /// Overwrites `output` with the shares of the variable `id`, two to a byte if `is_compact`.
+    fn write_variable(&self, id: VariableId, is_compact: bool, output: &mut [u8]) {
         let variable = &self.checkpoint.variables[&id];
-        let (label, masked) = (variable.label, &variable.masked);
-        let (field, is_bits) = (masked.field, masked.is_packed);
+        let masked = &variable.masked;
         let key = MaskKey {
-            label,
-            is_bits,
+            label: variable.label,
+            field: masked.field,
+            is_bits: masked.is_packed,
             length: masked.length,
-            size_bytes: output.len(),
         };
-        let mask = self
-            .randomness
-            .mask_cache
-            .take_mask(key)
-            .unwrap_or_else(|| {
-                let mut mask = Buffer::new(output.len());
-                self.randomness.write_mask(
-                    label,
-                    Purpose::OpeningMask,
-                    field,
-                    is_bits,
-                    0,
-                    &mut mask,
-                );
-                mask
-            });
-        masked.write_elements(0, output);
-        field.subtract_vector(output, &mask);
-        if !self.randomness.is_dealt() && self.retained.contains(&id) {
-            self.randomness.mask_cache.insert_mask(key, mask);
-        }
+        let subtract_mask = |mask: &[u8]| {
+            if is_compact {
+                masked.write_nibbles(0, output);
+            } else if self.randomness.is_compact(key) {
+                return unmask_bits(masked, mask, output);
+            } else {
+                masked.write_elements(0, output);
+            }
+            key.field.subtract_vector(output, mask);
+        };
+        (self.randomness).visit_mask(key, self.retained.contains(&id), subtract_mask);
+    }
+}
+
+/// Overwrites `output` with `masked - mask`, one share per byte, for a `mask` with two per byte.
+fn unmask_bits(masked: &WireVector, mask: &[u8], output: &mut [u8]) {
+    const TILE_LENGTH: usize = 16 << 10;
+    let mut tile = Buffer::new(TILE_LENGTH / 2);
+    let tiles = output
+        .chunks_mut(TILE_LENGTH)
+        .zip(mask.chunks(TILE_LENGTH / 2));
+    for (index, (elements, mask)) in tiles.enumerate() {
+        let nibbles = &mut tile[..mask.len()];
+        masked.write_nibbles(index * TILE_LENGTH, nibbles);
+        masked.field.subtract_vector(nibbles, mask);
+        unpack_nibbles(elements, nibbles, 0);
     }
 }
 
@@ -77,8 +89,6 @@ pub(super) struct StageBackend {
     pub checkpoint: Checkpoint,
     pub inputs: BTreeMap<InputId, Arc<InputShares>>,
     pub check: CheckAccumulator,
-    /// The parts so far of the mask of an output variable, which is cached once it is complete.
-    pub output_mask: Buffer,
 }
 
 impl StageBackend {
@@ -90,33 +100,67 @@ impl StageBackend {
         self.randomness.get_label(self.get_stage_index(), opening.0)
     }
 
-    fn is_output(&self, id: OpeningId) -> bool {
-        self.stage.outputs.iter().any(|&(_, opening)| opening == id)
+    /// Returns whether the mask of the opening `id` is cached for the next stage.
+    fn is_kept(&self, id: OpeningId) -> bool {
+        !self.randomness.is_dealt() && self.stage.outputs.iter().any(|&(_, opening)| opening == id)
     }
 
-    fn write_mask(&mut self, id: OpeningId, offset: usize, output: &mut [u8]) {
-        let (field, opening) = (self.stage.field, &self.stage.openings[id.0 as usize]);
-        let (label, is_bits) = (self.get_label(id), opening.encoding != Encoding::Elements);
-        self.randomness
-            .write_mask(label, Purpose::OpeningMask, field, is_bits, offset, output);
-        if !self.randomness.is_dealt() && self.is_output(id) {
-            let length = opening.get_mask_length();
-            let size_bytes = length * field.get_element_size_bytes();
-            if offset == 0 {
-                self.output_mask = Buffer::new(size_bytes);
+    /// Overwrites `output` with `secret`, with two shares per byte if `is_compact`.
+    fn write_shares(&self, secret: Secret, is_compact: bool, output: &mut [u8]) {
+        let field = self.stage.field;
+        match secret {
+            Secret::Input { source, offset } if is_compact => {
+                self.inputs[&source].write_nibbles(offset, output)
             }
-            self.output_mask[offset..][..output.len()].copy_from_slice(output);
-            if offset + output.len() == size_bytes {
+            Secret::Input { source, offset } => self.inputs[&source].write_shares(offset, output),
+            Secret::Variable { id, .. } => {
+                let shares = CheckpointShares {
+                    checkpoint: &self.checkpoint,
+                    randomness: &self.randomness,
+                    retained: &self.stage.retained,
+                };
+                shares.write_variable(id, is_compact, output);
+            }
+            Secret::Permutation(subset) => self.randomness.write_permutation(subset, output),
+            Secret::PreparedMask { index, is_bits } => {
+                let length = match (is_compact, is_bits) {
+                    (true, _) => 2 * output.len(),
+                    (false, true) => output.len().next_multiple_of(2),
+                    (false, false) => output.len(),
+                };
                 let key = MaskKey {
-                    label,
+                    label: Label::from_prepared_mask(index, is_bits),
+                    field: Field::Binary,
                     is_bits,
                     length,
-                    size_bytes,
                 };
-                let mask = std::mem::take(&mut self.output_mask);
-                self.randomness.mask_cache.insert_mask(key, mask);
+                self.copy_mask(key, false, is_compact, output);
+            }
+            Secret::Mask(id) => {
+                let opening = &self.stage.openings[id.0 as usize];
+                let key = MaskKey {
+                    label: self.get_label(id),
+                    field,
+                    is_bits: opening.encoding != Encoding::Elements,
+                    length: opening.get_mask_length(),
+                };
+                if self.is_kept(id) || is_compact != self.randomness.is_compact(key) {
+                    self.copy_mask(key, self.is_kept(id), is_compact, output);
+                } else {
+                    self.randomness
+                        .write_mask(key, Purpose::OpeningMask, output);
+                }
             }
         }
+    }
+
+    fn copy_mask(&self, key: MaskKey, is_kept: bool, is_compact: bool, output: &mut [u8]) {
+        let has_same_form = is_compact == self.randomness.is_compact(key);
+        self.randomness
+            .visit_mask(key, is_kept, |shares| match has_same_form {
+                true => output.copy_from_slice(shares),
+                false => unpack_nibbles(output, shares, 0),
+            });
     }
 }
 
@@ -130,44 +174,22 @@ impl SecretSource for StageBackend {
     }
 
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
-        match secret {
-            Secret::Input { source, offset } => self.inputs[&source].write_shares(offset, output),
-            Secret::Variable(_) => {
-                let mut shares = CheckpointShares {
-                    checkpoint: &self.checkpoint,
-                    randomness: &self.randomness,
-                    retained: &self.stage.retained,
-                };
-                shares.write_secret(secret, output);
-            }
-            Secret::PreparedMask { index, is_bits } => {
-                self.randomness.write_prepared_mask(index, is_bits, output)
-            }
-            Secret::Permutation(subset) => self.randomness.write_permutation(subset, output),
-            Secret::Mask { id, offset } => {
-                self.write_mask(id, offset, output);
-                // No other identity shows that a dealer's bits of such a mask are bits.
-                if self.randomness.is_dealt()
-                    && self.stage.openings[id.0 as usize].encoding == Encoding::BytesToBits
-                {
-                    self.check.absorb_bits(id, output);
-                }
-            }
+        self.write_shares(secret, false, output);
+        // No other identity shows that a dealer's bits of such a mask are bits.
+        if let Secret::Mask(id) = secret
+            && self.randomness.is_dealt()
+            && self.stage.openings[id.0 as usize].encoding == Encoding::BytesToBits
+        {
+            self.check.absorb_bits(id, output);
         }
     }
 
     fn try_write_nibbles(&mut self, secret: Secret, nibbles: &mut [u8]) -> bool {
-        match secret {
-            Secret::Input { source, offset } if offset.is_multiple_of(8) => {
-                self.inputs[&source].write_nibbles(offset, nibbles);
-                true
-            }
-            // The mask of an output is cached with one share per byte.
-            Secret::Mask { id, offset } if !self.is_output(id) => {
-                (self.randomness).try_write_mask_nibbles(self.get_label(id), offset, nibbles)
-            }
-            _ => false,
+        if matches!(secret, Secret::Input { offset, .. } if !offset.is_multiple_of(8)) {
+            return false;
         }
+        self.write_shares(secret, true, nibbles);
+        true
     }
 }
 

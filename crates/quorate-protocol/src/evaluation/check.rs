@@ -18,6 +18,7 @@ use quorate_math::{Field, LinearHash, SharingError, check_degree, reconstruct_ch
 use serde::{Deserialize, Serialize};
 
 use super::label::Purpose;
+use super::mask_cache::MaskKey;
 use super::randomness::JobRandomness;
 
 type HashShare = [u8; LinearHash::OUTPUT_SIZE_BYTES];
@@ -141,7 +142,13 @@ impl CheckAccumulator {
             share
         });
         let mut mask = HashShare::default();
-        randomness.write_mask(label, Purpose::CheckMask, field, false, 0, &mut mask);
+        let key = MaskKey {
+            label,
+            field,
+            is_bits: false,
+            length: mask.len() / field.get_element_size_bytes(),
+        };
+        randomness.write_mask(key, Purpose::CheckMask, &mut mask);
         field.add_vector(&mut degree, &mask);
         randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut identity);
         CheckShare { degree, identity }

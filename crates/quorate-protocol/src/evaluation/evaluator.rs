@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::machine::{Buffer, Machine, StageError, evaluate_view};
+use quorate_circuit::machine::{Machine, StageError, evaluate_view};
 use quorate_circuit::stage::{InputId, Operation, Release, Stage};
 
 use super::backend::{CheckpointShares, StageBackend};
@@ -48,7 +48,7 @@ impl StageEvaluator {
             return Err(EvaluationError::TooManyStages);
         }
         let labels = stage.nodes.iter().filter_map(|node| match node.operation {
-            Operation::Variable(id) => Some(checkpoint.variables.get(&id)?.label),
+            Operation::Variable { id, .. } => Some(checkpoint.variables.get(&id)?.label),
             _ => None,
         });
         randomness.mask_cache.retain_labels(&labels.collect());
@@ -59,7 +59,6 @@ impl StageEvaluator {
             randomness,
             checkpoint,
             inputs,
-            output_mask: Buffer::default(),
         };
         let machine = Machine::new(stage, &backend)?;
         if cfg!(debug_assertions) {

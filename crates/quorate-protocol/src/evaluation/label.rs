@@ -32,15 +32,14 @@ impl Label {
     /// The stage index has 30 bits in a stream number.
     pub const MAX_STAGE_COUNT: usize = 1 << 30;
 
-    /// Returns the number of the keystream of a prepared mask, under the keys of the preparation.
+    /// Returns the label of the prepared mask with `index`.
     /// A preparation has one stage, so no opening has these stage indices.
-    pub(super) fn get_prepared_mask_stream(index: u32, is_bits: bool) -> u64 {
-        let label = Self {
+    pub(super) fn from_prepared_mask(index: u32, is_bits: bool) -> Self {
+        Self {
             attempt: Self::PREPARATION_ATTEMPT,
             stage_index: Self::MAX_STAGE_COUNT as u32 - 1 - u32::from(is_bits),
             opening_index: index,
-        };
-        label.to_stream(Purpose::OpeningMask)
+        }
     }
 
     /// Returns the number of the keystream under the keys of this label's attempt.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use quorate_circuit::machine::Buffer;
+use quorate_math::Field;
 
 use super::label::Label;
 
@@ -12,9 +13,9 @@ use super::label::Label;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct MaskKey {
     pub label: Label,
+    pub field: Field,
     pub is_bits: bool,
     pub length: usize,
-    pub size_bytes: usize,
 }
 
 /// Holds at most the masks of the variables that the latest stage reads or outputs.

@@ -3,12 +3,13 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use quorate_circuit::machine::Buffer;
 use quorate_math::{Field, PrssKeys, Subset};
 
 use super::checkpoint::Checkpoint;
 use super::dealt::{DealtShares, MaskShares, SegmentLayout};
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
-use super::mask_cache::MaskCache;
+use super::mask_cache::{MaskCache, MaskKey};
 use crate::dealing::{Segment, ShareParts};
 use crate::ids::{Digest, encode_value};
 
@@ -104,40 +105,36 @@ impl JobRandomness {
         encode_value(&(self.plan, self.attempt, stage_index))
     }
 
-    /// Overwrites `output` with degree-t shares of uniform elements, or of uniform bits if `is_bits`,
-    /// from index `offset` on.
-    pub(super) fn write_mask(
-        &self,
-        label: Label,
-        purpose: Purpose,
-        field: Field,
-        is_bits: bool,
-        offset: usize,
-        output: &mut [u8],
-    ) {
-        let stream = label.to_stream(purpose);
-        match self.find_sharing(label, purpose) {
-            Sharing::Keys(keys) if is_bits => keys.fill_random_bits(stream, offset, output),
-            Sharing::Keys(keys) => keys.fill_random_elements(field, stream, offset, output),
-            Sharing::Shares(shares) => {
-                shares.write_to(offset * field.get_element_size_bytes(), output)
-            }
+    /// Returns whether the shares of `mask` are stored two to a byte, as PRSS shares of bits are.
+    pub(super) fn is_compact(&self, mask: MaskKey) -> bool {
+        mask.is_bits && !self.is_dealt()
+    }
+
+    /// Overwrites `output` with the degree-t shares of `mask`, in the form of [`Self::is_compact`].
+    pub(super) fn write_mask(&self, mask: MaskKey, purpose: Purpose, output: &mut [u8]) {
+        let stream = mask.label.to_stream(purpose);
+        match self.find_sharing(mask.label, purpose) {
+            Sharing::Keys(keys) if mask.is_bits => keys.fill_bit_nibbles(stream, 0, None, output),
+            Sharing::Keys(keys) => keys.fill_random_elements(mask.field, stream, 0, output),
+            Sharing::Shares(shares) => shares.write_to(0, output),
         }
     }
 
-    /// Like [`Self::write_mask`] for the bits of an opening's mask, with two shares per byte, if they
-    /// come from PRSS. Returns whether they do.
-    pub(super) fn try_write_mask_nibbles(
-        &self,
-        label: Label,
-        offset: usize,
-        nibbles: &mut [u8],
-    ) -> bool {
-        let Sharing::Keys(keys) = self.find_sharing(label, Purpose::OpeningMask) else {
-            return false;
-        };
-        keys.fill_bit_nibbles(label.to_stream(Purpose::OpeningMask), offset, None, nibbles);
-        true
+    /// Passes the shares of an opening's `mask`, in the form of [`Self::is_compact`], to `visit`. They
+    /// are in the cache afterwards if and only if `is_kept`.
+    pub(super) fn visit_mask(&self, mask: MaskKey, is_kept: bool, visit: impl FnOnce(&[u8])) {
+        let shares = self.mask_cache.take_mask(mask).unwrap_or_else(|| {
+            let mut shares = Buffer::new(match self.is_compact(mask) {
+                true => mask.length.div_ceil(2),
+                false => mask.length * mask.field.get_element_size_bytes(),
+            });
+            self.write_mask(mask, Purpose::OpeningMask, &mut shares);
+            shares
+        });
+        visit(&shares);
+        if is_kept && !self.is_dealt() {
+            self.mask_cache.insert_mask(mask, shares);
+        }
     }
 
     /// Overwrites `output` with the share of the plan's permutation that is hidden from `subset`.
@@ -151,16 +148,6 @@ impl JobRandomness {
         };
         let keys = self.preparation_keys.as_ref().unwrap_or(plan_keys);
         (keys.derive_keys(b"permutation")).fill_permutation(subset, output);
-    }
-
-    /// Overwrites `output` with degree-t shares of the prepared mask with `index`.
-    pub(super) fn write_prepared_mask(&self, index: u32, is_bits: bool, output: &mut [u8]) {
-        let keys = self.get_preparation_keys();
-        let stream = Label::get_prepared_mask_stream(index, is_bits);
-        match is_bits {
-            true => keys.fill_random_bits(stream, 0, output),
-            false => keys.fill_random_elements(Field::Binary, stream, 0, output),
-        }
     }
 
     fn get_preparation_keys(&self) -> &PrssKeys {

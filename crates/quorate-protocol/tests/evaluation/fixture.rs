@@ -245,8 +245,15 @@ pub fn build_permutation_stage(subset: Subset) -> Stage {
 
 fn build_second_stage(field: Field) -> Stage {
     let mut builder = StageBuilder::new(field);
-    let [bits, elements] =
-        [0, 1].map(|id| builder.add_node(LENGTH, Operation::Variable(VariableId(id))));
+    let [bits, elements] = [0, 1].map(|id| {
+        builder.add_node(
+            LENGTH,
+            Operation::Variable {
+                id: VariableId(id),
+                is_bits: false,
+            },
+        )
+    });
     let product = builder.add_opening(
         0,
         LENGTH,
@@ -261,7 +268,15 @@ fn build_second_stage(field: Field) -> Stage {
 
 fn build_release(field: Field) -> Release {
     let mut builder = StageBuilder::new(field);
-    let variables = [0, 2].map(|id| builder.add_node(LENGTH, Operation::Variable(VariableId(id))));
+    let variables = [0, 2].map(|id| {
+        builder.add_node(
+            LENGTH,
+            Operation::Variable {
+                id: VariableId(id),
+                is_bits: false,
+            },
+        )
+    });
     let view = builder.add_node(2 * LENGTH, Operation::Concatenate(variables.to_vec()));
     Release {
         field,
