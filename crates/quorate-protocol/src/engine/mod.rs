@@ -108,6 +108,7 @@ impl Engine {
                 mask_recovery: RecoveryRequests::new(parameters, config.catch_up_window_bytes),
                 statistics: EngineStatistics::default(),
                 preparation_count: 0,
+                prepared_masks: Vec::new(),
                 execution_count: 0,
                 relaying: Relaying::default(),
                 latencies: LatencyMatrix::new(party_count),
@@ -230,10 +231,11 @@ impl Engine {
         self.jobs.get(&plan)?.get_consumed_segment()
     }
 
-    /// Returns the part of the memory budget that no admitted job needs.
+    /// Returns the part of the memory budget that neither admitted jobs nor prepared masks need.
     pub fn get_free_budget_bytes(&self) -> usize {
         let shared = &self.shared;
-        (shared.config.memory_budget_bytes).saturating_sub(shared.statistics.admitted_bytes)
+        (shared.config.memory_budget_bytes)
+            .saturating_sub(shared.statistics.admitted_bytes + shared.count_prepared_mask_bytes())
     }
 
     /// Returns the next event for the directory.

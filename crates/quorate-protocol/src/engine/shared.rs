@@ -1,7 +1,7 @@
 //! The state that all jobs of a party share.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use quorate_math::SharingParameters;
 
@@ -12,6 +12,7 @@ use super::latency::LatencyMatrix;
 use super::wire_form::LinkLoad;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
 use crate::dealing::RecoveryRequests;
+use crate::evaluation::PreparedMasks;
 use crate::identity::Identity;
 use crate::ids::Digest;
 use crate::roster::Roster;
@@ -34,6 +35,16 @@ pub struct Shared {
     pub statistics: EngineStatistics,
     /// Number of preparations that run or whose result is held.
     pub preparation_count: usize,
+    /// The masks of finished preparations, which those jobs and their due jobs own.
+    pub prepared_masks: Vec<Weak<PreparedMasks>>,
     /// Number of executions ever started, which makes their IDs unique.
     pub execution_count: u64,
+}
+
+impl Shared {
+    /// Returns the size of the masks that preparations have left and due jobs have not read yet.
+    pub fn count_prepared_mask_bytes(&self) -> usize {
+        let masks = self.prepared_masks.iter().filter_map(Weak::upgrade);
+        masks.map(|masks| masks.get_size_bytes()).sum()
+    }
 }

@@ -134,7 +134,7 @@ impl StageBackend {
                     is_bits,
                     length,
                 };
-                self.copy_mask(key, false, is_compact, output);
+                self.copy_mask(key, self.randomness.is_preparation(), is_compact, output);
             }
             Secret::Mask(id) => {
                 let opening = &self.stage.openings[id.0 as usize];

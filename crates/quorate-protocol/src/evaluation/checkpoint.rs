@@ -74,10 +74,7 @@ impl Checkpoint {
     /// Converts the result of a preparation to the state before the first stage of its plan.
     pub fn to_prepared_state(&self) -> Self {
         let variables = self.variables.iter().map(|(&id, variable)| {
-            let label = Label {
-                attempt: Label::PREPARATION_ATTEMPT,
-                ..variable.label
-            };
+            let label = variable.label.to_prepared_label();
             (
                 id,
                 Arc::new(MaskedVariable::new(label, variable.masked.clone())),

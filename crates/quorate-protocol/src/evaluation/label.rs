@@ -42,6 +42,14 @@ impl Label {
         }
     }
 
+    /// Converts a label of a preparation to its label in the plans that read the preparation.
+    pub(super) fn to_prepared_label(self) -> Self {
+        Self {
+            attempt: Self::PREPARATION_ATTEMPT,
+            ..self
+        }
+    }
+
     /// Returns the number of the keystream under the keys of this label's attempt.
     pub(super) fn to_stream(self, purpose: Purpose) -> u64 {
         (purpose as u64) << 62 | u64::from(self.stage_index) << 32 | u64::from(self.opening_index)

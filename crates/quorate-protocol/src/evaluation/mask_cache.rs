@@ -1,5 +1,5 @@
 //! Keeps the masks of checkpoint variables between stages, which takes their derivation off the
-//! critical path of the next stage's first round.
+//! critical path of the next stage's first round, and the masks of a preparation for its due job.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -8,6 +8,7 @@ use quorate_circuit::machine::Buffer;
 use quorate_math::Field;
 
 use super::label::Label;
+use crate::ids::Digest;
 
 /// Everything that determines the shares of a mask, so that an entry is never stale.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,7 +19,26 @@ pub(super) struct MaskKey {
     pub length: usize,
 }
 
-/// Holds at most the masks of the variables that the latest stage reads or outputs.
+/// The masks that this party derived in a preparation. The due job takes each when it reads it, and
+/// derives those that are missing.
+pub struct PreparedMasks {
+    /// The digest of the preparation.
+    pub(super) preparation: Digest,
+    pub(super) cache: MaskCache,
+}
+
+impl PreparedMasks {
+    /// Returns the size of the masks that have not been taken.
+    pub fn get_size_bytes(&self) -> usize {
+        self.cache
+            .lock_entries()
+            .values()
+            .map(|mask| mask.len())
+            .sum()
+    }
+}
+
+/// Shares of masks, by label.
 #[derive(Default)]
 pub(super) struct MaskCache(Mutex<BTreeMap<MaskKey, Buffer>>);
 
@@ -34,6 +54,16 @@ impl MaskCache {
     pub fn retain_labels(&self, labels: &BTreeSet<Label>) {
         self.lock_entries()
             .retain(|key, _| labels.contains(&key.label));
+    }
+
+    /// Moves all masks to a new cache, under the labels that they have in a due job.
+    pub fn take_prepared_masks(&self) -> Self {
+        let entries = std::mem::take(&mut *self.lock_entries()).into_iter();
+        let entries = entries.map(|(key, mask)| {
+            let label = key.label.to_prepared_label();
+            (MaskKey { label, ..key }, mask)
+        });
+        Self(Mutex::new(entries.collect()))
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, BTreeMap<MaskKey, Buffer>> {

@@ -18,4 +18,5 @@ pub use dealt::{MaskShares, SegmentLayout, StateShare};
 pub use evaluator::{EvaluationError, StageEvaluator, compute_release};
 pub use input::{InputShares, mask_input};
 pub use label::Label;
+pub use mask_cache::PreparedMasks;
 pub use randomness::JobRandomness;

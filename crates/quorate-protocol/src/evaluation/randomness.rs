@@ -1,7 +1,7 @@
 //! The source of the random sharings of one attempt of one job.
 
 use std::borrow::Cow;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use quorate_circuit::machine::Buffer;
 use quorate_math::{Field, PrssKeys, Subset};
@@ -9,7 +9,7 @@ use quorate_math::{Field, PrssKeys, Subset};
 use super::checkpoint::Checkpoint;
 use super::dealt::{DealtShares, MaskShares, SegmentLayout};
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
-use super::mask_cache::{MaskCache, MaskKey};
+use super::mask_cache::{MaskCache, MaskKey, PreparedMasks};
 use crate::dealing::{Segment, ShareParts};
 use crate::ids::{Digest, encode_value};
 
@@ -19,9 +19,12 @@ pub struct JobRandomness {
     plan: Digest,
     attempt: u32,
     source: Source,
-    /// The keys of the preparation that this plan computes or names.
-    preparation_keys: Option<PrssKeys>,
+    /// The digest and the keys of the preparation that this plan computes or names.
+    preparation: Option<(Digest, PrssKeys)>,
+    /// The masks of the variables that the latest stage reads or outputs. A preparation adds its
+    /// prepared masks.
     pub(super) mask_cache: MaskCache,
+    prepared_masks: OnceLock<Arc<PreparedMasks>>,
     /// Filled in debug builds only.
     registry: Mutex<LabelRegistry>,
 }
@@ -51,10 +54,34 @@ impl JobRandomness {
 
     /// Adds the randomness of the one attempt of `preparation`, from the `keys` of its key epoch.
     pub fn with_preparation(self, keys: &PrssKeys, preparation: Digest) -> Self {
+        let keys = derive_attempt_keys(&derive_plan_keys(keys, preparation), 0);
         Self {
-            preparation_keys: Some(derive_attempt_keys(&derive_plan_keys(keys, preparation), 0)),
+            preparation: Some((preparation, keys)),
             ..self
         }
+    }
+
+    /// Removes the cached masks of this preparation, for [`Self::set_prepared_masks`].
+    pub fn take_prepared_masks(&self) -> PreparedMasks {
+        PreparedMasks {
+            preparation: self.plan,
+            cache: self.mask_cache.take_prepared_masks(),
+        }
+    }
+
+    /// Uses `masks` instead of deriving them again, if they belong to this plan's preparation.
+    pub fn set_prepared_masks(&self, masks: Arc<PreparedMasks>) {
+        if self.has_preparation(masks.preparation) {
+            self.prepared_masks.get_or_init(|| masks);
+        }
+    }
+
+    pub(super) fn is_preparation(&self) -> bool {
+        self.has_preparation(self.plan)
+    }
+
+    fn has_preparation(&self, digest: Digest) -> bool {
+        matches!(self.preparation, Some((preparation, _)) if preparation == digest)
     }
 
     /// Wraps the dealt `masks` of a checkpoint, and the `segment` of the stage after it, which a
@@ -86,7 +113,8 @@ impl JobRandomness {
             plan,
             attempt,
             source,
-            preparation_keys: None,
+            preparation: None,
+            prepared_masks: OnceLock::new(),
             mask_cache: MaskCache::default(),
             registry: Mutex::default(),
         }
@@ -123,7 +151,9 @@ impl JobRandomness {
     /// Passes the shares of an opening's `mask`, in the form of [`Self::is_compact`], to `visit`. They
     /// are in the cache afterwards if and only if `is_kept`.
     pub(super) fn visit_mask(&self, mask: MaskKey, is_kept: bool, visit: impl FnOnce(&[u8])) {
-        let shares = self.mask_cache.take_mask(mask).unwrap_or_else(|| {
+        let take_prepared = || self.prepared_masks.get()?.cache.take_mask(mask);
+        let cached = self.mask_cache.take_mask(mask).or_else(take_prepared);
+        let shares = cached.unwrap_or_else(|| {
             let mut shares = Buffer::new(match self.is_compact(mask) {
                 true => mask.length.div_ceil(2),
                 false => mask.length * mask.field.get_element_size_bytes(),
@@ -146,13 +176,16 @@ impl JobRandomness {
         let Source::Prss { plan_keys, .. } = &self.source else {
             unreachable!("no stage for dealt randomness has a permutation");
         };
-        let keys = self.preparation_keys.as_ref().unwrap_or(plan_keys);
+        let keys = self
+            .preparation
+            .as_ref()
+            .map_or(plan_keys, |(_, keys)| keys);
         (keys.derive_keys(b"permutation")).fill_permutation(subset, output);
     }
 
     fn get_preparation_keys(&self) -> &PrssKeys {
-        match &self.preparation_keys {
-            Some(keys) => keys,
+        match &self.preparation {
+            Some((_, keys)) => keys,
             None => unreachable!("only an attempt with a preparation has prepared values"),
         }
     }

@@ -36,7 +36,7 @@ use super::task::{JobOutput, Output, SnapshotSource, TaskOutput};
 use super::{Assignment, RandomnessSource, RunState, RunStatus};
 use crate::action::{self, Delivery};
 use crate::context::Context;
-use crate::evaluation::JobRandomness;
+use crate::evaluation::{JobRandomness, PreparedMasks};
 use crate::ids::{Digest, PartyId, PartySet};
 
 /// In the job order, a stage of this size counts as much as one layer.
@@ -51,6 +51,8 @@ pub struct Job {
     pub announced: Option<Progress>,
     /// For a preparation, the due job that waits for it.
     pub dependent: Option<Digest>,
+    /// For a finished preparation, the masks that its due job need not derive again.
+    prepared_masks: Option<Arc<PreparedMasks>>,
     layer_rank_us: u64,
     attempt: u32,
     /// The volatile state of `attempt`, until the job has a result or has failed.
@@ -89,6 +91,7 @@ impl Job {
             is_admitted: false,
             announced: None,
             dependent: None,
+            prepared_masks: None,
             layer_rank_us: u64::from(layer_rank_ms) * 1000,
             attempt: 0,
             run: None,

@@ -1,10 +1,21 @@
 //! The two sides of a preparation: the job that computes it, and the due job that reads it.
 
+use std::sync::Arc;
+
 use super::Job;
 use crate::context::Context;
 use crate::engine::error::AttemptError;
 use crate::engine::shared::Shared;
-use crate::evaluation::Checkpoint;
+use crate::evaluation::{Checkpoint, PreparedMasks};
+
+/// The masks of finished preparations take at most this fraction of the memory budget.
+const MASK_BUDGET_DIVISOR: usize = 3;
+
+/// What a preparation gives to its due job.
+pub struct PreparedState {
+    checkpoint: Checkpoint,
+    masks: Option<Arc<PreparedMasks>>,
+}
 
 /// What a due job requires of its preparation.
 pub enum PreparationNeed {
@@ -43,12 +54,29 @@ impl Job {
         }
     }
 
+    /// Keeps the masks that this finished preparation has derived, if they fit the budget.
+    pub(super) fn keep_prepared_masks(&mut self, shared: &mut Shared) {
+        let Some(randomness) = self.run.as_ref().and_then(|run| run.randomness.as_ref()) else {
+            return;
+        };
+        let masks = Arc::new(randomness.take_prepared_masks());
+        shared.prepared_masks.retain(|held| held.strong_count() > 0);
+        let total_bytes = shared.count_prepared_mask_bytes() + masks.get_size_bytes();
+        if total_bytes <= shared.config.memory_budget_bytes / MASK_BUDGET_DIVISOR {
+            shared.prepared_masks.push(Arc::downgrade(&masks));
+            self.prepared_masks = Some(masks);
+        }
+    }
+
     /// Returns the state that this preparation has produced, or why it has none. Returns `None`
     /// while it runs.
-    pub fn get_preparation_outcome(&self) -> Option<Result<Checkpoint, AttemptError>> {
+    pub fn get_preparation_outcome(&self) -> Option<Result<PreparedState, AttemptError>> {
         match (&self.failure, self.commit.get_cache()) {
             (Some(cause), _) => Some(Err(cause.clone())),
-            (None, result) => Some(Ok(result?.snapshot.checkpoint.to_prepared_state())),
+            (None, result) => Some(Ok(PreparedState {
+                checkpoint: result?.snapshot.checkpoint.to_prepared_state(),
+                masks: self.prepared_masks.clone(),
+            })),
         }
     }
 
@@ -57,11 +85,14 @@ impl Job {
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
-        outcome: Result<Checkpoint, AttemptError>,
+        outcome: Result<PreparedState, AttemptError>,
     ) {
         let outcome = outcome.map(|state| {
             if let Some(run) = &mut self.run {
-                run.execution.prepared_state = Some(state);
+                run.execution.prepared_state = Some(state.checkpoint);
+                if let Some((randomness, masks)) = run.randomness.as_ref().zip(state.masks) {
+                    randomness.set_prepared_masks(masks);
+                }
             }
         });
         self.handle_outcome(context, shared, outcome);

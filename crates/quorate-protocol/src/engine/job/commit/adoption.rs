@@ -136,6 +136,7 @@ impl Job {
             if self.assignment.is_preparation() {
                 tracing::info!(?plan, "the preparation is complete");
                 shared.statistics.prepared_job_count += 1;
+                self.keep_prepared_masks(shared);
             }
             self.stop_run(context, shared);
             (self.attempt, self.failure) = (mark.attempt, None);
