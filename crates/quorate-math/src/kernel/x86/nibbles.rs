@@ -22,7 +22,7 @@ pub(super) unsafe fn add_nibble_matrix_product<S: Simd>(
     output: &mut [u8],
     product: NibbleProduct,
 ) {
-    let max_row_count = if S::BYTES == 64 { 10 } else { 5 };
+    let max_row_count = if S::BYTES == 64 { 10 } else { 6 };
     let row_count = output.len() / product.column_count;
     let block_row_count = row_count.div_ceil(row_count.div_ceil(max_row_count));
     let blocks = output.chunks_mut(block_row_count * product.column_count);
@@ -38,7 +38,7 @@ pub(super) unsafe fn add_nibble_matrix_product<S: Simd>(
                 2 => add_rows::<S, 2>(simd, rows, product),
                 3 => add_rows::<S, 3>(simd, rows, product),
                 4 => add_rows::<S, 4>(simd, rows, product),
-                6 if S::BYTES == 64 => add_rows::<S, 6>(simd, rows, product),
+                6 => add_rows::<S, 6>(simd, rows, product),
                 7 if S::BYTES == 64 => add_rows::<S, 7>(simd, rows, product),
                 8 if S::BYTES == 64 => add_rows::<S, 8>(simd, rows, product),
                 9 if S::BYTES == 64 => add_rows::<S, 9>(simd, rows, product),
@@ -51,7 +51,8 @@ pub(super) unsafe fn add_nibble_matrix_product<S: Simd>(
 
 /// # Safety
 ///
-/// `product.left` has a coefficient for each of `ROWS` rows and each row of `product.right`.
+/// `product.left` has a coefficient for each of `ROWS` rows and each row of `product.right`, which
+/// consists of whole rows of at least one vector.
 #[inline(always)]
 unsafe fn add_rows<S: Simd, const ROWS: usize>(simd: S, output: &mut [u8], product: NibbleProduct) {
     let row_bytes = product.column_count / 2;
@@ -59,25 +60,28 @@ unsafe fn add_rows<S: Simd, const ROWS: usize>(simd: S, output: &mut [u8], produ
         // The last vector is moved back to end with the row, and its overlap is discarded.
         let offset = start.min(row_bytes - S::BYTES);
         let mut sums = [[simd.broadcast_word(0); 2]; ROWS];
-        for (inner, nibbles) in product.right.chunks_exact(row_bytes).enumerate() {
-            let nibbles = &nibbles[offset..];
+        let mut factors = product.left.as_ptr();
+        let mut nibbles = product.right.as_ptr().wrapping_add(offset);
+        let end = nibbles.wrapping_add(product.right.len());
+        while nibbles != end {
             // The caller's next matrix usually follows in memory. A prefetch never faults.
             // SAFETY: SSE is part of x86-64.
             unsafe {
-                _mm_prefetch::<_MM_HINT_T1>(
-                    nibbles.as_ptr().wrapping_add(product.right.len()).cast(),
-                );
-            }
-            let operands = simd.split_nibbles(simd.load(nibbles));
+                _mm_prefetch::<_MM_HINT_T1>(nibbles.wrapping_add(product.right.len()).cast())
+            };
+            // SAFETY: the vector ends within its row.
+            let vector = unsafe { std::slice::from_raw_parts(nibbles, S::BYTES) };
+            let operands = simd.split_nibbles(simd.load(vector));
             for row in 0..ROWS {
-                let index = row * product.row_stride + inner * product.inner_stride;
                 // SAFETY: guaranteed by the caller.
-                let factor = unsafe { *product.left.get_unchecked(index) };
+                let factor = unsafe { *factors.add(row * product.row_stride) };
                 for half in 0..2 {
                     let term = simd.scale_nibbles(factor, operands[half]);
                     sums[row][half] = simd.xor(sums[row][half], term);
                 }
             }
+            factors = factors.wrapping_add(product.inner_stride);
+            nibbles = nibbles.wrapping_add(row_bytes);
         }
         for row in 0..ROWS {
             let output = &mut output[row * product.column_count + 2 * offset..];
