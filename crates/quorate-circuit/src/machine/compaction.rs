@@ -4,6 +4,7 @@ use quorate_math::Field;
 
 use super::Secret;
 use super::graph::{Graph, Kind};
+use super::index_list::IndexList;
 use super::placement::Usage;
 use super::reader::MATRIX_TILE_BYTES;
 use crate::stage::{Encoding, Stage, Term};
@@ -17,13 +18,14 @@ pub enum BitShares {
     Subfield,
 }
 
-/// Marks the values that lie in GF(16) if the shares of bits do, and that are read by range only.
+/// Marks the values that lie in GF(16) if the shares of bits do, and whose readers take that form.
 pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Usage]) {
     if graph.field != Field::Binary {
         return;
     }
+    let has_byte_gather = find_byte_gather_sources(graph, usages);
     let mut is_in_subfield = Vec::<bool>::with_capacity(usages.len());
-    for (value, usage) in graph.values.iter_mut().zip(usages) {
+    for (value, has_byte_gather) in graph.values.iter_mut().zip(has_byte_gather) {
         let operands = value.kind.get_operands();
         let are_operands_in_subfield = operands.iter().all(|id| is_in_subfield[id.0 as usize]);
         let is_member = match &value.kind {
@@ -55,10 +57,37 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
         value.is_in_subfield = is_member;
         let is_packable = match value.kind {
             Kind::Secret(_) | Kind::Sum(_) => true,
-            // A gather is packed from one tile.
-            Kind::Strided(..) | Kind::List(..) => value.length <= MATRIX_TILE_BYTES,
+            // A gather of bytes is packed from one tile.
+            Kind::Strided(..) | Kind::List(..) => {
+                value.length <= MATRIX_TILE_BYTES || is_nibble_gather(&value.kind)
+            }
             _ => false,
         };
-        value.is_compact = is_member && is_packable && !usage.is_indexed;
+        value.is_compact = is_member && is_packable && !has_byte_gather;
     }
+}
+
+/// Returns whether `kind` is a gather that can copy from two elements per byte to the same form.
+fn is_nibble_gather(kind: &Kind) -> bool {
+    match kind {
+        Kind::Strided(_, view) => view.has_plane_rows(),
+        Kind::List(_, list) => matches!(list, IndexList::Indices(_)),
+        _ => false,
+    }
+}
+
+/// Returns for each value whether a gather needs it with one element per byte. That form is also
+/// the faster one for a source that fits the cache.
+fn find_byte_gather_sources(graph: &Graph, usages: &[Usage]) -> Vec<bool> {
+    let mut has_byte_gather = vec![false; usages.len()];
+    for (value, usage) in graph.values.iter().zip(usages) {
+        if let Kind::Strided(source, _) | Kind::List(source, _) = value.kind {
+            let index = source.0 as usize;
+            let is_large = graph.get_value(source).length > MATRIX_TILE_BYTES;
+            has_byte_gather[index] |= usage.is_stored
+                && usages[index].is_indexed
+                && !(is_large && is_nibble_gather(&value.kind));
+        }
+    }
+    has_byte_gather
 }

@@ -58,6 +58,39 @@ impl StridedView {
         (source_index, self.run_length - position)
     }
 
+    /// Returns whether [`Self::copy_nibbles`] takes the view: its rows have an even length, and are
+    /// bit planes of bytes or copies of one element.
+    pub fn has_plane_rows(&self) -> bool {
+        let is_plane = |&(count, stride): &(usize, usize)| {
+            matches!(stride, 0 | 8) && (count % 2 == 0 || self.axes.len() == 1)
+        };
+        self.run_length == 1 && self.axes.last().is_some_and(is_plane)
+    }
+
+    /// Like [`Self::copy_elements`], with two elements per byte of `source` and of `output`.
+    pub fn copy_nibbles(&self, source: &[u8], output: &mut [u8]) {
+        let (count, stride) = self.axes[self.axes.len() - 1];
+        for (index, row) in output.chunks_mut(count.div_ceil(2)).enumerate() {
+            let (start, _) = self.locate_element(index * count);
+            let read_element =
+                |column: usize| get_nibble(source, start + column.min(count - 1) * stride);
+            let last = row.len() - 1;
+            let last_pair = read_element(2 * last) | read_element(2 * last + 1) << 4;
+            if stride == 0 {
+                row.fill(last_pair);
+                continue;
+            }
+            for (pair, word) in row[..last]
+                .iter_mut()
+                .zip(source[start / 2..].as_chunks().0)
+            {
+                let elements = u64::from_le_bytes(*word) >> (start % 2 * 4) & 0xf_0000_000f;
+                *pair = (elements | elements >> 28) as u8;
+            }
+            row[last] = last_pair;
+        }
+    }
+
     /// Overwrites `output` with the whole view of `source`.
     pub fn copy_elements(&self, field: Field, source: &[u8], output: &mut [u8]) {
         let element_size = field.get_element_size_bytes();
@@ -89,6 +122,11 @@ impl StridedView {
         };
         plane.copy_planes(&axes, &source[self.offset * element_size..], output);
     }
+}
+
+/// Returns the stored form of element `index` of a vector with two elements per byte.
+pub(super) fn get_nibble(nibbles: &[u8], index: usize) -> u8 {
+    nibbles[index / 2] >> (index % 2 * 4) & 0x0f
 }
 
 /// One loop of a copy, with strides in bytes.

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use quorate_math::Field;
 
+use super::gather::get_nibble;
+
 /// With shorter runs on average, a loop over the indices is faster than one call per run.
 const MIN_MEAN_RUN_LENGTH: usize = 8;
 
@@ -59,6 +61,18 @@ impl IndexList {
                 }
             }
         }
+    }
+}
+
+/// Overwrites `output` with the elements of `source` at `indices`. Both have two elements per byte.
+pub(super) fn copy_listed_nibbles(source: &[u8], indices: &[u32], output: &mut [u8]) {
+    let read_element = |index: u32| get_nibble(source, index as usize);
+    let (pairs, tail) = indices.as_chunks();
+    for (byte, &[low, high]) in output.iter_mut().zip(pairs) {
+        *byte = read_element(low) | read_element(high) << 4;
+    }
+    if let [index] = *tail {
+        output[pairs.len()] = read_element(index);
     }
 }
 

@@ -9,6 +9,7 @@ use quorate_math::{Field, MatrixShape, has_nibble_rows, pack_bits, pack_nibbles,
 use super::buffer::{Buffer, Scratch, ScratchTile};
 use super::factors::{Factors, ProductShape, Tile};
 use super::graph::{Graph, Kind};
+use super::index_list::{IndexList, copy_listed_nibbles};
 use super::secret::unpack_range;
 use super::stream::Stream;
 use crate::stage::{NodeId, Term};
@@ -86,25 +87,10 @@ impl<'a> Reader<'a> {
     /// Overwrites `output` with the whole value `id`, which is not a secret from the backend.
     pub fn write_value(self, id: NodeId, output: &mut [u8]) {
         let (field, value) = (self.graph.field, self.graph.get_value(id));
-        let mut gather_elements = |source, copy_elements: &dyn Fn(&[u8], &mut [u8])| {
-            let source = self.read_range(source, 0..self.graph.get_value(source).length);
-            if !value.is_compact {
-                return copy_elements(&source, output);
-            }
-            let mut elements = self.take_tile(value.length);
-            copy_elements(&source, &mut elements);
-            pack_nibbles(output, &elements);
-        };
         match value.kind {
-            Kind::List(source, ref indices) => {
-                gather_elements(source, &|source, output| {
-                    indices.copy_elements(field, source, output)
-                });
-            }
+            Kind::List(source, _) => self.write_gather(id, source, output),
             Kind::Strided(source, ref view) if !view.has_long_runs(field) => {
-                gather_elements(source, &|source, output| {
-                    view.copy_elements(field, source, output)
-                });
+                self.write_gather(id, source, output);
             }
             Kind::SumAxis {
                 source,
@@ -126,6 +112,36 @@ impl<'a> Reader<'a> {
                     }
                 }
             }
+        }
+    }
+
+    /// Copies the gather `id` in the form of its `source`, and converts it if `output` has the other.
+    fn write_gather(self, id: NodeId, source: NodeId, output: &mut [u8]) {
+        let (field, value) = (self.graph.field, self.graph.get_value(id));
+        let source_value = self.graph.get_value(source);
+        let nibbles = self.stored[source.0 as usize]
+            .as_ref()
+            .filter(|_| source_value.is_compact);
+        let read_source = || self.read_range(source, 0..source_value.length);
+        let copy_elements = |output: &mut [u8]| match (&value.kind, nibbles) {
+            (Kind::List(_, IndexList::Indices(indices)), Some(nibbles)) => {
+                copy_listed_nibbles(nibbles, indices, output)
+            }
+            (Kind::Strided(_, view), Some(nibbles)) => view.copy_nibbles(nibbles, output),
+            (Kind::List(_, list), None) => list.copy_elements(field, &read_source(), output),
+            (Kind::Strided(_, view), None) => view.copy_elements(field, &read_source(), output),
+            _ => unreachable!("only a gather that copies nibbles has a compact source"),
+        };
+        if value.is_compact == nibbles.is_some() {
+            copy_elements(output);
+        } else if value.is_compact {
+            let mut elements = self.take_tile(value.length);
+            copy_elements(&mut elements);
+            pack_nibbles(output, &elements);
+        } else {
+            let mut nibbles = self.take_tile(value.length.div_ceil(2));
+            copy_elements(&mut nibbles);
+            unpack_nibbles(output, &nibbles, 0);
         }
     }
 
