@@ -26,8 +26,10 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
     let has_byte_gather = find_byte_gather_sources(graph, usages);
     let mut is_in_subfield = Vec::<bool>::with_capacity(usages.len());
     for (value, has_byte_gather) in graph.values.iter_mut().zip(has_byte_gather) {
-        let operands = value.kind.get_operands();
-        let are_operands_in_subfield = operands.iter().all(|id| is_in_subfield[id.0 as usize]);
+        let are_operands_in_subfield = value
+            .kind
+            .iter_operands()
+            .all(|id| is_in_subfield[id.0 as usize]);
         let is_member = match &value.kind {
             Kind::Secret(Secret::Input { .. }) | Kind::Unpack(_) => true,
             Kind::Secret(Secret::Mask(id)) => {

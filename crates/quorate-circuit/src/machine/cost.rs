@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorate_math::Field;
 
 use super::BitShares;
-use super::graph::get_term_operands;
+use super::graph::iter_term_operands;
 use super::schedule::Schedule;
 use crate::compiler::visit_operation;
 use crate::stage::{Encoding, InputId, NodeId, Opening, OpeningId, Operation, Stage, Term};
@@ -83,7 +83,7 @@ impl Stage {
         }
         (self.openings.iter())
             .take_while(|opening| opening.round <= round)
-            .flat_map(|opening| get_term_operands(&opening.terms))
+            .flat_map(|opening| iter_term_operands(&opening.terms))
             .any(|operand| dependents.contains(&operand))
     }
 

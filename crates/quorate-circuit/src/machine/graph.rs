@@ -77,38 +77,34 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    pub fn get_operands(&self) -> Vec<NodeId> {
-        match self {
+    pub fn iter_operands(&self) -> impl DoubleEndedIterator<Item = NodeId> {
+        let (source, terms, parts): (_, &[Term], &[(usize, NodeId)]) = match self {
             Self::Constant(_)
             | Self::Literal(_)
             | Self::Wire { .. }
             | Self::PublicVariable(_)
-            | Self::Secret(_) => vec![],
+            | Self::Secret(_) => (None, &[], &[]),
             Self::Unpack(source)
             | Self::Pack(source)
             | Self::Strided(source, _)
             | Self::List(source, _)
             | Self::Map(source, _)
-            | Self::SumAxis { source, .. } => vec![*source],
-            Self::Sum(terms) => get_term_operands(terms),
-            Self::Concatenate(parts) => parts.iter().map(|&(_, part)| part).collect(),
-        }
+            | Self::SumAxis { source, .. } => (Some(*source), &[], &[]),
+            Self::Sum(terms) => (None, terms, &[]),
+            Self::Concatenate(parts) => (None, &[], parts),
+        };
+        let parts = parts.iter().map(|&(_, part)| part);
+        iter_term_operands(terms).chain(source).chain(parts)
     }
 }
 
-pub(super) fn get_term_operands(terms: &[Term]) -> Vec<NodeId> {
-    let mut operands = Vec::with_capacity(2 * terms.len());
-    for term in terms {
-        match *term {
-            Term::Scaled(_, source) => operands.push(source),
-            Term::Product(left, right)
-            | Term::MatrixProduct(left, right, _)
-            | Term::Permuted(left, right, _) => {
-                operands.extend([left, right]);
-            }
-        }
-    }
-    operands
+pub(super) fn iter_term_operands(terms: &[Term]) -> impl DoubleEndedIterator<Item = NodeId> {
+    terms.iter().flat_map(|term| match *term {
+        Term::Scaled(_, source) => [source; 2].into_iter().take(1),
+        Term::Product(left, right)
+        | Term::MatrixProduct(left, right, _)
+        | Term::Permuted(left, right, _) => [left, right].into_iter().take(2),
+    })
 }
 
 impl Graph {
@@ -183,14 +179,15 @@ impl Graph {
 
     /// Returns the number of rounds that must have been opened to evaluate `term`.
     pub fn get_ready_round(&self, term: Term) -> usize {
-        let operands = get_term_operands(&[term]).into_iter();
-        operands.fold(0, |round, id| round.max(self.get_value(id).ready_round))
+        iter_term_operands(&[term]).fold(0, |round, id| round.max(self.get_value(id).ready_round))
     }
 
     /// Returns whether `term` multiplies two sharings.
     pub fn is_secret_product(&self, term: Term) -> bool {
-        let operands = get_term_operands(&[term]).into_iter();
-        operands.filter(|&id| self.get_value(id).is_secret).count() == 2
+        iter_term_operands(&[term])
+            .filter(|&id| self.get_value(id).is_secret)
+            .count()
+            == 2
     }
 
     pub fn push_value(&mut self, length: usize, kind: Kind) -> NodeId {
@@ -200,7 +197,7 @@ impl Graph {
             Kind::Wire { round, .. } => round + 1,
             _ => 0,
         };
-        for operand in kind.get_operands() {
+        for operand in kind.iter_operands() {
             let operand = self.get_value(operand);
             is_secret |= operand.is_secret;
             ready_round = ready_round.max(operand.ready_round);

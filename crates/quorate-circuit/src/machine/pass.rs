@@ -2,7 +2,7 @@
 
 use super::Subject;
 use super::gather::StridedView;
-use super::graph::{Graph, Kind, get_term_operands};
+use super::graph::{Graph, Kind, iter_term_operands};
 use crate::stage::{Encoding, NodeId, Opening, OpeningId, Stage, Term};
 
 /// Some of the summands of an opening or an assertion.
@@ -34,10 +34,8 @@ impl Pass {
         self.linear_terms.iter().chain(&self.secret_products)
     }
 
-    pub fn get_operands(&self) -> Vec<NodeId> {
-        let mut operands = get_term_operands(&self.linear_terms);
-        operands.extend(get_term_operands(&self.secret_products));
-        operands
+    pub fn iter_operands(&self) -> impl DoubleEndedIterator<Item = NodeId> {
+        iter_term_operands(&self.linear_terms).chain(iter_term_operands(&self.secret_products))
     }
 
     fn new_assertion(graph: &Graph, subject: Subject, value: NodeId) -> Self {

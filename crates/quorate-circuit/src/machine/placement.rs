@@ -48,7 +48,7 @@ pub(super) fn place_values(graph: &Graph, passes: &[Pass], result: Option<NodeId
             Timing::Critical(round) => (Some(round), round),
             Timing::CheckOnly => (None, 0),
         };
-        for operand in pass.get_operands() {
+        for operand in pass.iter_operands() {
             usages[operand.0 as usize].add_reader(Usage {
                 first_round,
                 critical_round,
@@ -108,7 +108,7 @@ fn place_value(graph: &Graph, index: usize, usages: &mut [Usage]) {
             ..usage
         },
     };
-    for operand in value.kind.get_operands() {
+    for operand in value.kind.iter_operands() {
         let read_length = match value.kind {
             Kind::Strided(..) | Kind::List(..) => reader.read_length,
             _ => {

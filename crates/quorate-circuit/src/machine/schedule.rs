@@ -70,7 +70,7 @@ impl Schedule {
         let graph = Graph::new(release.field, &release.nodes, &[]);
         let result = graph.resolve_node(view);
         let mut scheduler = Scheduler::new(&graph, &[], place_values(&graph, &[], Some(result)));
-        scheduler.store_values(vec![result], 0);
+        scheduler.store_values(std::iter::once(result), 0);
         let instructions = scheduler.instructions;
         let schedule = Self {
             graph,
@@ -166,7 +166,7 @@ impl<'a> Scheduler<'a> {
                 self.evaluate_pass(pass, previous_round, true, true);
             }
             for &pass in &passes.critical {
-                self.store_values(self.passes[pass].get_operands(), previous_round);
+                self.store_values(self.passes[pass].iter_operands(), previous_round);
             }
             let prepared = self.instructions.len();
             let mut unchecked = Vec::new();
@@ -191,7 +191,7 @@ impl<'a> Scheduler<'a> {
     fn group_passes(&self, round_count: usize) -> Vec<RoundPasses> {
         let mut due_rounds = Vec::<usize>::with_capacity(self.usages.len());
         for (value, usage) in self.graph.values.iter().zip(&self.usages) {
-            let operands = value.kind.get_operands().into_iter();
+            let operands = value.kind.iter_operands();
             let operand_rounds = operands.map(|operand| due_rounds[operand.0 as usize]);
             let due_round = operand_rounds.fold(value.ready_round, usize::max);
             due_rounds.push(usage.first_round.unwrap_or(due_round));
@@ -202,11 +202,11 @@ impl<'a> Scheduler<'a> {
                 Timing::Early(round) => groups[round].early.push(index),
                 Timing::Critical(round) => groups[round].critical.push(index),
                 Timing::CheckOnly => {
-                    let operand = pass.get_operands()[0];
-                    let round = match pass.subject {
+                    let rounds = pass.iter_operands().map(|operand| match pass.subject {
                         Subject::Assertion(_) => due_rounds[operand.0 as usize],
                         _ => self.graph.get_value(operand).ready_round,
-                    };
+                    });
+                    let round = rounds.max().unwrap_or(0);
                     groups[round].check_only.push(index);
                 }
             }
@@ -216,45 +216,49 @@ impl<'a> Scheduler<'a> {
 
     /// Emits a pass after its operands. The check is the last use of a pass.
     fn evaluate_pass(&mut self, pass: usize, opened_count: usize, is_sent: bool, is_checked: bool) {
-        let operands = self.passes[pass].get_operands();
-        self.store_values(operands.clone(), opened_count);
+        self.store_values(self.passes[pass].iter_operands(), opened_count);
         self.instructions.push(Instruction::Evaluate {
             pass,
             is_sent,
             is_checked,
         });
         if is_checked {
-            self.release_values(operands);
+            self.release_values(self.passes[pass].iter_operands());
         }
     }
 
     /// Stores what `roots` depend on, as far as the results of `opened_count` rounds allow.
-    fn store_values(&mut self, roots: Vec<NodeId>, opened_count: usize) {
-        let mut stack: Vec<_> = roots.into_iter().rev().map(|id| (id, false)).collect();
+    fn store_values(
+        &mut self,
+        roots: impl DoubleEndedIterator<Item = NodeId>,
+        opened_count: usize,
+    ) {
+        let mut stack: Vec<_> = roots.rev().map(|id| (id, false)).collect();
         while let Some((id, are_operands_done)) = stack.pop() {
             let (index, value) = (id.0 as usize, self.graph.get_value(id));
             if are_operands_done {
                 if self.usages[index].is_stored && value.ready_round <= opened_count {
                     self.instructions.push(Instruction::Store(id));
-                    self.release_values(value.kind.get_operands());
+                    self.release_values(value.kind.iter_operands());
                 }
             } else if self.visit_marks[index] <= opened_count.min(value.ready_round) {
                 self.visit_marks[index] = opened_count + 1;
                 stack.push((id, true));
-                let operands = value.kind.get_operands().into_iter().rev();
+                let operands = value.kind.iter_operands().rev();
                 stack.extend(operands.map(|operand| (operand, false)));
             }
         }
     }
 
     /// Removes one reader from each of `values`. A fused value holds its operands until its end.
-    fn release_values(&mut self, mut values: Vec<NodeId>) {
+    fn release_values(&mut self, values: impl Iterator<Item = NodeId>) {
+        let mut values = Vec::from_iter(values);
         while let Some(id) = values.pop() {
             let usage = &mut self.usages[id.0 as usize];
             usage.reader_count -= 1;
             match (usage.reader_count, usage.is_stored) {
                 (0, true) => self.instructions.push(Instruction::Free(id)),
-                (0, false) => values.extend(self.graph.get_value(id).kind.get_operands()),
+                (0, false) => values.extend(self.graph.get_value(id).kind.iter_operands()),
                 _ => {}
             }
         }
