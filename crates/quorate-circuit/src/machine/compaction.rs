@@ -86,9 +86,10 @@ fn find_byte_gather_sources(graph: &Graph, usages: &[Usage]) -> Vec<bool> {
         if let Kind::Strided(source, _) | Kind::List(source, _) = value.kind {
             let index = source.0 as usize;
             let is_large = graph.get_value(source).length > MATRIX_TILE_BYTES;
-            has_byte_gather[index] |= usage.is_stored
-                && usages[index].is_indexed
-                && !(is_large && is_nibble_gather(&value.kind));
+            has_byte_gather[index] |= match usage.is_stored {
+                true => usages[index].is_indexed && !(is_large && is_nibble_gather(&value.kind)),
+                false => usage.is_indexed,
+            };
         }
     }
     has_byte_gather

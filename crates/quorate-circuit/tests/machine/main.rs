@@ -1,5 +1,6 @@
 //! Compares the machine with an element-by-element interpreter, and tests stage validation.
 
+mod bit_gathers;
 mod generator;
 mod reference;
 mod validation;
