@@ -66,7 +66,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "6e35b133cf7d6fff307f7c78222f1f398bb7b84978068e3fd84f48ee3f5f43c0"
+        "0ff8a62ade82a2e99dd206fe76034088895422488ecf9385e18cdb7089f47fc3"
     );
 }
 
@@ -77,7 +77,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
             "e8e5f86d765e314b5607bae31bf9e4b894b069212b6497a2a13e5d5a58149f03",
-            "9be080ce4ed53d5930d8e089bc8b74d6c80d05cbe491d49b4f1f6c737760d431"
+            "b7698b3e9cce3b4259c2e75c07dc91cfaf9068c5d655ca5b8e4768c932edabd7"
         ]
     );
 }
@@ -86,7 +86,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
 fn the_stages_of_a_radix_select_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::RadixSelect)),
-        "58ae0453ee7cb95c93b318f6dc502388106f447e2be601e62108ce7ad7a657f7"
+        "2f34f4ad7dbb303e4f9987e6375d125dac722722c63efc74a29f1c57fbeaf037"
     );
 }
 
@@ -98,6 +98,6 @@ fn the_stages_of_random_programs_match_their_snapshot() {
     };
     assert_eq!(
         compute_steps_digest((0..40).map(build_program)),
-        "4d81c9b41f60b0b25c321132feb2780cca92f22a5d933283e981c3bf13a1b8bc"
+        "866b08dcce75dc05c28cd4cb298319bd202052f364497157758dbce139da2c0e"
     );
 }
