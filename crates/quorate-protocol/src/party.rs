@@ -163,6 +163,7 @@ impl Party {
         self.run_handler(now, |context, directory, engine| {
             for peer in (changes.returned_peers - changes.rerouted_peers).iter() {
                 directory.handle_peer_returned(context, engine, peer);
+                engine.handle_peer_returned(context, peer);
             }
             directory.handle_tick(context, engine);
             engine.handle_tick(context);

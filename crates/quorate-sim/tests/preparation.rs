@@ -184,7 +184,9 @@ fn measure_catch_up_bytes(outage: FaultKind) -> TestResult<u64> {
 fn parties_that_hold_the_preparation_fetch_smaller_snapshots() -> TestResult {
     let thawed_bytes = measure_catch_up_bytes(FaultKind::Freeze)?;
     let restarted_bytes = measure_catch_up_bytes(FaultKind::Kill)?;
-    assert!((1..restarted_bytes / 2).contains(&thawed_bytes));
+    // Both fetch the same values. The prepared variables have more than 10 bytes per row.
+    assert!(thawed_bytes > 0);
+    assert!(thawed_bytes + 4 * 10 * 1000 < restarted_bytes);
     Ok(())
 }
 

@@ -39,6 +39,13 @@ impl Engine {
         }
     }
 
+    /// Handles that `peer` has become responsive.
+    pub fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
+        for plan in &self.active_jobs {
+            self.jobs[plan].handle_peer_returned(context, &self.shared, peer);
+        }
+    }
+
     /// Applies the outcome of a write. Returns whether it was a checkpoint's.
     pub fn handle_written(
         &mut self,

@@ -176,20 +176,21 @@ impl Job {
         kind: PieceKind,
         payload: Bytes,
     ) -> Result<(), AttemptError> {
-        if matches!(kind, PieceKind::Symbol(_)) && self.run.is_some() {
-            self.send_piece(
-                context,
-                shared,
-                self.get_piece_receivers(shared),
-                header,
-                kind,
-                payload.clone(),
-            );
+        if let PieceKind::Symbol(symbol) = kind
+            && self.run.is_some()
+        {
+            // A frozen peer later decodes the symbols in its socket buffers, and needs only 2t+1.
+            let receivers = match symbol == context.party {
+                true => self.get_piece_receivers(shared),
+                false => self.get_piece_receivers(shared) & context.responsive_peers,
+            };
+            self.send_piece(context, shared, receivers, header, kind, payload.clone());
         }
         self.add_piece(context, shared, context.party, header, kind, payload)
     }
 
-    /// Sends this party's shares of a layer to the committee.
+    /// Sends this party's shares of a layer to the responsive members. The others get them when they
+    /// return, if the layer is still unopened.
     pub(super) fn send_shares(
         &mut self,
         context: &mut Context,
@@ -201,13 +202,8 @@ impl Job {
         for (_, kind, payload) in shares.select_pieces(PartySet::from_iter([context.party])) {
             self.add_piece(context, shared, context.party, header, kind, payload)?;
         }
-        self.send_own_shares(
-            context,
-            shared,
-            self.get_piece_receivers(shared),
-            header,
-            &shares,
-        );
+        let receivers = self.get_piece_receivers(shared) & context.responsive_peers;
+        self.send_own_shares(context, shared, receivers, header, &shares);
         if let Some(run) = &mut self.run
             && let Some(opening) = run.layers.openings.get_mut(&header.layer)
         {

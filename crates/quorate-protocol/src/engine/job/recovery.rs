@@ -95,6 +95,11 @@ impl Job {
         if let Some(layer) = run.checks.get_pending_layer() {
             self.serve_certificate(context, peer, layer);
         }
+        self.handle_peer_returned(context, shared, peer);
+    }
+
+    /// Sends `peer` the pieces of the unopened layers.
+    pub fn handle_peer_returned(&self, context: &mut Context, shared: &Shared, peer: PartyId) {
         self.resend_pieces(
             context,
             shared,
