@@ -16,6 +16,9 @@ const MIN_BUFFER_BYTES: usize = 18 << 10;
 /// Free space stays resident for one to two of these intervals after the load has dropped.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 
+/// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
+const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+
 /// The total size of the buffers.
 static LIVE_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The maximum of [`LIVE_BYTES`] in the current [`RELEASE_INTERVAL`].
@@ -25,9 +28,14 @@ static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
 pub struct Allocator;
 
 impl Allocator {
-    /// Configures the buffer heap for a long-running process, and starts the thread that returns
-    /// its free space to the operating system. Call it before other threads allocate buffers.
+    /// Configures both heaps for a long-running process, and starts the thread that returns free
+    /// space to the operating system. Call it before the process starts other threads.
     pub fn start_retention() -> std::io::Result<()> {
+        // With the default of 1 s, a job faults in the same huge pages several times.
+        // SAFETY: the option exists, and the call only stores a machine word.
+        unsafe {
+            libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, RELEASE_INTERVAL.as_millis() as _)
+        };
         heap::retain_free_space();
         let builder = std::thread::Builder::new().name("heap".to_owned());
         builder.spawn(release_periodically).map(drop)
