@@ -74,4 +74,19 @@ reserve to three quarters of the budget lowered the size before due from 885 to 
 but one party still reached 1,074 MB while the jobs ran. So the default budget went from 600 to 512 MiB.
 The next run on that machine peaked at 772 MB, with a p99 of 12.57 s against 12.62 s (one run each).
 
+## Small objects
+
+With the buffers gone, mimalloc had returned to its purge delay of 1 s. Compute threads then spent 11 ms of a single
+job faulting its huge pages in again. The table has [paired runs](wake-ups.md#the-cost-of-a-wake-up) on a Zen 5
+machine, in CPU ms per party, with two seeds for `single`.
+
+| variant | `single` | resident, MB | `burst` |
+| --- | --- | --- | --- |
+| **purge delay of 30 s** | 285, 324 to 270, 313 | 117 to 119 | 5,016 to 4,932 |
+| no huge pages in either heap | 277, 313 to 283, 333 | 118 to 98 | |
+
+On a quiet Zen 3 machine, whose host never takes free pages back, three alternating jobs showed no gain: 0.33, 0.30 and
+0.32 CPU s with the delay against 0.30, 0.29 and 0.28 s. Single jobs differ by that much, because the random sample
+decides how many rows pass the filter.
+
 jemalloc was not tried, because it needs `make` to build.

@@ -31,6 +31,35 @@ in three hash table loops, and the page faults of two strings per row.
 Together they took a result fetch at 1,000,000 rows from 1.70 to 0.80 s as a command, and from 1.91 to 0.34 s
 through HTTP (one run before, the median of 3 after).
 
+## The CPU time of a submission
+
+`input submit` of 40,000 rows had grown from 0.14 to 0.20 CPU s, which is its limit. It took 13,600 page faults, at
+about 5 microseconds each in a virtual machine. Since [the two heaps](allocator.md), a command's buffers come from glibc
+with its default settings, which return a freed buffer to the kernel, and the allocator copied every buffer that grew.
+The client also encoded its upload of 3 MB again for each party that connected, into a growing buffer.
+
+| change, each on top of the last; loaded Zen 5 machine | page faults | `input check --counterparties` of 1,000,000 rows, s |
+| --- | --- | --- |
+| before | 13,600 | 1.90, 1.95, 1.77 |
+| frames share their blobs, buffers grow in place, and masks are expanded 64 KiB at a time | 5,100 | 1.62, 1.73, 1.77 |
+| the file's IDs share one string, the file is not copied, and lines are counted with `memchr` | 4,600 | 1.46, 1.18, 1.51 |
+| rows are netted 256 at a time, so that their cache misses overlap | | 1.15, 0.90, 0.81 |
+
+Together, on a quiet Zen 3 machine, alternating with 52b308a. The CPU times are medians of 5 submissions.
+
+| | before | after |
+| --- | --- | --- |
+| `input submit` of 40,000 rows, CPU s | 0.173, 0.177, 0.163 | 0.135, 0.123, 0.125 |
+| `input check ID` of 1,000,000 rows, s | 1.09, 0.93, 0.97 | 0.75, 0.63, 0.95 |
+| `input submit` of 1,000,000 rows, s | 5.46, 5.14, 4.98 | 4.90, 4.64, 4.82 |
+
+**The aim of 0.1 s is missed.** The kernel has 40% of the remaining samples. Its largest part is the socket buffers of
+the 11 copies of the upload.
+
+The party's heap settings were tried for all commands. They leave 800 page faults, but a huge page that the host has
+not backed is expensive: ten submissions took 0.11 to 0.22 s, against 0.14 to 0.19 s without them. Huge pages only
+beyond the first 32 MiB gained less than the noise.
+
 ## What was not done
 
 - **Fetching only the k rows of the result.** The request would tell the party which counterparties are in the top k.

@@ -49,6 +49,44 @@ The first two rows, a third of the time or about 0.05 s, are the floor of TLS ov
 wake-up. A job has about 400 pieces and 500 control messages per party, each with its own arrival time. Handling
 them in batches of a few milliseconds would lengthen each of 39 hops, so it was rejected.
 
+## The cost of a wake-up
+
+The Zen 5 machine has faster kernels, and still took more CPU time per job than the Zen 3 machine. Its event loop alone
+took 0.14 to 0.20 s, rising with the machine's load. A loop in C shows the cause: a 100-byte message over loopback TCP
+costs 9.5 microseconds there, a sleep of 3 ms costs 36 to 61, and both together cost 80 to 107. The same code is thus about
+five times slower after a sleep.
+
+One party's wake-ups during 3.3 s of a job, by the events that they handled:
+
+| events | wake-ups | microseconds each | ms |
+| --- | --- | --- | --- |
+| a tick, with the control messages that it sends and the emulation's reads | 122 | 279 | 34 |
+| heartbeats or progress reports | 324 | 86 | 28 |
+| pieces | 202 | 123 | 25 |
+| a finished task, with the pieces that it sends | 76 | 230 | 17 |
+| none: part of a message, a send window or a keepalive | 198 | 78 | 15 |
+| others, and several kinds | 193 | 207 | 40 |
+
+The number of wake-ups follows the job's duration and hops more than its size, so a job of 500 rows pays most of this
+too. The handlers of `Party` take only 20 ms. In `burst` the thread takes 40 to 43 ms per job and is busy for a quarter of
+the time. A third of that is system calls, a tenth `memmove` and a fifth the handlers.
+
+Two runs differ by more than any remaining change gains. So in a *paired run*, half of the parties of one cluster use
+each variant, and a second run swaps the halves. The cells are CPU ms per party in a window of 3 s for `single` and
+4 s for `burst`, with one figure per seed.
+
+| variant | measured | before | after | kept |
+| --- | --- | --- | --- | --- |
+| [mimalloc purges after 30 s](allocator.md#small-objects) | `single`, process | 285, 324 | 270, 313 | yes |
+| link-time optimization with one code generation unit | `single`, process | 246, 306 | 231, 294 | no; the build takes three times as long |
+| the emulation reuses its buffers, and omits the read that finds a socket empty | `single`, event loop | 179, 202, 173 | 178, 201, 177 | no |
+| compute threads at nice 10 | `burst`, event loop's wait for a core | 162 | 143 | no |
+| checkpoints leave the page cache once written | `burst`, other threads | 3,373 | 3,372 | no |
+| the executable's code on huge pages, halves not swapped | `single`, event loop | 200 | 204 | no |
+
+Only fewer messages would gain more. Heartbeats and progress reports cause about a third of the event loop's time in
+`single`, but failure detection and the cancellation of sends depend on their rate.
+
 ## Rejected and not tried
 
 - One I/O thread beside the event loop gained nothing on the quiet machine: 0.64, 0.70 and 0.70 s against 0.68, 0.68
@@ -57,4 +95,4 @@ them in batches of a few milliseconds would lengthen each of 39 hops, so it was 
 - `SO_RCVLOWAT` would suppress the early wake-up without a second epoll instance, but neither `socket2` nor `rustix`
   exposes it.
 - Omitting keepalives while data flows would let a gap reach 1.6 s, and a freeze of 3 s would then close connections.
-- Not tried: kernel TLS, link-time optimization, and a lower priority for compute threads.
+- Not tried: kernel TLS.
