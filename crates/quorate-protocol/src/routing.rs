@@ -20,6 +20,11 @@ const SILENT_INTERVAL_COUNT: u32 = 4;
 /// A peer is sent to through a relay only after its direct link has failed for this long. A party
 /// that returns is heard by its nearest peers first, and must not send everything through them.
 const RELAY_DELAY: Duration = Duration::from_millis(600);
+/// While either end is congested, a relay is used only after the direct link has failed for this
+/// long. The relay would feed the same bottleneck, with copies that the sender cannot cancel.
+const CONGESTED_RELAY_DELAY: Duration = Duration::from_secs(10);
+/// A link counts as intermittent for this long after a silence has ended.
+const INTERMITTENT_DURATION: Duration = Duration::from_secs(3);
 /// A longer gap between two events means that this process was frozen.
 const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 
@@ -29,11 +34,17 @@ pub struct LinkReport {
     party: PartyId,
     time: Timestamp,
     heard_parties: PartySet,
+    /// See [`Router::is_congested`].
+    is_congested: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
     last_message_at: Option<Timestamp>,
+    /// When the last silence of the peer ended.
+    resumed_at: Timestamp,
+    /// When the peer was last known to hear this party.
+    last_direct_at: Timestamp,
     /// The latest report and the local time of its arrival.
     report: Option<(LinkReport, Timestamp)>,
     /// Since when every path to the peer has led through other parties.
@@ -161,7 +172,11 @@ impl Router {
     /// Records that the link from `sender` works. Returns whether it was silent before.
     pub fn record_message(&mut self, now: Timestamp, sender: PartyId) -> bool {
         let previous_time = self.peers[sender.to_index()].last_message_at.replace(now);
-        previous_time.is_none_or(|time| !self.is_recent(now, time))
+        let was_silent = previous_time.is_none_or(|time| !self.is_recent(now, time));
+        if was_silent && previous_time.is_some() {
+            self.peers[sender.to_index()].resumed_at = now;
+        }
+        was_silent
     }
 
     /// Records that the connection to `peer` closed, which is faster than a timeout.
@@ -214,6 +229,7 @@ impl Router {
             party: self.party,
             time: now,
             heard_parties,
+            is_congested: self.is_congested(now),
         };
         let receiver_report = self.get_report(now, receiver);
         let direct_parties = receiver_report
@@ -236,6 +252,7 @@ impl Router {
         // Parties start the search at different indices, which spreads the forwarding load.
         let rotation = unreached.partition_point(|report| report.party < self.party);
         unreached.rotate_left(rotation);
+        unreached.sort_by_key(|report| report.is_congested);
         let mut next_hops = vec![None; self.peers.len()];
         let mut queue = VecDeque::from([self.party]);
         while let Some(sender) = queue.pop_front() {
@@ -252,14 +269,20 @@ impl Router {
 
         let mut changes = RouteChanges::default();
         let previous_peers = std::mem::take(&mut self.responsive_peers);
+        let is_congested = self.is_congested(now);
         for party in PartySet::with_all(self.peers.len()).iter() {
             let peer = &mut self.peers[party.to_index()];
             let next_hop = next_hops[party.to_index()];
             let relay = next_hop.filter(|&hop| hop != party);
             peer.indirect_since = relay.map(|_| peer.indirect_since.unwrap_or(now));
+            if next_hop == Some(party) {
+                peer.last_direct_at = now;
+            }
+            let may_be_delayed = now - peer.last_direct_at < CONGESTED_RELAY_DELAY
+                && (is_congested || peer.report.is_some_and(|(report, _)| report.is_congested));
             let relay = relay.filter(|_| {
-                peer.indirect_since
-                    .is_some_and(|time| now - time >= RELAY_DELAY)
+                !may_be_delayed
+                    && (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY)
             });
             if std::mem::replace(&mut peer.relay, relay) != relay {
                 changes.rerouted_peers.insert(party);
@@ -285,6 +308,15 @@ impl Router {
             .collect()
     }
 
+    /// Returns whether more of this party's links are intermittent than steady. Packet loss on its
+    /// access link interrupts all of them in turn, whereas a cut leaves the others steady.
+    fn is_congested(&self, now: Timestamp) -> bool {
+        let intermittent_peers: PartySet = (PartySet::with_all(self.peers.len()).iter())
+            .filter(|peer| now - self.peers[peer.to_index()].resumed_at < INTERMITTENT_DURATION)
+            .collect();
+        intermittent_peers.len() > (self.get_heard_parties(now) - intermittent_peers).len()
+    }
+
     fn get_report(&self, now: Timestamp, party: PartyId) -> Option<LinkReport> {
         let (report, received_at) = self.peers[party.to_index()].report?;
         self.is_recent(now, received_at).then_some(report)
@@ -296,136 +328,4 @@ impl Router {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::time::TICK_INTERVAL;
-
-    const START: Timestamp = Timestamp(1_000_000_000);
-
-    /// Runs four routers for three seconds over the links for which `is_linked(sender, receiver)`.
-    fn run_routers(is_linked: impl Fn(u8, u8) -> bool) -> (Vec<Router>, Timestamp) {
-        let mut routers: Vec<_> = (0..4)
-            .map(|index| Router::new(PartyId(index), 4, START))
-            .collect();
-        let mut now = START;
-        for _ in 0..150 {
-            now = now + TICK_INTERVAL;
-            for sender in PartySet::with_all(4).iter() {
-                routers[sender.to_index()].advance_time(now);
-                routers[sender.to_index()].update_routes(now);
-                for receiver in routers[sender.to_index()]
-                    .poll_heartbeat_receivers(now, false)
-                    .iter()
-                {
-                    let reports = routers[sender.to_index()].build_heartbeat(now, receiver);
-                    if is_linked(sender.0, receiver.0) {
-                        routers[receiver.to_index()].record_message(now, sender);
-                        routers[receiver.to_index()].handle_heartbeat(now, sender, &reports);
-                    }
-                }
-            }
-        }
-        (routers, now)
-    }
-
-    #[test]
-    fn one_way_cut_is_relayed_in_that_direction_only() {
-        let (routers, _) = run_routers(|sender, receiver| (sender, receiver) != (0, 3));
-        assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(1)));
-        assert_eq!(routers[3].get_relay(PartyId(0)), None);
-        assert!(
-            routers
-                .iter()
-                .all(|router| router.get_responsive_peers().len() == 3)
-        );
-    }
-
-    #[test]
-    fn chain_of_links_connects_all_parties() {
-        let (routers, _) = run_routers(|sender, receiver| sender.abs_diff(receiver) == 1);
-        assert_eq!(routers[3].get_relay(PartyId(0)), Some(PartyId(2)));
-        assert_eq!(routers[2].get_relay(PartyId(0)), Some(PartyId(1)));
-    }
-
-    #[test]
-    fn clique_omits_the_party_with_missing_links() {
-        let (routers, now) = run_routers(|sender, receiver| receiver != 1 || sender == 2);
-        let relaying = routers[0].get_relaying(now);
-        assert_eq!(relaying.relayed_peers, PartySet::from_iter([PartyId(1)]));
-        assert_eq!(
-            relaying.clique,
-            PartySet::with_all(4).without_party(PartyId(1))
-        );
-    }
-
-    #[test]
-    fn heartbeats_go_early_only_with_another_message() {
-        let mut router = Router::new(PartyId(0), 4, START);
-        let mut count_receivers = |elapsed_ms, is_sending| {
-            let now = START + Duration::from_millis(elapsed_ms);
-            router.poll_heartbeat_receivers(now, is_sending).len()
-        };
-        let polls = [
-            (0, false),
-            (40, true),
-            (60, false),
-            (60, true),
-            (140, false),
-            (160, false),
-        ];
-        let counts = polls.map(|(elapsed_ms, is_sending)| count_receivers(elapsed_ms, is_sending));
-        assert_eq!(counts, [3, 0, 0, 3, 0, 3]);
-    }
-
-    #[test]
-    fn party_that_only_sends_is_unresponsive() {
-        let (routers, _) = run_routers(|_, receiver| receiver != 2);
-        assert!(!routers[0].get_responsive_peers().contains(PartyId(2)));
-        assert!(routers[2].get_responsive_peers().is_empty());
-    }
-
-    #[test]
-    fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
-        let (mut routers, now) = run_routers(|_, _| true);
-        let report = LinkReport {
-            party: PartyId(3),
-            time: now,
-            heard_parties: PartySet::from_iter([PartyId(1)]),
-        };
-        routers[0].handle_heartbeat(now, PartyId(3), &[report]);
-        assert!(routers[0].update_routes(now).rerouted_peers.is_empty());
-        assert!(routers[0].get_responsive_peers().contains(PartyId(3)));
-        assert_eq!(routers[0].get_relay(PartyId(3)), None);
-    }
-
-    #[test]
-    fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
-        let (mut routers, now) = run_routers(|_, _| true);
-        let thawed_at = now + Duration::from_secs(2);
-        let responsive_counts = [0, 150, 300, 450].map(|elapsed_ms| {
-            let now = thawed_at + Duration::from_millis(elapsed_ms);
-            routers[0].advance_time(now);
-            let peers = PartySet::with_all(4).without_party(PartyId(0));
-            for party in peers.iter() {
-                let report = LinkReport {
-                    party,
-                    time: now,
-                    heard_parties: peers,
-                };
-                routers[0].handle_heartbeat(now, party, &[report]);
-            }
-            routers[0].update_routes(now);
-            routers[0].get_responsive_peers().len()
-        });
-        assert_eq!(responsive_counts, [3, 3, 3, 0]);
-    }
-
-    #[test]
-    fn own_freeze_does_not_mark_peers_unresponsive() {
-        let (mut routers, now) = run_routers(|_, _| true);
-        let now = now + Duration::from_secs(2);
-        routers[0].advance_time(now);
-        routers[0].update_routes(now);
-        assert_eq!(routers[0].get_responsive_peers().len(), 3);
-    }
-}
+mod tests;

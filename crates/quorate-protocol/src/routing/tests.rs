@@ -1,0 +1,175 @@
+//! Four routers that exchange heartbeats over cut and congested links.
+
+use super::*;
+use crate::time::TICK_INTERVAL;
+
+const START: Timestamp = Timestamp(1_000_000_000);
+
+/// Runs four routers for three seconds over the links for which `is_linked(sender, receiver)`.
+fn run_routers(is_linked: impl Fn(u8, u8) -> bool) -> (Vec<Router>, Timestamp) {
+    run_routers_for(3000, |_, sender, receiver| is_linked(sender, receiver))
+}
+
+/// The first argument of `is_linked` is the elapsed time in milliseconds.
+fn run_routers_for(
+    duration_ms: u128,
+    is_linked: impl Fn(u128, u8, u8) -> bool,
+) -> (Vec<Router>, Timestamp) {
+    let mut routers: Vec<_> = (0..4)
+        .map(|index| Router::new(PartyId(index), 4, START))
+        .collect();
+    let mut now = START;
+    while (now - START).as_millis() < duration_ms {
+        now = now + TICK_INTERVAL;
+        for sender in PartySet::with_all(4).iter() {
+            routers[sender.to_index()].advance_time(now);
+            routers[sender.to_index()].update_routes(now);
+            for receiver in routers[sender.to_index()]
+                .poll_heartbeat_receivers(now, false)
+                .iter()
+            {
+                let reports = routers[sender.to_index()].build_heartbeat(now, receiver);
+                if is_linked((now - START).as_millis(), sender.0, receiver.0) {
+                    routers[receiver.to_index()].record_message(now, sender);
+                    routers[receiver.to_index()].handle_heartbeat(now, sender, &reports);
+                }
+            }
+        }
+    }
+    (routers, now)
+}
+
+#[test]
+fn one_way_cut_is_relayed_in_that_direction_only() {
+    let (routers, _) = run_routers(|sender, receiver| (sender, receiver) != (0, 3));
+    assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(1)));
+    assert_eq!(routers[3].get_relay(PartyId(0)), None);
+    assert!(
+        routers
+            .iter()
+            .all(|router| router.get_responsive_peers().len() == 3)
+    );
+}
+
+#[test]
+fn chain_of_links_connects_all_parties() {
+    let (routers, _) = run_routers(|sender, receiver| sender.abs_diff(receiver) == 1);
+    assert_eq!(routers[3].get_relay(PartyId(0)), Some(PartyId(2)));
+    assert_eq!(routers[2].get_relay(PartyId(0)), Some(PartyId(1)));
+}
+
+#[test]
+fn clique_omits_the_party_with_missing_links() {
+    let (routers, now) = run_routers(|sender, receiver| receiver != 1 || sender == 2);
+    let relaying = routers[0].get_relaying(now);
+    assert_eq!(relaying.relayed_peers, PartySet::from_iter([PartyId(1)]));
+    assert_eq!(
+        relaying.clique,
+        PartySet::with_all(4).without_party(PartyId(1))
+    );
+}
+
+#[test]
+fn heartbeats_go_early_only_with_another_message() {
+    let mut router = Router::new(PartyId(0), 4, START);
+    let mut count_receivers = |elapsed_ms, is_sending| {
+        let now = START + Duration::from_millis(elapsed_ms);
+        router.poll_heartbeat_receivers(now, is_sending).len()
+    };
+    let polls = [
+        (0, false),
+        (40, true),
+        (60, false),
+        (60, true),
+        (140, false),
+        (160, false),
+    ];
+    let counts = polls.map(|(elapsed_ms, is_sending)| count_receivers(elapsed_ms, is_sending));
+    assert_eq!(counts, [3, 0, 0, 3, 0, 3]);
+}
+
+#[test]
+fn party_that_only_sends_is_unresponsive() {
+    let (routers, _) = run_routers(|_, receiver| receiver != 2);
+    assert!(!routers[0].get_responsive_peers().contains(PartyId(2)));
+    assert!(routers[2].get_responsive_peers().is_empty());
+}
+
+#[test]
+fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
+    let (mut routers, now) = run_routers(|_, _| true);
+    let report = LinkReport {
+        party: PartyId(3),
+        time: now,
+        heard_parties: PartySet::from_iter([PartyId(1)]),
+        is_congested: false,
+    };
+    routers[0].handle_heartbeat(now, PartyId(3), &[report]);
+    assert!(routers[0].update_routes(now).rerouted_peers.is_empty());
+    assert!(routers[0].get_responsive_peers().contains(PartyId(3)));
+    assert_eq!(routers[0].get_relay(PartyId(3)), None);
+}
+
+/// Returns whether a congested party hears `sender`. Each link is silent for 0.5 s per second.
+fn is_heard_under_congestion(elapsed_ms: u128, sender: u8) -> bool {
+    (elapsed_ms + 300 * u128::from(sender)) % 1000 < 500
+}
+
+#[test]
+fn congested_party_gets_a_relay_only_after_a_long_silence() {
+    let get_relay_after = |duration_ms| {
+        let (routers, _) = run_routers_for(duration_ms, |elapsed_ms, sender, receiver| {
+            match (sender, receiver) {
+                (0, 3) => elapsed_ms < 2000,
+                (_, 3) => is_heard_under_congestion(elapsed_ms, sender),
+                _ => true,
+            }
+        });
+        routers[0].get_relay(PartyId(3))
+    };
+    assert_eq!(
+        [4000, 11_000, 13_000].map(get_relay_after),
+        [None, None, Some(PartyId(1))]
+    );
+}
+
+#[test]
+fn congested_party_is_the_last_choice_of_relay() {
+    let (routers, _) = run_routers_for(3000, |elapsed_ms, sender, receiver| match receiver {
+        1 => is_heard_under_congestion(elapsed_ms, sender),
+        _ => (sender, receiver) != (0, 3),
+    });
+    assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(2)));
+}
+
+#[test]
+fn own_freeze_does_not_mark_peers_unresponsive() {
+    let (mut routers, now) = run_routers(|_, _| true);
+    let now = now + Duration::from_secs(2);
+    routers[0].advance_time(now);
+    routers[0].update_routes(now);
+    assert_eq!(routers[0].get_responsive_peers().len(), 3);
+}
+
+#[test]
+fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
+    let (mut routers, now) = run_routers(|_, _| true);
+    let thawed_at = now + Duration::from_secs(2);
+    let responsive_counts = [0, 150, 300, 450].map(|elapsed_ms| {
+        let now = thawed_at + Duration::from_millis(elapsed_ms);
+        routers[0].advance_time(now);
+        let peers = PartySet::with_all(4).without_party(PartyId(0));
+        for party in peers.iter() {
+            let report = LinkReport {
+                party,
+                time: now,
+                heard_parties: peers,
+                is_congested: false,
+            };
+            routers[0].handle_heartbeat(now, party, &[report]);
+        }
+        routers[0].update_routes(now);
+        routers[0].get_responsive_peers().len()
+    });
+    assert_eq!(responsive_counts, [3, 3, 3, 0]);
+}
