@@ -10,7 +10,7 @@ use quorate_protocol::directory::{Refusal, RequestBody, ResponseBody, Signatures
 use crate::cluster::{
     Cluster, JOB_DEADLINE, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
 };
-use crate::world::LATENCY;
+use crate::world::{LATENCY, Packet};
 
 #[tokio::test(start_paused = true)]
 async fn equal_amounts_succeed_and_other_amounts_need_a_replacement() {
@@ -268,4 +268,37 @@ async fn full_disks_refuse_an_input_and_lose_nothing() {
         .await
         .unwrap();
     assert_eq!(get_total(&result), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_arrives_after_the_plan_needs_no_repair() {
+    let cluster = Cluster::start_default().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 0..3, 1).await;
+    let intercept_upload = async {
+        loop {
+            tokio::time::sleep(LATENCY / 4).await;
+            let packets = &mut cluster.lock_world().packets;
+            let index = packets.iter().position(|packet| {
+                matches!(packet, Packet::Request(_, party, request) if party.0 == 0 && request.is_upload())
+            });
+            if let Some(Packet::Request(.., request)) =
+                index.and_then(|index| packets.remove(index))
+            {
+                return request.body;
+            }
+        }
+    };
+    let (upload, ()) = tokio::join!(intercept_upload, cluster.submit_inputs(&job, [3], 1));
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+    let response = cluster.send_request(3, upload).await;
+    assert!(
+        matches!(response, ResponseBody::BundleStored(_)),
+        "{response:?}"
+    );
+    let blob_counts = cluster.count_blobs();
+    assert_eq!(blob_counts[0], blob_counts[1]);
 }

@@ -168,10 +168,10 @@ impl Directory {
         let Some(job) = self.jobs.get_mut(id).filter(|_| is_known) else {
             return Ok(Some(ResponseBody::Busy));
         };
-        // No peer can supply explicit shares cheaply, so those of a planned input are still taken.
+        // A planned input that arrives late is still taken, or else peers would have to repair it.
         let is_planned = || {
             let header = Digest::from_bytes(&blobs[0]);
-            self.dealt_inputs.is_some() && job.iter_input_blobs().any(|digest| digest == header)
+            job.iter_input_blobs().any(|digest| digest == header)
         };
         if (job.plan.is_some() && !is_planned()) || job.failure.is_some() {
             return Err(Refusal::JobClosed(id.clone()));
