@@ -47,6 +47,14 @@ fn repeated_corrections_do_not_accumulate_on_the_link_to_a_relay() {
     run_seed(FIRST_DEALT_SEED + 14_944);
 }
 
+/// In each seed, the committee size is 2t+1, and a party stalls as a short program becomes due.
+#[test]
+fn a_program_of_one_stage_waits_for_no_handoff() {
+    for seed in [2571, 2727] {
+        run_seed(FIRST_PROGRAM_SEED + seed);
+    }
+}
+
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use quorate_circuit::Program;
+
 use super::Job;
 use crate::context::Context;
 use crate::engine::Assignment;
@@ -26,6 +28,8 @@ const LISTEN_DURATION: Duration = Duration::from_millis(400);
 /// One party's view of a job's committee.
 pub struct Committee {
     party: PartyId,
+    /// The number of members that should be serving.
+    size: usize,
     /// When each member was first known to be one.
     joined_at: Vec<Option<Timestamp>>,
     handoff_counts: Vec<u32>,
@@ -45,13 +49,23 @@ impl Committee {
     pub fn new(context: &Context, shared: &Shared, assignment: &Assignment) -> Self {
         let party_count = shared.parameters.party_count;
         let is_stale = context.now - assignment.due_at > STALE_JOB_AGE;
+        let size = match &*assignment.program {
+            // A handoff would take several times as long as such a job.
+            Program::Custom(program)
+                if program.get_stage_count() == 1 && !shared.parameters.is_dealt =>
+            {
+                party_count
+            }
+            _ => shared.committee_size,
+        };
         Self {
             party: context.party,
+            size,
             joined_at: vec![None; party_count],
             handoff_counts: vec![0; party_count],
             is_handoff_counted: false,
             serving_members: PartySet::default(),
-            receivers: if shared.committee_size == party_count {
+            receivers: if size == party_count {
                 context.peers
             } else {
                 PartySet::default()
@@ -175,14 +189,14 @@ impl Job {
         // Whatever the views are, the first job in the order gets every party if it does not move.
         let is_stalled =
             is_first && now - self.committee.front.1 > shared.health.get_timeout(2000, 6);
-        let is_everyone_member = shared.committee_size == shared.parameters.party_count;
+        let is_everyone_member = self.committee.size == shared.parameters.party_count;
         if !self.committee.is_member()
             && (is_everyone_member || is_stalled || recruits.contains(context.party))
         {
             self.join_committee(
                 now,
                 shared,
-                front_layer > 0 || (!is_everyone_member && members.len() >= shared.committee_size),
+                front_layer > 0 || (!is_everyone_member && members.len() >= self.committee.size),
             );
         }
         let own_party = recruits & PartySet::from_iter([context.party]);
@@ -223,7 +237,7 @@ impl Job {
         healthy_parties: PartySet,
         serving_count: usize,
     ) -> PartySet {
-        let vacancy_count = shared.committee_size.saturating_sub(serving_count);
+        let vacancy_count = self.committee.size.saturating_sub(serving_count);
         if vacancy_count == 0 {
             self.committee.vacant_since = None;
             return PartySet::default();
