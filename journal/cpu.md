@@ -104,9 +104,6 @@ Not tried:
   tenth of the matrices' products, about 3 ms.
 - Hashing the packed bytes of an opening instead of its bits would save three of a gate's five hashes. It is
   unsound for dealt bits, which need not be bits.
-- The selection reads its keys from a checkpoint variable, which the stage does not know to be bits. Its
-  gates therefore still use one share per byte.
-- Buffers are zeroed when allocated and erased when dropped. A pool could save part of the 12 ms of `memset`.
 
 Link-time optimization with one code generation unit gained nothing: 0.35, 0.34 and 0.36 CPU s after due in `single`
 against 0.36, 0.35 and 0.35 s, for a build of 220 s instead of 68 s.
@@ -114,3 +111,52 @@ against 0.36, 0.35 and 0.35 s, for a build of 220 s instead of 68 s.
 At `a235614`, `single` took 0.30 CPU s after due over 10 runs on Zen 3, and 0.35 s in the three runs above on another such
 machine. The Zen 5 machine took 0.41 to 0.45 s, although its kernels are faster; the cause was not isolated. So the
 target of 0.3 s is reached only on a good machine, and the floor does not explain the rest.
+
+## The compute tasks after due
+
+`perf` samples of the compute threads of real parties after due, at `f4b2c76` on Zen 5 with `avx2-vaes`, gave 185 ms per
+party and job in `burst` and 180 ms in `single`. In the burst, AES took 68 ms, products and hashes of packed shares 21,
+byte-wide arithmetic 28, page faults 8, `memset` 6 and `memmove` 4. Interpolation and BLAKE3, which I had suspected, took
+less than 1 ms each.
+
+The cells below are ms of one party's replay of a prepared job, stage building included, as the mean of 20 replays. The two
+variants of a row shared one CPU, and three CPUs gave three runs. Rows are not comparable with each other, because the
+load changed.
+
+| change, each on top of the last | `avx2-vaes` | `avx512` |
+| --- | --- | --- |
+| variables and gathers of bits with two shares per byte | 148, 145, 169 to 138, 138, 160 | 95 to 93 |
+| the due job takes its preparation's masks from a cache | 112, 156, 127 to 95, 131, 107 | 71 to 61 |
+| the six rows of the hash in one block, and pointers instead of indices | 142, 153, 139 to 138, 151, 139 | 90 to 90 |
+| gathers read large sources without unpacking them | 138, 151, 139 to 137, 149, 138 | 90 to 88 |
+| operand lists without allocations | 137, 149, 138 to 136, 148, 137 | 88 to 87 |
+| rejected: omit the additions to a PRSS plane that cancel | 93.1, 91.7, 93.5 to 92.5, 91.5, 93.4 | 62.1 to 61.8 |
+| rejected: keystream chunks of 4 KiB | 92.5, 91.5, 93.4 to 93.1, 92.0, 94.2 | 61.8 to 64.6 |
+| rejected, instead of that: tiles of 8 KiB | 92.5, 91.5, 93.4 to 93.5, 91.9, 94.0 | 61.8 to 62.2 |
+
+- **Packed variables** also lowered the memory of the sum from 8.3 to 6.1 MB, of the filter from 11.4 to 8.3 MB and of the
+  partition from 11.4 to 7.5 MB.
+- **The cache** removes nearly a third of the AES time after due. It holds 5.2 MB per job, so the default budget covers 34
+  jobs. Later ones, and a party that fetched the preparation or restarted, derive the masks as before.
+- **The last three kept changes** gain 1 to 2% each, which only this method resolves.
+
+All five together, against `52b308a` with seeds 1 to 3, alternately on a Zen 3 machine. Its host was overloaded, more so
+in the runs of the earlier version, so the job times and the peaks show no gain with certainty.
+
+| | before | after |
+| --- | --- | --- |
+| `burst`, CPU after due, s | 0.265, 0.264, 0.261 | 0.225, 0.213, 0.195 |
+| `burst`, slowest job, s | 5.50, 4.70, 4.94 | 5.14, 4.78, 4.38 |
+| `burst`, peak memory, MB | 1,335, 1,015, 975 | 805, 780, 932 |
+| `single`, CPU after due, s | 0.310, 0.388, 0.343 | 0.323, 0.282, 0.298 |
+| `single`, duration of the compute tasks, s | 0.177, 0.264, 0.200 | 0.172, 0.148, 0.152 |
+
+Of the remaining 93 ms of a replay, AES takes 39 and packed products and hashes 15.
+No other function takes more than 6 ms.
+
+| not built | most that it could save |
+| --- | --- |
+| keeping the expanded matrices of the bank with 84 keys from the preparation | about 10 ms, for 11 MB per job |
+| a buffer pool across stages, or no erasure | 3 ms of `memset` |
+| a hash kernel for public bits, with one lookup for four rows | about 3 ms |
+| one schedule for the memory estimate and the evaluator | about 2 ms |
