@@ -90,3 +90,9 @@ On a quiet Zen 3 machine, whose host never takes free pages back, three alternat
 decides how many rows pass the filter.
 
 jemalloc was not tried, because it needs `make` to build.
+
+## 150 jobs
+
+One run of `burst --jobs 150` at 97b41b4, on a Zen 3 machine with a busy host, ended after 26.0 s with correct results.
+Its floors were 21.5 s for CPU and 20.1 s for bytes. **A party peaked at 2.2 GB**, with a budget of 512 MiB and one
+preemption per job; the cause was not isolated. 300 jobs of 40,000 rows would need over 110 GB of disk on one machine.

@@ -87,6 +87,16 @@ each variant, and a second run swaps the halves. The cells are CPU ms per party 
 Only fewer messages would gain more. Heartbeats and progress reports cause about a third of the event loop's time in
 `single`, but failure detection and the cancellation of sends depend on their rate.
 
+## One I/O thread in `multiply-burst`
+
+Commit 97b41b4 on a Zen 3 machine, seeds 1 to 3, alternately. The host was busy, and the job time follows the time for
+which the virtual CPUs waited for it, so these runs show no effect of the thread count.
+
+| `io_thread_count` | slowest job, s | CPU s per party and job | wait for the host, s |
+| --- | --- | --- | --- |
+| 1 | 13.99, 13.12, 13.35 | 0.91, 0.92, 0.91 | 75, 51, unknown |
+| 2 | 14.27, 11.66, 12.41 | 1.03, 0.94, 0.94 | 61, 28, 44 |
+
 ## Rejected and not tried
 
 - One I/O thread beside the event loop gained nothing on the quiet machine: 0.64, 0.70 and 0.70 s against 0.68, 0.68
