@@ -76,8 +76,8 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
-            "e8e5f86d765e314b5607bae31bf9e4b894b069212b6497a2a13e5d5a58149f03",
-            "b7698b3e9cce3b4259c2e75c07dc91cfaf9068c5d655ca5b8e4768c932edabd7"
+            "c9e4d420f0696f8982bdb57233a1c862a8b86881789025802c874ff2b2d4daec",
+            "20f8f7805e8b65eadae564037e4196995d5b7fa56a476582906616acc5f179f7"
         ]
     );
 }

@@ -22,6 +22,9 @@ use crate::stage::{NodeId, Step};
 /// computes the others itself. One product of the largest report fits.
 const MAX_PRODUCTS_BYTES: usize = 16 << 20;
 
+/// Bounds the multiplications that merge the matrices of two banks.
+const MAX_MERGE_MULTIPLICATION_COUNT: u64 = 1 << 30;
+
 /// The indices are shuffled in the preparation up to this layer count, at which they take no more rounds
 /// than the sum beside them.
 const MAX_INDEX_LAYER_COUNT: usize = 10;
@@ -31,6 +34,8 @@ const MAX_INDEX_LAYER_COUNT: usize = 10;
 pub(super) struct PreparationPlan {
     /// The number of low key bytes, all of the index, that are shuffled and drawn.
     pub index_size_bytes: usize,
+    /// The number of pairs of adjacent banks whose outer matrices are multiplied.
+    pub merge_count: usize,
     /// The number of masks that are multiplied with the layer after them.
     pub product_count: usize,
     /// The size of these results.
@@ -43,19 +48,25 @@ impl PreparationPlan {
         let Some(network) = layout.shuffle.as_ref().map(|shuffle| &shuffle.network) else {
             return Self::default();
         };
-        let row_count = network.get_row_count();
+        let (row_count, block_size) = (network.get_row_count(), network.get_block_size(0));
         let layer_count = 1 + permuter_count * network.get_stage_count();
         let index_size_bytes = match layer_count <= MAX_INDEX_LAYER_COUNT {
             true => layout.index_bit_count / 8,
             false => 0,
         };
+        // In a network of one stage, a bank's first matrices are also its last.
+        let is_merged = network.get_stage_count() > 1
+            && row_count as u64 * (block_size as u64).pow(2) <= MAX_MERGE_MULTIPLICATION_COUNT;
+        let merge_count = usize::from(is_merged) * permuter_count.saturating_sub(1);
         let product_bytes = (key_bit_count.div_ceil(8) - index_size_bytes) * row_count;
-        let pair_count = layer_count.min(1 + MAX_SHUFFLE_LAYER_COUNT) / 2;
+        let pair_count = (layer_count - merge_count).min(1 + MAX_SHUFFLE_LAYER_COUNT) / 2;
         let product_count = pair_count.min(MAX_PRODUCTS_BYTES / product_bytes).max(1);
         Self {
             index_size_bytes,
+            merge_count,
             product_count,
-            size_bytes: index_size_bytes * row_count + product_count * product_bytes,
+            size_bytes: (index_size_bytes + merge_count * block_size / 8) * row_count
+                + product_count * product_bytes,
         }
     }
 }
@@ -141,6 +152,10 @@ impl OrderedReport<'_> {
             let product = self.shuffle.compute_product(builder, first_mask, index);
             builder.store_variable(VariableArray::MaskProducts.get_id(index), product);
         }
+        for (index, &banks) in (0..plan.merge_count).zip(report.permuters.banks.array_windows()) {
+            let matrices = self.shuffle.merge_matrices(builder, banks);
+            builder.store_variable(VariableArray::MergedMatrices.get_id(index), matrices);
+        }
         let index_planes: Vec<NodeId> = (0..plan.index_size_bytes)
             .map(|byte| create_index_plane(builder, report.layout, byte, row_count))
             .collect();
@@ -188,6 +203,8 @@ impl OrderedReport<'_> {
         let mut variables = Vec::from_iter(
             (0..plan.product_count).map(|index| VariableArray::MaskProducts.get_id(index)),
         );
+        variables
+            .extend((0..plan.merge_count).map(|index| VariableArray::MergedMatrices.get_id(index)));
         variables.extend(has_indices.then_some(KEY_BITS[0]));
         if has_sample {
             variables.extend([SELECTORS[0], SELECTORS[1], SAMPLE_MASK]);

@@ -19,6 +19,9 @@ enum Layer {
     Permutation(Subset),
     /// The matrices of one network stage of a bank.
     Matrices { bank: usize, stage: usize },
+    /// The prepared product of the last matrices of the permuting bank with this index and the first
+    /// matrices of the next one, which have the same blocks.
+    MergedMatrices(usize),
 }
 
 /// The layers that permute the keys.
@@ -54,6 +57,11 @@ impl<'a> Shuffle<'a> {
 
     /// Returns the same permutation, computed from the results of `plan`.
     pub fn with_preparation(mut self, plan: PreparationPlan) -> Self {
+        for index in 0..plan.merge_count {
+            let layer = 1 + (index + 1) * (self.layout.network.get_stage_count() - 1);
+            self.layers
+                .splice(layer..layer + 2, [Layer::MergedMatrices(index)]);
+        }
         self.product_count = plan.product_count;
         self.has_checked_matrices = plan.index_size_bytes > 0;
         self
@@ -115,6 +123,14 @@ impl<'a> Shuffle<'a> {
         self.apply_layer(builder, mask, 2 * index)
     }
 
+    /// Returns the last matrices of the first of `banks` times the first matrices of the second.
+    pub fn merge_matrices(&self, builder: &mut Builder, banks: [usize; 2]) -> NodeId {
+        let last_stage = self.layout.network.get_stage_count() - 1;
+        let left = self.read_matrices(builder, banks[0], last_stage);
+        let right = self.read_matrices(builder, banks[1], 0);
+        self.multiply_blocks(builder, left, right, 0)
+    }
+
     fn apply_layer(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
         let network = &self.layout.network;
         let (row_count, block_size) = (network.get_row_count(), network.get_block_size(0));
@@ -128,6 +144,13 @@ impl<'a> Shuffle<'a> {
                 return builder.permute_rows(keys, subset, shape);
             }
             Layer::Matrices { bank, stage } => (self.read_matrices(builder, bank, stage), stage),
+            Layer::MergedMatrices(index) => {
+                let variable = VariableArray::MergedMatrices.get_id(index);
+                (
+                    builder.read_bits(variable, row_count * block_size),
+                    network.get_stage_count() - 1,
+                )
+            }
         };
         // A bank's first stage has the blocks of the previous bank's last stage.
         let previous_digit = network.get_digit(stage.saturating_sub(1));

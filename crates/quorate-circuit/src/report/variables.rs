@@ -28,6 +28,8 @@ pub(super) enum VariableArray {
     PartialSum = 1,
     /// Prepared: the product of each mask of the shuffle with the layer after it.
     MaskProducts,
+    /// Prepared: the product of each bank's last matrices with the next bank's first.
+    MergedMatrices,
     /// The public bit planes of the totals plus their prepared masks.
     MaskedTotals,
 }

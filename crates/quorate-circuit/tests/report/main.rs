@@ -74,6 +74,7 @@ fn a_preparation_gives_the_same_rows_for_every_distribution() -> TestResult {
         // A ninth amount adds a bit to the totals, and a byte to the keys of 600 rows.
         for (bank_count, threshold, row_count, top_count) in [
             (11, 3, 5000, 20),
+            (11, 3, 100, 20),
             (9, 2, 600, 20),
             (8, 2, 600, 20),
             (9, 2, 129, 200),

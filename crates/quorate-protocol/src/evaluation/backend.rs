@@ -16,6 +16,9 @@ use super::label::{Label, Purpose};
 use super::mask_cache::MaskKey;
 use super::randomness::JobRandomness;
 
+/// A due job derives a longer mask of a prepared variable again, such as that of merged matrices.
+const MAX_PREPARED_MASK_LENGTH: usize = 4 << 20;
+
 /// The shares of the variables of a checkpoint.
 pub(super) struct CheckpointShares<'a> {
     pub checkpoint: &'a Checkpoint,
@@ -102,7 +105,11 @@ impl StageBackend {
 
     /// Returns whether the mask of the opening `id` is cached for the next stage.
     fn is_kept(&self, id: OpeningId) -> bool {
-        !self.randomness.is_dealt() && self.stage.outputs.iter().any(|&(_, opening)| opening == id)
+        let is_too_long = self.randomness.is_preparation()
+            && self.stage.openings[id.0 as usize].get_mask_length() > MAX_PREPARED_MASK_LENGTH;
+        !self.randomness.is_dealt()
+            && !is_too_long
+            && self.stage.outputs.iter().any(|&(_, opening)| opening == id)
     }
 
     /// Overwrites `output` with `secret`, with two shares per byte if `is_compact`.
