@@ -1,6 +1,7 @@
 //! Times one party's evaluation of the concentration report, with all parties on one thread.
 //!
-//! Usage: `cargo run --release --example evaluation_profile [PARTIES] [COUNTERPARTIES] [JOBS]`
+//! Usage: `cargo run --release --example evaluation_profile [PARTIES] [COUNTERPARTIES] [JOBS] [PREPARED]`,
+//! where `PREPARED` is 1 for jobs with a preparation.
 
 #[path = "../tests/evaluation/cluster.rs"]
 mod cluster;
@@ -10,10 +11,12 @@ mod report_job;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::num::ParseIntError;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::{Hooks, Party, Phase};
 use quorate_circuit::machine::BitShares;
+use quorate_circuit::stage::Stage;
 use report_job::ReportJob;
 
 #[global_allocator]
@@ -37,6 +40,30 @@ impl Hooks for Timer {
 }
 
 impl Timer {
+    fn print_stages(&self, name: &str, stages: &[Arc<Stage>]) {
+        println!("stage rounds opened_MB memory_MB first_round_ms critical_ms deferred_ms");
+        let mut total_ms = 0.0;
+        for (index, stage) in stages.iter().enumerate() {
+            let round_count = stage.get_round_count();
+            let opened_bytes: usize = (0..round_count)
+                .map(|round| stage.get_round_size_bytes(round))
+                .sum();
+            let [opened_mb, memory_mb] = [
+                opened_bytes,
+                stage.estimate_memory_bytes(BitShares::Subfield),
+            ]
+            .map(|bytes| bytes as f64 / 1e6);
+            let [first_ms, critical_ms, deferred_ms] =
+                [Phase::FirstRound, Phase::Critical, Phase::Deferred]
+                    .map(|phase| self.get_median_ms(index, phase));
+            println!(
+                "{index:5} {round_count:6} {opened_mb:9.2} {memory_mb:9.1} {first_ms:14.1} {critical_ms:11.1} {deferred_ms:11.1}"
+            );
+            total_ms += first_ms + critical_ms + deferred_ms;
+        }
+        println!("{name}: {total_ms:.1} ms per party\n");
+    }
+
     /// Returns the median over the parties.
     fn get_median_ms(&self, stage_index: usize, phase: Phase) -> f64 {
         let mut times: Vec<_> = self.0.borrow()[&(stage_index, phase)]
@@ -56,29 +83,16 @@ fn main() -> Result<(), ParseIntError> {
     };
     let (party_count, counterparty_count) = (get_argument(1, 11)?, get_argument(2, 40_000)?);
     for seed in 0..get_argument(3, 3)? {
-        let timer = Timer::default();
-        let stages = ReportJob::new(party_count, counterparty_count, seed as u64).run_job(&timer);
-        println!("stage rounds opened_MB memory_MB first_round_ms critical_ms deferred_ms");
-        let mut total_ms = 0.0;
-        for (index, stage) in stages.iter().enumerate() {
-            let round_count = stage.get_round_count();
-            let opened_bytes: usize = (0..round_count)
-                .map(|round| stage.get_round_size_bytes(round))
-                .sum();
-            let [opened_mb, memory_mb] = [
-                opened_bytes,
-                stage.estimate_memory_bytes(BitShares::Subfield),
-            ]
-            .map(|bytes| bytes as f64 / 1e6);
-            let [first_ms, critical_ms, deferred_ms] =
-                [Phase::FirstRound, Phase::Critical, Phase::Deferred]
-                    .map(|phase| timer.get_median_ms(index, phase));
-            println!(
-                "{index:5} {round_count:6} {opened_mb:9.2} {memory_mb:9.1} {first_ms:14.1} {critical_ms:11.1} {deferred_ms:11.1}"
+        let mut job = ReportJob::new(party_count, counterparty_count, seed as u64);
+        if get_argument(4, 0)? == 1 {
+            let timer = Timer::default();
+            timer.print_stages(
+                &format!("preparation {seed}"),
+                &[job.run_preparation(&timer)],
             );
-            total_ms += first_ms + critical_ms + deferred_ms;
         }
-        println!("job {seed}: {total_ms:.1} ms per party\n");
+        let timer = Timer::default();
+        timer.print_stages(&format!("job {seed}"), &job.run_job(&timer));
     }
     Ok(())
 }

@@ -16,3 +16,11 @@ fn full_size_report_is_correct_on_a_quorum() {
     job.cluster.parties.retain(|party| party.index % 3 != 0);
     job.run_job(&NoHooks);
 }
+
+#[test]
+fn full_size_report_with_a_preparation_is_correct_on_a_quorum() {
+    let mut job = ReportJob::new(11, 40_000, 0);
+    job.cluster.parties.truncate(7);
+    job.run_preparation(&NoHooks);
+    job.run_job(&NoHooks);
+}

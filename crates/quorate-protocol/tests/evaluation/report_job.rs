@@ -5,18 +5,22 @@ use std::sync::Arc;
 
 use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
 use quorate_circuit::stage::{InputId, Stage, Step};
-use quorate_circuit::{Program, ProgramContext};
+use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
-use quorate_protocol::evaluation::verify_check;
+use quorate_protocol::evaluation::{JobRandomness, verify_check};
+use quorate_protocol::ids::Digest;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::{Cluster, Hooks};
 
 const TOP_COUNT: usize = 200;
+const PREPARATION: Digest = Digest([1; 32]);
 
 pub struct ReportJob {
     pub cluster: Cluster,
+    dealer: PrssDealer,
+    context: ProgramContext,
     parameters: ReportParameters,
     expected_rows: Vec<ReportRow>,
 }
@@ -57,26 +61,64 @@ impl ReportJob {
         expected_rows.truncate(TOP_COUNT);
         Self {
             cluster,
+            dealer,
+            context: ProgramContext::with_fresh_banks(sharing.threshold, 0..party_count),
             parameters,
             expected_rows,
+        }
+    }
+
+    /// Runs the preparation of all banks but the last, which [`Self::run_job`] then reads, and returns its stage.
+    #[allow(dead_code, reason = "not every binary that includes this file uses it")]
+    pub fn run_preparation(&mut self, hooks: &impl Hooks) -> Arc<Stage> {
+        let SharingParameters {
+            party_count,
+            threshold,
+            ..
+        } = self.cluster.parameters;
+        let context = ProgramContext {
+            phase: Phase::Preparation,
+            ..ProgramContext::with_fresh_banks(threshold, 0..party_count - 1)
+        };
+        let Ok(Step::Stage(stage)) =
+            Program::Report(self.parameters.clone()).build_step(&context, &[])
+        else {
+            panic!("the preparation has no stage");
+        };
+        let stage = Arc::new(stage);
+        self.set_plan(PREPARATION);
+        let shares = self.cluster.run_stage(&stage, hooks);
+        assert_eq!(verify_check(stage.field, threshold, &shares), Ok(()));
+        self.set_plan(Digest::default());
+        for party in &mut self.cluster.parties {
+            party.checkpoint = party.checkpoint.to_prepared_state();
+        }
+        self.context.fresh_banks = context.fresh_banks;
+        self.context.phase = Phase::Remainder(context.included_banks);
+        stage
+    }
+
+    fn set_plan(&mut self, plan: Digest) {
+        for party in &mut self.cluster.parties {
+            let keys = self
+                .dealer
+                .build_party_keys(party.index)
+                .expect("valid party");
+            party.randomness =
+                Arc::new(JobRandomness::new(&keys, plan, 0).with_preparation(&keys, PREPARATION));
         }
     }
 
     /// Runs the job, asserts that every check passes and that the result equals a cleartext sort,
     /// and returns the stages.
     pub fn run_job(&mut self, hooks: &impl Hooks) -> Vec<Arc<Stage>> {
-        let SharingParameters {
-            party_count,
-            threshold,
-            ..
-        } = self.cluster.parameters;
+        let threshold = self.context.threshold;
         let program = Program::Report(self.parameters.clone());
-        let context = ProgramContext::with_fresh_banks(threshold, 0..party_count);
         let mut stages = Vec::new();
         let release = loop {
             let revealed = &self.cluster.parties[0].checkpoint.revealed;
             let stage = match program
-                .build_step(&context, revealed)
+                .build_step(&self.context, revealed)
                 .expect("a valid step")
             {
                 Step::Stage(stage) => Arc::new(stage),
