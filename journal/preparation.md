@@ -50,12 +50,61 @@ probable inputs, two hops before they are decided, and a lone one opens its laye
 Together (`e11e10d` against `e05208e`, seeds 1 to 3) the job went from 3.64, 3.22 and 3.47 s to 3.12, 2.84 and 3.06 s, and
 its CPU time after due from 0.35, 0.33 and 0.34 s to 0.33, 0.30 and 0.32 s.
 
+## Indices, published totals and merged matrices
+
+After those steps the sum and the shuffle still had nine large rounds, and a burst was bound by their bytes.
+
+| step | sum, KB per round | shuffle and sample, KB per round | preparation |
+| --- | --- | --- | --- |
+| before | 343, 219, 250, 361 | 397, 434, 412, 372, 363 | about 4.6 MB |
+| 1: shuffled indices and published totals | 320, 100, 60, 275 | 332, 335, 292, 281, 283 | 5.0 MB |
+| 2: a smaller third round | 355, 90, 35, 275 | the same | 5.0 MB |
+| 3: merged matrices | the same | 332, 335, 292, 283 | 6.0 MB |
+
+1. The preparation shuffles the two index bytes beside its sum, draws the sample's indices and compares them. The
+   adder gets a seventh layer, whose opening publishes each bit plane under a prepared mask. That takes 151 opened bits
+   per row instead of 162 + 72, and the PRSS permutation becomes a local layer. The preparation's own adder saves likewise.
+   The two parts were timed only together; by count they save 0.5 and 0.3 MB.
+2. In each group of four bits the adder opens a factor in its first round instead of a carry in a later one. The
+   third round then takes the direct form. The same commit moved the mask products back to the preparation's first
+   round, and stopped asserting the matrices' parities a second time.
+3. A bank's last matrices and the next bank's first have the same blocks, so the preparation multiplies them. Two such
+   products leave 8 layers. The sample fits these 4 rounds because its indices are compared already.
+
+Seeds 1 to 3, alternately on 32 threads. Each pair of rows had an otherwise idle machine of its own.
+
+| step | `burst`: slowest job, s | CPU after due, s | CPU before due, s | peak, MB | `single`, s |
+| --- | --- | --- | --- | --- | --- |
+| before (`f4b2c76`) | 4.46, 4.11, 4.61 | 0.28, 0.26, 0.27 | 0.56, 0.40, 0.41 | 1,010, 783, 771 | 3.18, 2.68, 3.11 |
+| 1 (`52b308a`) | 4.13, 3.81, 4.08 | 0.24, 0.24, 0.23 | 0.48, 0.47, 0.48 | 817, 802, 786 | 3.07, 2.83, 3.06 |
+| 2 (`48e2818`) | 4.15, 3.83, 3.98 | 0.25, 0.24, 0.23 | 0.64, 0.47, 0.46 | 907, 876, 831 | 3.10, 2.93, 3.06 |
+| 3, with one share per byte | 4.23, 3.81, 3.83 | 0.25, 0.25, 0.23 | 0.56, 0.55, 0.54 | 996, 978, 986 | 2.94, 2.67, 2.87 |
+| 2, with packed variables (`677566b`) | 3.99, 3.65, 3.80 | 0.20, 0.19, 0.21 | 0.63, 0.44, 0.45 | 840, 866, 837 | |
+| 3, with packed variables | 3.89, 3.53, 3.66 | 0.21, 0.21, 0.19 | 0.54, 0.54, 0.54 | 926, 921, 931 | |
+
+Step 2 was not timed against step 1. It saves one hop of 33, and the two machines show no gain in time. Under
+`burst-faults`, on a shared machine, step 3 took 4.32, 3.87 and 4.69 s against 4.85, 3.95 and 5.05 s, with peaks of 914 to
+954 MB. It costs about 90 MB, 0.09 CPU s before due, and 0.2 to 0.7 s from a burst's first submission.
+`MAX_MERGE_MULTIPLICATION_COUNT` of 2^29 would exclude the main job from it.
+
+| counted, not built | why not |
+| --- | --- |
+| an adder of 5 layers | A carry has degree 51 in the last input, whatever is prepared of the other operand. |
+| the last shuffle layer local in the filter, instead of merged matrices | Also 8 rounds, but 51 more bits per row, and no variable would hold the shuffled keys for the later stages and the release. |
+| prepared digits of the indices for the filter | It reads 44 prepared bits per row to open 11 fewer. |
+| shuffled indices for longer shuffles | The preparation would take more rounds. So with t=3 and 5 stages, as for 400,000 rows, the bytes after due stay about the same. |
+
 ## Mistakes
 
 - Preparations at first used the whole memory budget, on top of the memory reserve and the uploads. The peak was
   1.0 to 1.1 GB. They now get half the budget, and the reserve leaves room for them.
 - Their pieces wait behind uploads, so healthy parties were suspected of being late. On separate machines the jobs
   then saw no direct quorum, and each party relayed 46 to 89 MB to a slow party. Without that suspicion it is 4 MB.
+- Step 1 spread the mask products over the preparation's rounds, to compute them while waiting. A lone preparation then
+  sent them in the direct form: 35 MB before due, against 26 MB with all of them in the first round.
+- Step 3 first merged the matrices of one-stage networks too, where a bank's first matrices are also its last. The keys and
+  the prepared indices then had different permutations, which no integrity check sees. The simulator reported wrong
+  results in 4 of 600 seeds before the change was committed to the main branch.
 
 ## Filtering before the shuffle, not built
 

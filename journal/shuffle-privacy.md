@@ -29,12 +29,12 @@ by any 2t+1 parties. It needs no matrices and no network, so it is one layer ins
   unpermuted `x` afterwards, like any operands. B recomputes the product.
   `corrupted_permutation_or_permuted_operand_is_caught` corrupts each element while only t+1 of the
   2t+1 parties know the permutation.
-- **Attempts.** The key is derived per plan, not per attempt. The banks' permutations are the same in every
+- **Attempts.** The key is derived per plan, or from its preparation's digest, and not per attempt. The banks' permutations are the same in every
   attempt. If the first permutation changed, a coalition that knows it would see the ranks under two orders
   that differ by a known permutation, and their relation depends on the amounts.
   `the_permutation_depends_on_the_plan_and_not_on_the_attempt` pins this.
-- **The sample** is drawn after this layer, with the digits of the same t banks. P knows the indices, but not
-  which rows lie there: all that it sees is a function of ranks that are already uniformly permuted.
+- **The sample** was first drawn after this layer, with the digits of the same t banks. It now has
+  [its own argument](#with-a-preparation).
 
 Dealt randomness has no such key, and keeps t+1 banks.
 
@@ -56,13 +56,38 @@ most two are unusable, so t remain. That is why no third bank is treated so.
 `every_coalition_lacks_a_permutation_for_every_set_of_fresh_banks` tries every coalition against every set of
 fresh banks, and finds the keys of each mask by changing one seed at a time.
 
-The price: a coalition that does not rely on bank 1 or 2 can compute that bank's permutation and digits.
-They are random, and serve one plan. If bank 0 is absent, all three masks have 120 keys.
+The price: a coalition that does not rely on bank 1 or 2 can compute that bank's permutation.
+It is random, and serves one plan. If bank 0 is absent, all three masks have 120 keys.
 At t=1 no coalition contains two parties, so bank 2 keeps all of its keys.
 
 The first version applied the rule at t=1 too, where no coalition contains two parties. The permutation of bank 2
 then had no mask at all. No plan used it, but 0.6% of the simulator's seeds reported two equal "masked" parts. The
 rule now covers only banks up to index t.
+
+## With a preparation
+
+The preparation reveals nothing, and all its openings have masks of their own. The due job reveals the same bits as its
+retry, which reads no preparation; `run_prepared` in the report's tests asserts this. So the argument above carries
+over, given these points.
+
+- **The sample** is drawn from the unshuffled rows, in every mode, with the digits of the first t+1 fresh banks. Their
+  input part is masked with all keys. T excludes one of these banks, whose digits are uniform and independent of its
+  permutation and of T's view. The indices, and so the ranks of the draws, are then uniform and independent of each other
+  and of the shuffle. The prepared order of the drawn indices stays secret; it only breaks ties of the totals.
+- **The PRSS permutation** is named by the preparation's digest, because the preparation applies it to the indices and to
+  the totals' mask. Several tentative plans can share it, as they share the banks' permutations. Only the decided plan
+  reveals anything, and all its attempts name the same preparation
+  (`a_preparation_and_every_attempt_of_its_plan_have_one_permutation`). The digest covers the job.
+- **The published totals** are `c = x + r`, with one prepared mask of bits per plane. Two tentative plans would publish
+  the difference of their totals. All these openings are therefore in the last round of stage 0, and no party sends that
+  round before the plan is decided (`a_tentative_plan_sends_no_layer_with_a_prepared_mask`). Earlier rounds have
+  the plan's own masks. A retry has no prepared mask. Each mask occurs in one opening of the due job
+  (`each_prepared_mask_covers_one_value`). The shuffle and the sample both read `c`, which opens nothing more.
+- **Merged matrices and shuffled indices** are ordinary secret variables. The composed permutation is unchanged.
+- **The check.** The preparation's check covers all its products, and passes before a due job reads them. It also asserts the
+  parities of the sample's digits and, if it shuffles the indices, of all matrices; otherwise the due job asserts the
+  latter. The local products with `c` are linear. Their results are operands of the next opening, where check A finds a wrong copy of
+  `c` or of the permutation (`corrupted_public_variable_or_its_local_permutation_is_caught_or_harmless`).
 
 ## Evidence
 

@@ -72,13 +72,31 @@ comparisons more.
 | 12 | 100,000 | 2 | 8,541,168 |
 | 6 | 50,000 | 39 | 8,463,493 |
 
+### For a burst
+
+In a burst of 30, a round of b KB takes about `min(max(92, 2.4 b), max(184, 0.69 b))` ms. These are 40,000 draws from a model
+of the rounds that depend on the tuning: three of the shuffle, the partition and the last bucket. The tuning stays, because the
+alternatives with a lower mean need a further stage more often, and none with fewer such stages has a lower mean.
+
+| sample | rank | c | further stage | mean, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| **160** | **5** | **10** | **0.18%** | **1,539** | **2,057** |
+| 160 | 5 | 4 | 0.61% | 1,524 | 1,962 |
+| 160 | 5 | 20 | 0.18% | 1,567 | 2,212 |
+| 128 | 4 | 10 | 0.53% | 1,515 | 2,204 |
+| 192 | 5 | 10 | 0.33% | 1,543 | 1,926 |
+| 256 | 6 | 10 | 0.17% | 1,619 | 1,828 |
+
 ## Rejected on paper
 
 - **Filter before the shuffle**, compact the survivors obliviously within publicly permuted blocks, and
   shuffle only those. Estimate: 5 MB opened and inputs a tenth as large, but about 36 rounds, and a
   block overflow that depends on the data. It is the candidate if bursts turn out to be bound by bytes.
 - **Multiply adjacent banks' outer matrices in advance.** Two such products remove one round, but open
-  0.56 MB more and take 1.3 billion multiplications.
+  0.56 MB more and take 1.3 billion multiplications. Only a [preparation](preparation.md) does it.
+- **A partition from monomials of 4 or 5 key bits.** Its first round would open about 45 KB instead of 190 KB, and save a hop
+  in a burst. But that needs fewer than 1,600 survivors, which the slowest jobs exceed, and a second comparison circuit.
+- **A cheaper filter.** The equality of 71 bits alone takes 70 opened bits, and the filter opens 85.
 - **All pairs of the survivors**, without a partition stage: 780,000 comparisons, over 8 MB.
 
 The shuffle grows with t: at 100 banks and t=33, one run counted 72 rounds and 67.7 MB.

@@ -43,4 +43,5 @@ Building a stage took 0.4 to 1.8 ms in that job, so stages are built on demand a
   for all 40,000 rows, 3.6 MB. The idea pays only where many comparisons share few keys: see the one-hot
   digits in `top-k.md`.
 - **Public parts that outlive a checkpoint.** Sum and shuffle have 22 layers, which take 12 rounds in
-  one stage as in two.
+  one stage as in two. After a [preparation](preparation.md) they do save a round, so `PublicVariable` reads the
+  published totals.
