@@ -251,7 +251,23 @@ Everything here ran on the Rust sources of `a235614`. The check is model-labelle
 The nine are 500002159, 500002571, 500002727, 500002893, 500003074, 500003554, 500004043, 500004353 and 500004371.
 The first eight were replayed at `116dfcd` and fail there too; earlier sweeps had not found them. Their
 no-fault times are 0.1 to 0.3 s, because most of such a program runs while its last input is being committed. With faults they
-took 0.4 to 0.9 s. The results are right. This is not fixed, the checker is unchanged, and the threat model now names the limit.
+took 0.4 to 0.9 s. The results are right, and the checker is unchanged. They have two causes:
+
+| seeds | cause | outcome |
+| --- | --- | --- |
+| 500002571, 500002727 | The committee was 2t+1, so a stalled party cost a timer of 0.4 or 0.6 s and a handoff. | Fixed in `9f30bda`: a program of one stage runs on all parties. |
+| the other seven | The fault makes a bank miss the deadline, and no timeout is involved. Closing the slots takes 2 hops, the vote 1 and the release 1. Without faults, the first 3 overlap the last submission, so the job time is 1 hop. | **Not fixed.** The threat model names the limit. |
+
+With that bank's submission removed and no fault at all, the seven take 0.37 to 0.47 s, against 0.42 to 0.52 s with the faults
+and limits of 0.29 to 0.35 s. Voting before the plan is decided would save one hop, which is too little, and a certificate
+would no longer prove the decision. Closing before the deadline would refuse inputs that are in time.
+
+A sweep of the same 5,000 seeds on `677566b` with that fix had two further failures:
+
+- 500001261 takes 0.32 s against a limit of 0.31 s, and still fails at `9f30bda`. A bank submits just after its link heals. The
+  result now arrives 0.1 s earlier than before, but the submission returns 0.2 s earlier.
+- 500002496 missed P4, and passes at `9f30bda`. With a memory budget of 16 KiB, three long programs take turns, and one waits for
+  nearly 5 s between its stages. It ended 0.8 s earlier than in the runs that passed before.
 
 Found and left:
 
