@@ -91,8 +91,9 @@ decides how many rows pass the filter.
 
 jemalloc was not tried, because it needs `make` to build.
 
-## 150 jobs
+## Large bursts
 
 One run of `burst --jobs 150` at 97b41b4, on a Zen 3 machine with a busy host, ended after 26.0 s with correct results.
 Its floors were 21.5 s for CPU and 20.1 s for bytes. **A party peaked at 2.2 GB**, with a budget of 512 MiB and one
 preemption per job; the cause was not isolated. 300 jobs of 40,000 rows would need over 110 GB of disk on one machine.
+With 12,000 rows and two I/O threads they ended after 15.9 s, against a CPU floor of 13.8 s, and peaked at 2.0 GB.

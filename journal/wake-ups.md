@@ -89,13 +89,15 @@ Only fewer messages would gain more. Heartbeats and progress reports cause about
 
 ## One I/O thread in `multiply-burst`
 
-Commit 97b41b4 on a Zen 3 machine, seeds 1 to 3, alternately. The host was busy, and the job time follows the time for
-which the virtual CPUs waited for it, so these runs show no effect of the thread count.
+Commit 97b41b4 on Zen 3 machines, seeds 1 to 3, alternately. **One I/O thread is slower here, and misses the target of
+12 s in two of three quiet runs.**
 
-| `io_thread_count` | slowest job, s | CPU s per party and job | wait for the host, s |
+| `io_thread_count` | slowest job, s | CPU s per party and job | slowest job on a busy host, s |
 | --- | --- | --- | --- |
-| 1 | 13.99, 13.12, 13.35 | 0.91, 0.92, 0.91 | 75, 51, unknown |
-| 2 | 14.27, 11.66, 12.41 | 1.03, 0.94, 0.94 | 61, 28, 44 |
+| 1 | 13.39, 11.65, 12.21 | 0.96, 0.89, 0.91 | 13.99, 13.12, 13.35 |
+| 2 | 11.50, 11.02, 11.14 | 0.93, 0.92, 0.91 | 14.27, 11.66, 12.41 |
+
+Side by side on the Zen 5 machine, three rounds of `single` took 0.31 CPU s after due with one thread and 0.38 s with two.
 
 ## Rejected and not tried
 
