@@ -120,3 +120,48 @@ because both sides choose the permuting banks from the same list, which only tes
 - Traffic was searched only in the simulator, because a real cluster's is encrypted.
 - The rank tests do not include a prepared stage, and the claims of dealt segments are not model-checked.
 - The HTTP server, the Python package and the link emulation.
+
+## Third review: 46a8bf5 to d0546db
+
+This review is model-labelled too, by a model that wrote none of the changes. It found no violation of P1, P5 or
+the rules for opened values and masks within the threat model.
+
+### Method
+
+Each change was traced through tentative plans that share a preparation, retries, replaced and carried inputs,
+key rotation, t=1 and dealt randomness.
+
+| change | why it is sound |
+| --- | --- |
+| totals under prepared masks of bits | each plane has its own keystream, distinct from the masks of bytes, and the sharing of zero remains; the one call of `send_shares` is behind the wait for the decision, and only shares that were sent are resent |
+| that wait per round | it is computed from the compiled stage, so it does not rely on where the compiler puts a publication |
+| sample from unshuffled rows | the digits are an input part with its own keystream and all seeds; a carried input supplies none; a retry takes the preparation's t+1 banks |
+| PRSS permutation from the preparation's digest | the digest covers the job, the early inputs and the key epoch; the plan and the program alone determine whether there is one |
+| prepared indices, merged matrices | ordinary products under the preparation's own masks, certified before a due job reads them |
+| cached masks | they stay in the party's memory, keyed by preparation, label, type and length; check A hashes them like derived ones |
+| substitutes | a share of any symbol is a linear function of the shares that the direct form sends to everyone; check B finds a wrong symbol |
+| snapshots without prepared variables | the receiver encodes its own copies, decodes them and hashes them again, so the certificate covers them |
+| uploads after the plan | only a header that the job already references is taken, and it is verified as before; the plan names inputs by digest |
+| one stage on all parties | with PRSS every party can derive its shares anyway |
+
+Three experiments ran on shares. The first two are in `prepared_report.rs`, the second with fewer corruptions.
+
+| experiment | result |
+| --- | --- |
+| Two plans with equal inputs read one preparation, at t=1, 2 and 3, with 20,000 rows. Equal blocks of 16 opened bytes show a shared or missing mask. | In every stage, the first round with such a block is the first that waits for the decision. |
+| One element of each input, variable, prepared mask and permutation is corrupted at 1 to t of 2t+1 parties, at t=2, in the preparation and stages 0 to 2. | The check failed in 509 of 512 runs. The other 3 gave the correct checkpoint at every party. |
+| All parties run the due job with other permuting banks than its preparation's. | Every check passes; finding 14. |
+
+### Findings
+
+| | finding | effect | change |
+| --- | --- | --- | --- |
+| 13 | The published totals are unshuffled, and are stored in the first checkpoint. | Finding 11 is more severe: after a rollback beyond the limit, two checkpoints give the XOR of each counterparty's totals, without any key. | The threat model says so. |
+| 14 | The check shows that the parties agree, not that a preparation and its due job apply one permutation. This now includes the indices. | None found: `assign_plan` and `derive_randomness` give both the same banks and key, and check A finds a difference at up to t parties. A bug at all parties would give wrong rows. The recipient refused those of the experiment as malformed, which nothing guarantees. | None. Tests pin both functions. |
+
+### Not covered
+
+- Dealt randomness, key rotation, series, substitutes, short snapshots and late uploads were only read; they got no new experiment.
+- Equal blocks show identical masks, not correlated ones. The rank tests still include no prepared stage.
+- The arithmetic of the adder, the packed gathers and the AVX2 kernel is left to their tests.
+- Routing, catch-up timing, client frames, the file parser and the allocator were skimmed or not read.

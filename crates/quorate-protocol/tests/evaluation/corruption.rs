@@ -138,7 +138,10 @@ fn shift_node_ids(stage: &mut Stage, start: usize, distance: u32) {
     for node in &mut stage.nodes {
         match &mut node.operation {
             Operation::Sum(terms) => terms.iter_mut().for_each(shift_term),
-            Operation::Gather { source, .. } => shift(source),
+            Operation::Gather { source, .. }
+            | Operation::SumAxis { source, .. }
+            | Operation::Map { source, .. } => shift(source),
+            Operation::Concatenate(parts) => parts.iter_mut().for_each(shift),
             _ => {}
         }
     }

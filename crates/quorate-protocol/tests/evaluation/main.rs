@@ -7,6 +7,7 @@ mod integrity;
 mod lifecycle;
 mod permutation;
 mod prepared_mask;
+mod prepared_report;
 mod privacy;
 mod programs;
 mod report;

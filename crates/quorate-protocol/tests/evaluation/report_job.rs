@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::cluster::{Cluster, Hooks};
 
 const TOP_COUNT: usize = 200;
-const PREPARATION: Digest = Digest([1; 32]);
+pub const PREPARATION: Digest = Digest([1; 32]);
 
 pub struct ReportJob {
     pub cluster: Cluster,
@@ -98,7 +98,8 @@ impl ReportJob {
         stage
     }
 
-    fn set_plan(&mut self, plan: Digest) {
+    /// Gives every party unused randomness of `plan`, which names [`PREPARATION`].
+    pub fn set_plan(&mut self, plan: Digest) {
         for party in &mut self.cluster.parties {
             let keys = self
                 .dealer
