@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 
 use crate::ids::Digest;
 
+/// In a degraded committee, the layers of all jobs are direct if that costs at most this many hops.
+const DEGRADED_HOP_COUNT: f64 = 2.0;
+
 /// How a party sends its shares of a layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WireForm {
@@ -36,6 +39,8 @@ pub struct Capacity {
     pub sender_count: usize,
     /// Number of members without faults.
     pub committee_size: usize,
+    /// Whether faults have left at most one sender beyond the quorum.
+    pub is_degraded: bool,
     /// What the party can send in one hop of the whole committee.
     pub hop_bytes: usize,
     /// The most traffic that the direct form may add.
@@ -75,12 +80,17 @@ impl LinkLoad {
         let coded_factor = 2.0 * direct_factor / capacity.quorum_size as f64;
         let extra_bytes = own_bytes * (direct_factor - coded_factor);
         let spare_bytes = 2.0 * hop_bytes - other_bytes * coded_factor;
+        let hop_count = if capacity.is_degraded {
+            DEGRADED_HOP_COUNT
+        } else {
+            1.0
+        };
         // A direct layer also takes away its job's share of a hop.
-        let has_bandwidth = job_count * extra_bytes <= hop_bytes
+        let has_bandwidth = job_count * extra_bytes <= hop_count * hop_bytes
             || position * (extra_bytes + hop_bytes / job_count) <= spare_bytes;
         if has_bandwidth && extra_bytes <= capacity.max_extra_bytes as f64 {
             WireForm::Direct
-        } else if capacity.sender_count < capacity.committee_size
+        } else if capacity.is_degraded
             && (own_bytes + other_bytes) * coded_factor * (absence_factor - 1.0) <= hop_bytes
         {
             WireForm::Substituted
@@ -108,6 +118,7 @@ mod tests {
             quorum_size: 7,
             sender_count,
             committee_size: 11,
+            is_degraded: sender_count <= 8,
             hop_bytes: 8 << 20,
             max_extra_bytes: usize::MAX,
         };
@@ -129,7 +140,8 @@ mod tests {
     }
 
     #[test]
-    fn substitutes_are_used_unless_the_links_are_saturated() {
+    fn degraded_committee_uses_substitutes_unless_the_links_are_saturated() {
+        assert_eq!(choose_form(30, 29, 300_000, 9), WireForm::Coded);
         assert_eq!(choose_form(30, 29, 300_000, 7), WireForm::Substituted);
         assert_eq!(choose_form(30, 29, 1_000_000, 7), WireForm::Coded);
     }

@@ -56,19 +56,21 @@ impl Job {
             .link_load
             .set_layer(self.assignment.plan, Some(demand));
         let senders = self.find_senders(context, layer);
+        let is_degraded = self.is_degraded(context, shared, layer);
         let (quorum_size, committee_size) =
             (shared.parameters.get_quorum_size(), shared.committee_size);
         // A preparation has to end before its job is due, and shares the links with the uploads of
         // all jobs that have one.
         let (is_traffic_limited, hop_divisor) = match *self.assignment.program {
             _ if self.is_background() => (false, shared.preparation_count),
-            Program::Report(_) => (!self.is_degraded(context, shared, layer), 1),
+            Program::Report(_) => (!is_degraded, 1),
             _ => (false, 1),
         };
         let capacity = Capacity {
             quorum_size,
             sender_count: senders.len().clamp(quorum_size, committee_size),
             committee_size,
+            is_degraded,
             hop_bytes: shared.config.hop_bytes / hop_divisor.max(1),
             max_extra_bytes: match is_traffic_limited {
                 true => shared.config.coding_threshold_bytes,
