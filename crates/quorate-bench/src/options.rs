@@ -55,6 +55,9 @@ pub struct Options {
     /// Runs `burst` on the running test cluster of DIR/risk-desk/client.toml and DIR/bank-NN/client.toml
     #[arg(long, value_name = "DIR")]
     pub client_directory: Option<PathBuf>,
+    /// Waits before the jobs become due, so that the uploads to the farthest parties end
+    #[arg(long, value_name = "N", requires = "client_directory")]
+    pub due_delay_seconds: Option<u64>,
     /// Copies the parties' logs to this directory after each round
     #[arg(long, value_name = "DIR")]
     pub log_directory: Option<PathBuf>,
