@@ -95,10 +95,10 @@ pub struct CertifiedSnapshot {
     pub snapshot: Arc<Snapshot>,
     /// The proof.
     pub certificate: Certificate,
-    /// The encoding of both, which peers get.
-    pub encoded: Bytes,
+    /// The encoding of both, which peers get. It is empty after [`Self::discard_encoding`].
+    encoded: Bytes,
     /// The size of the part of `encoded` before the prepared variables.
-    pub head_size_bytes: usize,
+    head_size_bytes: usize,
     /// What is written to disk, if anything: `encoded`, followed by any dealt masks.
     pub disk_form: Option<Bytes>,
 }
@@ -111,12 +111,7 @@ impl CertifiedSnapshot {
         certificate: Certificate,
         randomness: &RandomnessSource,
     ) -> Option<Self> {
-        let mut head = (*snapshot).clone();
-        let prepared = head.checkpoint.take_prepared_variables();
-        let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
-        let head = append_encoding(&[FORMAT_VERSION], &(&certificate, head, ids));
-        let head_size_bytes = head.len();
-        let encoded = append_variables(head.into(), &variables);
+        let (encoded, head_size_bytes) = encode_snapshot(&snapshot, &certificate);
         let masks = snapshot.masks.clone();
         let public = Self {
             snapshot,
@@ -126,6 +121,22 @@ impl CertifiedSnapshot {
             head_size_bytes,
         };
         public.with_masks(randomness, masks)
+    }
+
+    /// Halves the memory of a snapshot that is never written and rarely requested.
+    pub fn discard_encoding(&mut self) {
+        (self.encoded, self.disk_form) = Default::default();
+    }
+
+    /// Returns the encoding for a peer, without the prepared variables if it `has_preparation`.
+    pub fn encode_for_peer(&self, has_preparation: bool) -> Bytes {
+        if self.encoded.is_empty() {
+            encode_snapshot(&self.snapshot, &self.certificate).0
+        } else if has_preparation {
+            self.encoded.slice(..self.head_size_bytes)
+        } else {
+            self.encoded.clone()
+        }
     }
 
     /// Decodes a snapshot of `plan` from a peer. Returns `None` unless it matches a valid
@@ -217,6 +228,16 @@ impl CertifiedSnapshot {
         }
         Some(self)
     }
+}
+
+/// Returns the encoding, and the size of its part before the prepared variables.
+fn encode_snapshot(snapshot: &Snapshot, certificate: &Certificate) -> (Bytes, usize) {
+    let mut head = snapshot.clone();
+    let prepared = head.checkpoint.take_prepared_variables();
+    let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
+    let head = append_encoding(&[FORMAT_VERSION], &(certificate, head, ids));
+    let head_size_bytes = head.len();
+    (append_variables(head.into(), &variables), head_size_bytes)
 }
 
 fn append_variables(head: Bytes, variables: &[Arc<MaskedVariable>]) -> Bytes {

@@ -126,7 +126,7 @@ impl Job {
         context: &mut Context,
         shared: &mut Shared,
         source: SnapshotSource,
-        certified: CertifiedSnapshot,
+        mut certified: CertifiedSnapshot,
     ) {
         let (plan, mark) = (self.assignment.plan, certified.snapshot.mark);
         // Only the parties of a decided plan vote.
@@ -136,6 +136,7 @@ impl Job {
             if self.assignment.is_preparation() {
                 tracing::info!(?plan, "the preparation is complete");
                 shared.statistics.prepared_job_count += 1;
+                certified.discard_encoding();
                 self.keep_prepared_masks(shared);
             }
             self.stop_run(context, shared);

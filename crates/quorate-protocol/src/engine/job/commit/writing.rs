@@ -123,17 +123,13 @@ impl Job {
             self.use_stored_slot(context, shared, mark);
         }
         for (receiver, has_preparation) in std::mem::take(&mut self.commit.waiting_peers) {
-            let mut encoded = certified.encoded.clone();
-            if has_preparation {
-                encoded.truncate(certified.head_size_bytes);
-            }
             self.send_catch_up(
                 context,
                 shared,
                 receiver,
                 Some(mark.layer),
                 Body::Snapshot,
-                encoded,
+                certified.encode_for_peer(has_preparation),
             );
         }
         if mark.is_result && is_stored {
