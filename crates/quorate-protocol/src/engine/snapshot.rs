@@ -20,8 +20,8 @@ use crate::roster::Roster;
 /// The first byte of an encoded snapshot, on disk and on the wire.
 const FORMAT_VERSION: u8 = 1;
 
-/// With dealt randomness, masks up to this size are always written to disk.
-const SMALL_MASKS_BYTES: usize = 1 << 20;
+/// Dealt masks and prepared variables up to this size are always written to disk.
+const SMALL_STATE_BYTES: usize = 1 << 20;
 
 /// Everything that a party needs, besides its keys and the inputs, to continue a job. All secret
 /// values in its encoding are masked.
@@ -75,7 +75,17 @@ impl Snapshot {
             masks.map(|(_, share)| share.len()).sum::<usize>()
         };
         self.mark.is_result
-            || sum_sizes(0) <= SMALL_MASKS_BYTES.max(3 * sum_sizes(last_stage_index))
+            || sum_sizes(0) <= SMALL_STATE_BYTES.max(3 * sum_sizes(last_stage_index))
+    }
+
+    /// Returns whether over two thirds of a large checkpoint come unchanged from the preparation.
+    /// Like the preparation, such a checkpoint is not written.
+    fn is_mostly_prepared(&self) -> bool {
+        let mut computed = self.checkpoint.clone();
+        computed.take_prepared_variables();
+        !self.mark.is_result
+            && self.checkpoint.get_size_bytes()
+                > SMALL_STATE_BYTES.max(3 * computed.get_size_bytes())
     }
 
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
@@ -95,7 +105,7 @@ pub struct CertifiedSnapshot {
     pub snapshot: Arc<Snapshot>,
     /// The proof.
     pub certificate: Certificate,
-    /// The encoding of both, which peers get. It is empty after [`Self::discard_encoding`].
+    /// The encoding of both, which peers get. It is empty if it is made on demand.
     encoded: Bytes,
     /// The size of the part of `encoded` before the prepared variables.
     head_size_bytes: usize,
@@ -111,12 +121,15 @@ impl CertifiedSnapshot {
         certificate: Certificate,
         randomness: &RandomnessSource,
     ) -> Option<Self> {
-        let (encoded, head_size_bytes) = encode_snapshot(&snapshot, &certificate);
+        let (encoded, head_size_bytes) = match snapshot.is_mostly_prepared() {
+            true => Default::default(),
+            false => encode_snapshot(&snapshot, &certificate, false),
+        };
         let masks = snapshot.masks.clone();
         let public = Self {
             snapshot,
             certificate,
-            disk_form: Some(encoded.clone()),
+            disk_form: Some(encoded.clone()).filter(|data: &Bytes| !data.is_empty()),
             encoded,
             head_size_bytes,
         };
@@ -131,7 +144,7 @@ impl CertifiedSnapshot {
     /// Returns the encoding for a peer, without the prepared variables if it `has_preparation`.
     pub fn encode_for_peer(&self, has_preparation: bool) -> Bytes {
         if self.encoded.is_empty() {
-            encode_snapshot(&self.snapshot, &self.certificate).0
+            encode_snapshot(&self.snapshot, &self.certificate, has_preparation).0
         } else if has_preparation {
             self.encoded.slice(..self.head_size_bytes)
         } else {
@@ -231,13 +244,18 @@ impl CertifiedSnapshot {
 }
 
 /// Returns the encoding, and the size of its part before the prepared variables.
-fn encode_snapshot(snapshot: &Snapshot, certificate: &Certificate) -> (Bytes, usize) {
+fn encode_snapshot(
+    snapshot: &Snapshot,
+    certificate: &Certificate,
+    is_head_only: bool,
+) -> (Bytes, usize) {
     let mut head = snapshot.clone();
     let prepared = head.checkpoint.take_prepared_variables();
     let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
     let head = append_encoding(&[FORMAT_VERSION], &(certificate, head, ids));
     let head_size_bytes = head.len();
-    (append_variables(head.into(), &variables), head_size_bytes)
+    let variables = if is_head_only { &[] } else { &variables[..] };
+    (append_variables(head.into(), variables), head_size_bytes)
 }
 
 fn append_variables(head: Bytes, variables: &[Arc<MaskedVariable>]) -> Bytes {
