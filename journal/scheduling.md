@@ -57,7 +57,7 @@ to a peer that has opened its layer; and none is relayed to a peer that lags. Th
 Two smaller changes have no measurement of their own: first-hop pieces are dropped once their layer is open, and a
 party's own freeze no longer inflates its hop time or expires its requests.
 
-## The remaining gap to the emulated links
+## The first runs on separate machines
 
 | slowest of 30 | no faults | faults |
 | --- | --- | --- |
@@ -75,17 +75,7 @@ for the slowest of them.
   to 85 MB on forwarding, about 0.5 s, against 0.4 MB on emulated links. The fix is [below](#relays-to-a-congested-party).
 - **Congestion control was a wrong guess.** BBR gave 14.4 s and CUBIC 13.9 s.
 
-After the preparation and the fixes below, at `34e39db`:
-
-| slowest of 30 | no faults | faults |
-| --- | --- | --- |
-| one machine, emulated links, 10 runs | 4.06 to 4.47 s | 4.48 to 6.69 s |
-| 11 machines of 4 cores, real TCP, 3 runs | 4.38, 5.24, 4.76 s | 6.67, 5.36, 7.62 s |
-
-The medians now differ by 0.5 s without faults and 1.4 s with them. The fault runs are three, with other schedules
-than the emulated ones, whose own range is 2.2 s. Two causes are known and were not separated: the same work took 10 to
-19 s of compute time on different machines, and **forwarding is not gone**. It was 4 MB in one run at `e1dd159`, but 37,
-30 and 73 MB in these, which is up to 0.6 s of a link. I did not find out which messages those were.
+[Later runs](separate-machines.md) with equal fault schedules on both testbeds found other main causes.
 
 ## Relays to a congested party
 
@@ -96,7 +86,7 @@ the link graph greedily, and relays pieces only while fewer than 2t+1 healthy me
 sources that are heard directly.
 
 In the simulator, with the links among 4 of 11 parties cut and 2,000 rows, the parties forward 0.13 MB, against 7.2 MB
-when four others are dead and the relays are needed. The runs on a real 10 Mbit/s link are above. Dealt jobs
+when four others are dead and the relays are needed. The runs on a real 10 Mbit/s link [have their own entry](separate-machines.md#forwarding-to-a-congested-party). Dealt jobs
 still relay, because a serving member may lack the shares of the current segment.
 
 ## The tail under faults
@@ -122,9 +112,7 @@ the number of responsive parties. Three changes to catch-up have no gain of thei
 - A reconnect made every party pull all values for 1 s, although only the pieces of one peer were in doubt.
 - A party that adopted a snapshot did the same, while the pieces of those layers were arriving.
 
-Not built: withholding pieces from unresponsive peers. A frozen peer takes only what fits its socket buffers, most of
-it before the silence is detected, and it opens layers from those pieces when it thaws (88 and 68 in the first 100 ms
-of two thaws).
+The claim that only a smaller state would help was wrong; see [catch-up after a freeze](catch-up.md).
 
 ## The burst against its floors
 

@@ -89,3 +89,36 @@ With the [preparation](preparation.md), a lone report opens 4 MB after due. Thre
 
 The default is 1,700,000 (238 KB), because a report whose banks submit together has no preparation. By count, that
 is the largest value at which it still sends under 30 MB.
+
+## Spare bandwidth, and substitutes
+
+With 7 parties, both hops of a coded layer wait for the slowest link, about 145 ms each, and the links are half idle. I
+compared rules in an event model of 30 jobs, with one send queue per party and a fixed set of absent parties. The cells are the
+mean time of the slowest job over 10 latency matrices, in seconds.
+
+| rule | 11 parties | 8 | 7 |
+| --- | --- | --- | --- |
+| one size threshold for all jobs (before) | 3.49 | 4.29 | 4.80 |
+| a pseudorandom fraction of the layers is direct, as far as the bandwidth allows | 3.46 | 4.25 | 4.67 |
+| the first jobs in the order get that bandwidth | 3.40 | 4.18 | 4.64 |
+| the same, and arbitrary members also open the absent parties' symbols | | 4.00 | 4.35 |
+| the same, but the two best-connected members share those symbols | | 4.21 | 4.44 |
+| **the same, but the best-connected members open one more symbol each** | | **3.93** | **4.20** |
+
+Real runs gain less, because exactly 7 parties respond for only part of a run, and a freeze takes 0.4 s to detect. **My first
+version (`824c611`) gained nothing**: on a quiet Zen 3, seeds 3, 14 and 16 took 5.83, 5.44 and 4.83 s against 5.82, 5.23 and 4.73 s. It
+used substitutes from the first absence on, when they saturate their own links, and it had dropped the larger threshold of a
+degraded cluster. The senders do agree: in a traced run, a quorum chose the same form and substitutes in all but 9 of 560 layers.
+
+With both faults corrected, the third slowest job of 30, which omits the rare jobs with an extra stage:
+
+| seconds | `burst-faults`, Zen 3, seeds 3, 14, 16 | shared Zen 5, seeds 11, 15 | `burst`, seeds 11, 15 |
+| --- | --- | --- | --- |
+| one threshold | 5.32, 4.41, 4.40 | 4.30, 4.17 | 3.27, 3.26 |
+| with substitutes while at most 2t+2 members keep up | 5.17, 4.33, 4.31 | 4.05, 4.36 | |
+| **and spare bandwidth for the first jobs** | **4.91, 4.29, 4.27** | **3.90, 4.11** | 3.27, 3.32 |
+
+The host was busy during the 5.32 s. Without faults the rule gains nothing measurable.
+
+Not built: passing an opened value on to peers that still wait for a share. It helps only where latencies violate the triangle
+inequality, as the benchmark's random ones do and real ones rarely do.
