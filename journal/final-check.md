@@ -275,3 +275,48 @@ Found and left:
   seed 1000014944.
 - The simulator sends a frame whole, while the transport interleaves 16 KiB chunks. It overstates head-of-line blocking.
 - Logs name a party by its index (`bank-01`), not by its name in the roster.
+
+## Third check: the prepared shuffle, substitutes and catch-up
+
+This check is model-labelled, by a model that wrote none of the product. Its new Python scripts are not in the
+repository. One records every command-line call on 20-150 ms links, and another checks the record. It computes each
+report from the submitted files in integer cents, and found all four errors that were planted in a record.
+
+| | |
+| --- | --- |
+| jobs | 5 at a time, or 2 at 16 parties. The last bank is 2 s late or more, absent, or races the deadline. Inputs are replaced during a preparation and beside the last submission. Some jobs have another k, rounding or a floor. |
+| faults at up to n-(2t+1) parties | kill, freeze, cut, one-way cut, 1 s latency, 2 Mbit/s, lost and restored disks; freezes of 0.3 to 3 s that end as others begin; a return in the second stage as other parties stop; two cut links inside a bare quorum |
+| outages | one party too few, or all killed. At the end, all are killed and 2t+1 restarted parties serve every result again. |
+| tested | P1: exact rows, one plan and one result per ID. P2: the included banks and amounts are those of the successful submissions. P3: against the no-fault median of the same size and submission pattern. P4: `paused`, no output, no layer below a committed one, the end within 30 s. Banks are refused the result, a closed job refuses inputs, and a damaged party recovers. |
+
+The runs on `fd0c78a` shared one machine, at a load average of 21 to 79. **No result was wrong, and P2 and P4 held.**
+
+| parties, committee | rows | calls | faults | results | worst P3 ratio | end after an outage, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11, 11 | 257, 3,000, 4,099, 40,000 | 2,046 | 198 | 96 | 2.66 | 3.5 |
+| 11, 11 | 1, 17, 201, 513, 3,000, 9,973 | 2,180 | 213 | 105 | 2.39 | 3.8 |
+| 11, 8 | 1,023, 2,049, 3,000, 40,000 | 2,123 | 187 | 98 | 2.04 | 6.0 |
+| 16, 16 | 601, 3,000 | 1,093 | 248 | 36 | **3.33** | 7.5 |
+
+Of the 299 results at 11 parties, 271 had a lead of 2 s, 184 of them with the late bank among the first four. There were
+179 ties at rank k, 64 jobs with an absent bank, 61 with a replaced input, and 12 of 40,000 rows, two of which were open during an outage.
+At their midpoint, 116 jobs had exactly 7 responsive parties and 37 had 8. In 55, a party returned in layers 4 to 7.
+Ten earlier runs on `d0546db` had 494 results, all correct.
+
+### Jobs that took more than 3 times their no-fault time
+
+Nothing was changed for these. The comparisons use a binary built before the first commit after `f4b2c76`, in one run each.
+
+| case | ratios | cause |
+| --- | --- | --- |
+| 16 parties, when the set of failed parties changes just before or during a job | 3.03, 3.19 and 3.33 on `fd0c78a`; 3.04 to 3.23 on `d0546db`; 3.21 with the older binary | Each of the five jobs examined changed its epoch. Parties that have just returned may still be recovering, which P3 excludes, but `cluster status` had called them ready in several cases. The job at 3.33 had 29 layers, against 23 for the usual k without rounding. With a single group of 5 killed, the worst ratio was 1.95. |
+| 17 rows, with parties cut off or slowed; `d0546db` | 3.68, 4.02; at most 1.3 s | The parties finished in time, but `job result` exited about 0.6 s later. That matches the client's `DRAIN_TIMEOUT` of 0.5 s, which predates these changes and also applies to commands that upload nothing. |
+| 1 row, a committee of 8, and always 4 frozen parties in rotation; `d0546db` | up to 5.37, or 2.8 s; 4.94 with the older binary | A thawed party needs up to about 1 s to send shares, so fewer than 7 are responsive. P3 does not cover this. |
+| 513 rows, with 27 parties pinned to 7 busy cores; `d0546db` | 4.12 | Probably CPU starvation: it was slowest while no fault was active. It did not recur with that seed without pinning. |
+
+Two further reports, both 3.04, compared unlike jobs. One job with an absent bank was compared with complete ones, which
+the checker now avoids. One 17-row job without a preparation was compared with a prepared one.
+
+Not covered: P5 beyond the refusal of banks, power loss, corruption, wrong clocks, HTTP, Python, programs, series,
+cancellation, groups, key rotation, retention, more than 16 parties or 65,537 rows, bursts of 30 jobs, and separate machines.
+Whether a layer used substitutes or a shortened snapshot was not recorded. Most no-fault times are single samples under varying load.
