@@ -310,7 +310,7 @@ Nothing was changed for these. The comparisons use a binary built before the fir
 | case | ratios | cause |
 | --- | --- | --- |
 | 16 parties, when the set of failed parties changes just before or during a job | 3.03, 3.19 and 3.33 on `fd0c78a`; 3.04 to 3.23 on `d0546db`; 3.21 with the older binary | Each of the five jobs examined changed its epoch. Parties that have just returned may still be recovering, which P3 excludes, but `cluster status` had called them ready in several cases. The job at 3.33 had 29 layers, against 23 for the usual k without rounding. With a single group of 5 killed, the worst ratio was 1.95. |
-| 17 rows, with parties cut off or slowed; `d0546db` | 3.68, 4.02; at most 1.3 s | The parties finished in time, but `job result` exited about 0.6 s later. That matches the client's `DRAIN_TIMEOUT` of 0.5 s, which predates these changes and also applies to commands that upload nothing. |
+| 17 rows, with parties cut off or slowed; `d0546db` | 3.68, 4.02; at most 1.3 s | The parties finished in time, but `job result` exited about 0.6 s later. That matches the client's `DRAIN_TIMEOUT` of 0.5 s, which predates these changes and also applies to commands that upload nothing. The rows are printed before that wait; the check times the exit. |
 | 1 row, a committee of 8, and always 4 frozen parties in rotation; `d0546db` | up to 5.37, or 2.8 s; 4.94 with the older binary | A thawed party needs up to about 1 s to send shares, so fewer than 7 are responsive. P3 does not cover this. |
 | 513 rows, with 27 parties pinned to 7 busy cores; `d0546db` | 4.12 | Probably CPU starvation: it was slowest while no fault was active. It did not recur with that seed without pinning. |
 
