@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
@@ -74,6 +74,9 @@ impl NetworkClient {
 
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.
     pub async fn close(self) {
+        if !(self.environment.channels.has_sent_upload).load(Ordering::Relaxed) {
+            return;
+        }
         let drained = self.environment.endpoint.wait_until_drained();
         let is_dealt = self.roster.get_parameters().is_dealt;
         let timeout = if is_dealt {
@@ -102,6 +105,7 @@ pub struct NetworkEnvironment {
 #[derive(Default)]
 struct ChannelTable {
     next_id: AtomicU64,
+    has_sent_upload: AtomicBool,
     connected_parties: Mutex<PartySet>,
     senders: Mutex<HashMap<u64, UnboundedSender<ChannelEvent>>>,
 }
@@ -213,6 +217,8 @@ impl Channel for NetworkChannel {
         };
         let frame = request.to_frame();
         let endpoint = &self.environment.endpoint;
+        (self.environment.channels.has_sent_upload)
+            .fetch_or(request.is_upload(), Ordering::Relaxed);
         for party in parties.iter() {
             if request.is_upload() {
                 endpoint.send_upload(party, frame.clone());

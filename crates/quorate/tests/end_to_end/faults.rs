@@ -2,6 +2,9 @@
 //!
 //! The link latency sets a lower bound on the job time, so that a fault hits a running job.
 
+use std::time::Duration;
+
+use quorate_client::NetworkClient;
 use serde_json::Value;
 
 use crate::harness::{RISK_DESK, TestCluster, to_party};
@@ -113,6 +116,24 @@ fn a_job_pauses_below_quorum_and_resumes_with_another_quorum_after_all_parties_d
         "{status} then {resumed}"
     );
     job.verify_complete_result();
+}
+
+#[tokio::test]
+async fn a_client_without_uploads_closes_without_waiting_for_a_cut_party() {
+    let cluster = TestCluster::start_cluster("--parties 4 --latency-ms 50");
+    let config_path = cluster.get_client_config_path(to_party(2));
+    let client = NetworkClient::connect_from_file(&config_path).unwrap();
+    let deadline = client.compute_deadline(Duration::from_secs(60));
+    client.get_cluster_status(deadline).await.unwrap();
+    cluster
+        .run_quorate("cluster link cluster --party 1 --cut")
+        .expect_success();
+    // The client has read the changed links by the second request, which then stays queued.
+    for _ in 0..2 {
+        client.list_jobs(deadline).await.unwrap();
+    }
+    let outcome = tokio::time::timeout(Duration::ZERO, client.close()).await;
+    assert!(outcome.is_ok(), "close did not complete at its first poll");
 }
 
 fn cut_links_inside_the_only_quorum(cluster: &TestCluster) {
