@@ -41,16 +41,16 @@ Seconds from due to the slowest job. A star marks a run whose due time was delay
 
 On machines B the uploads took 40 to 95 s instead of about 22 s, so they did not fill the parties' links.
 
-## The gap is TCP behind a FIFO queue
+## TCP behind a FIFO queue
 
-**The gap is not closed.** At the latest code it is 0.7 to 1.0 s without faults and 0.9 to 2.6 s with them.
+**The gap is not closed.** At `677566b` and `9f30bda` it is 0.7 to 1.0 s without faults and 0.9 to 2.6 s with them.
 
 | cause | evidence |
 | --- | --- |
 | TCP and its queues: most of the gap | With the same processors, namespaces add 0.8 s without faults, and 1.2 and 1.75 s with them. Machines D add 0.7, 1.5 and 0.9 s. Removing the caps, and so their queues, took machines A from 5.72 to 4.06 s. |
 | the schedule | On one testbed, schedules differ by up to 1.7 s, which is the whole of the gap that was first reported. |
 | processors: no measurable share | Machines D are within 0.3 s of the namespaces, or faster. |
-| uploads that continue after due: no measurable share, after the fix below | The starred runs are no faster. This was my main guess. |
+| uploads that continue after due: no measurable share, after the fix below | The starred runs are no faster. This was my main guess, and it [holds for the later code](#unfinished-uploads-and-preparations). |
 
 The emulation lets a small message pass a backlog, and never loses data. A saturated real link added about 55 ms to
 every round trip, control connections included. Under BBR, the sampled connections of machines A were still in their
@@ -62,6 +62,28 @@ The engine changes after `52b308a` took schedule 1 from 6.11 to 4.70 s on emulat
 A change to catch-up or to the bytes on the wire therefore needs a run over TCP as well.
 
 Not tested: fair queueing on the hosts, and an MTU of 1,500 bytes.
+
+## Unfinished uploads and preparations
+
+The [merged matrices](preparation.md) then made a preparation a fifth larger. A trace of schedule 1 in namespaces showed 23 of 30
+jobs prepared at due. One party that had no fault yet received about 700 MB more than the others, and sent no useful share for 5 s. So
+five parties were out, not four. On emulated links every party has prepared all 30.
+
+| code | testbed | no faults | schedule 1 | schedule 2 | schedule 3 |
+| --- | --- | --- | --- | --- | --- |
+| `12fdccc` | namespaces | 4.43 | about 7.7 | | 5.72 |
+| | the same without merged matrices | 4.47 | 7.47 | | 4.90 |
+| | namespaces, with a third of the memory reserve | 4.42* | 5.37* | | 4.93* |
+| `fd0c78a` | emulated | 3.21 | 4.24 | 3.81 | 3.97 |
+| | machines E, BBR | 5.05 | 7.33 | 4.39 | 5.37 |
+| | machines E, BBR | 3.61* | 5.92* | 4.29* | 4.57* |
+
+Without the delay, the parties of machines E had prepared 21 to 30 jobs, and one received up to 912 MB against a median of
+283 MB. With it, all had prepared 30 and none received over 296 MB. The median party's retransmissions fell from 408-1,962 to
+18-199. The undelayed runs came first, so the 5.05 s also had the coldest machines.
+
+The merged matrices stay, because real banks submit over minutes. They are a loss when 330 uploads end just before the due time.
+Not built: dropping the part of an upload that holds a permutation which no plan will use. That is nine tenths of the bytes of 8 of 11 banks.
 
 ## Forwarding to a congested party
 
