@@ -116,8 +116,8 @@ The claim that only a smaller state would help was wrong; see [catch-up after a 
 
 ## The burst against its floors
 
-The target is a p99 of 1.3 times the largest floor. **It is missed, at 1.45, and no floor that I can show rules it out.**
-The p99 fell from 8.87 to 4.37 s, but each step lowered the floors as well. They now nearly coincide: hops 2.99 s,
+The target is a p99 of 1.3 times the largest floor. At `a235614` it was 1.45.
+The p99 had fallen from 8.87 to 4.37 s, but each step lowered the floors as well. They nearly coincided: hops 2.99 s,
 bytes 3.00 s and CPU 2.77 s.
 
 The three bind at different times. The five shuffle layers are bound by bytes (1.36 s against 0.92 s of hops), and the
@@ -132,3 +132,22 @@ selection by its 15 hops, with nearly idle links. Taking the larger of bytes and
 | reading the next stage's inputs early | not built: the reads are 3 of the 44 ms per job at that point |
 | direct openings in the selection | not built: 1.7 s of bytes to save 0.4 s of hops |
 | not sending over each party's two slowest links | not built: it would save a fifth of the bytes, but [breaks an invariant](wire-forms.md#not-built) |
+
+[Fewer bytes and rounds](preparation.md#indices-published-totals-and-merged-matrices) and [less CPU time](cpu.md#the-compute-tasks-after-due)
+then left the hops as the largest floor. At `fd0c78a`, over 300 jobs:
+
+| machine | p99 | ratio to the largest floor | mean of that floor | CPU floor |
+| --- | --- | --- | --- | --- |
+| Zen 5 | 3.40 s | **1.27** | 2.70 s | about 1.5 s, in other runs |
+| Zen 3, whose processors waited 167 s in all for a busy host | 3.76 s | **1.36** | 2.71 s | 2.10 s |
+
+**The target is still missed on Zen 3, and no floor rules it out there.** The shuffle stage has 60% of the evaluation, and all 330
+of them run at once. Their CPU time, about 1 s of all cores, in place of the 6 hops that it overlaps gives an estimated bound
+of 3.2 s, or 1.18 times the floor. A deployment does not share cores between parties.
+
+| design | result |
+| --- | --- |
+| a third of the memory reserve, since jobs are smaller now | the same peak, and 3.99 and 4.14 s instead of about 3.3 s, on a busy machine. The shuffle's first round took 1 s |
+| the shuffle's checks after its last round, when the cores are idle | not built: its operands would stay in memory, an estimated 400 MB for 30 jobs |
+| sending over the slowest links last, without a timer | not built: it needs one queue across connections, and the large layers now take about as long in bytes as in hops |
+| fetching each shuffled row by a prepared secret index, in one round | not built: 11 x 10^9 products per party, which grows with the square of the rows |
