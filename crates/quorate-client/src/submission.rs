@@ -6,16 +6,16 @@ use quorate_circuit::Program;
 use quorate_protocol::bundle::Bundle;
 use quorate_protocol::content::ContentId;
 use quorate_protocol::dealing::DealtBundle;
-use quorate_protocol::directory::limits::MAX_REVISION_COUNT;
+use quorate_protocol::directory::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use quorate_protocol::directory::{
-    BundleId, BundleStored, InputReceipt, InputRecord, InputSaved, JobId, JobInstance, Refusal,
-    RequestBody, ResponseBody, Signatures, SlotStatus, verify_statement,
+    BundleId, BundleStored, InputProposal, InputReceipt, InputRecord, InputSaved, JobId,
+    JobInstance, Refusal, RequestBody, ResponseBody, Signatures, SlotStatus, verify_statement,
 };
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{Digest, PartyId};
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
@@ -34,30 +34,42 @@ pub struct StoredInput {
     fingerprint: AmountsFingerprint,
     amounts_tag: Digest,
     is_replacement: bool,
-    revision: u32,
-    /// Whether a quorum reported that `revision` is the last one and holds the same amounts.
-    is_repeated: bool,
-    /// The bundle with 2t+1 storage receipts, unless it was not needed or the job had closed.
-    bundle: Option<(BundleId, Signatures)>,
+    /// The slot as the client last read it.
+    status: SlotStatus,
+    bundle: BundleId,
+    upload: UploadState,
+}
+
+#[derive(Clone, Debug)]
+enum UploadState {
+    /// The bundle has not been needed, because the slot holds the same amounts.
+    Unsent(Vec<RequestBody>),
+    /// The 2t+1 storage receipts.
+    Stored(Signatures),
+    /// The parties refused the bundle, because the job had closed.
+    JobClosed,
 }
 
 impl StoredInput {
-    /// Chooses the revision to commit or to confirm, from the slot's `status`.
-    fn choose_revision(&mut self, status: SlotStatus) -> Result<(), Refusal> {
-        self.is_repeated =
-            (status.amounts_tag).is_some_and(|tag| self.fingerprint.matches_tag(tag));
-        if self.is_repeated {
-            self.revision = status.revision_count.saturating_sub(1);
-            self.bundle = None;
+    /// Returns whether the last input of the slot has the same amounts.
+    fn is_repeated(&self) -> bool {
+        (self.status.amounts_tag).is_some_and(|tag| self.fingerprint.matches_tag(tag))
+    }
+
+    /// Checks that the slot holds these amounts or can accept them.
+    fn check_status(&self) -> Result<(), Refusal> {
+        let status = self.status;
+        let is_at_limit =
+            status.revision_count >= MAX_REVISION_COUNT || status.position >= MAX_SUBMISSION_COUNT;
+        if self.is_repeated() {
             Ok(())
-        } else if status.revision_count >= MAX_REVISION_COUNT && self.is_replacement {
+        } else if is_at_limit && self.is_replacement {
             Err(Refusal::TooManyRevisions)
         } else if status.is_closed {
             Err(Refusal::JobClosed(self.job.get_id()))
         } else if status.revision_count > 0 && !self.is_replacement {
             Err(Refusal::AlreadySubmitted(self.job.get_id()))
         } else {
-            self.revision = status.revision_count;
             Ok(())
         }
     }
@@ -129,18 +141,31 @@ impl<E: Environment> Client<E> {
             amounts_tag: fingerprint.create_tag(bundle.header.digest),
             fingerprint,
             is_replacement,
-            revision: 0,
-            is_repeated: false,
-            bundle: None,
+            status,
+            bundle,
+            upload: UploadState::Unsent(requests),
         };
-        input.choose_revision(status)?;
-        if input.is_repeated {
-            return Ok((input, None));
-        }
+        input.check_status()?;
+        let upload = self.upload_bundle(&mut input, deadline).await?;
+        Ok((input, upload))
+    }
+
+    /// Uploads the bundle if it is needed and unsent. Returns the exchange with the parties that
+    /// have not answered yet.
+    async fn upload_bundle(
+        &self,
+        input: &mut StoredInput,
+        deadline: Timestamp,
+    ) -> Result<Option<Exchange<'_, E>>, ClientError> {
+        let (false, UploadState::Unsent(requests)) = (input.is_repeated(), &mut input.upload)
+        else {
+            return Ok(None);
+        };
+        let requests = std::mem::take(requests);
         let statement = BundleStored {
-            job: job.instance.compute_digest(),
-            bank,
-            bundle: &bundle,
+            job: input.job.compute_digest(),
+            bank: input.bank,
+            bundle: &input.bundle,
         };
         let mut upload = Exchange::start_upload(self, "storing the input", requests, deadline);
         let receipts = upload
@@ -154,37 +179,52 @@ impl<E: Environment> Client<E> {
             })
             .await;
         match receipts {
-            Ok(receipts) => input.bundle = Some((bundle, Signatures(receipts))),
-            // The commit finds out whether an earlier submission of these amounts is in the plan.
-            Err(ClientError::Refused(Refusal::JobClosed(_))) => {}
+            Ok(receipts) => input.upload = UploadState::Stored(Signatures(receipts)),
+            // An earlier submission of these amounts may be in the plan.
+            Err(ClientError::Refused(Refusal::JobClosed(_))) => {
+                input.upload = UploadState::JobClosed;
+                input.status = self.read_slot(&input.job.get_id(), false, deadline).await?;
+            }
             Err(error) => return Err(error),
         }
-        Ok((input, Some(upload)))
+        Ok(Some(upload))
     }
 
     /// The second half of [`Self::submit_input`]: proposes the stored bundle for the bank's slot.
+    ///
+    /// If the slot holds the same amounts, it proposes a confirmation instead. Either proposal has to
+    /// win a register, which excludes the pending proposal of any earlier call that timed out.
     pub async fn commit_input(
         &self,
         mut input: StoredInput,
         deadline: Timestamp,
     ) -> Result<InputReceipt, ClientError> {
-        let id = input.job.get_id();
         loop {
-            match self.decide_revision(&input, deadline).await {
-                Ok(receipt) => {
-                    let is_own = |(bundle, _): &(BundleId, _)| *bundle == receipt.record.bundle;
-                    let is_confirmed = input.is_repeated
-                        && input.fingerprint.matches_tag(receipt.record.amounts_tag);
-                    if input.bundle.as_ref().is_some_and(is_own) || is_confirmed {
-                        return Ok(receipt);
-                    }
-                }
-                Err(ClientError::Refused(Refusal::JobClosed(_))) => {}
-                Err(error) => return Err(error),
+            let proposal = self.build_proposal(&input)?;
+            if let Some(receipt) = self.propose_input(&input, proposal, deadline).await? {
+                return Ok(receipt);
             }
-            // Another submission or the closing of the job won the revision.
-            input.choose_revision(self.read_slot(&id, false, deadline).await?)?;
+            input.status = self.read_slot(&input.job.get_id(), false, deadline).await?;
+            input.check_status()?;
+            self.upload_bundle(&mut input, deadline).await?;
         }
+    }
+
+    fn build_proposal(&self, input: &StoredInput) -> Result<InputProposal, Refusal> {
+        if input.is_repeated() {
+            let nonce = ChaCha20Rng::from_seed(self.environment.generate_seed()).random();
+            return Ok(InputProposal::Confirmation { nonce });
+        }
+        let UploadState::Stored(receipts) = &input.upload else {
+            return Err(Refusal::JobClosed(input.job.get_id()));
+        };
+        let record = InputRecord {
+            bundle: input.bundle.clone(),
+            amounts_tag: input.amounts_tag,
+            committed_at: self.environment.get_time(),
+            occurrence: input.job.occurrence,
+        };
+        Ok(InputProposal::Input(record, receipts.clone()))
     }
 
     /// Reads the bank's slot from a quorum. With `is_optimistic`, a first answer that shows an empty
@@ -204,9 +244,8 @@ impl<E: Environment> Client<E> {
         let mut latest = SlotStatus::default();
         for _ in 0..self.get_quorum_size() {
             if let (_, ResponseBody::Slot(status)) = exchange.receive_answer().await? {
-                latest = std::cmp::max_by_key(latest, status, |slot| {
-                    (slot.revision_count, slot.is_closed)
-                });
+                latest =
+                    std::cmp::max_by_key(latest, status, |slot| (slot.position, slot.is_closed));
             }
             if is_optimistic && latest == SlotStatus::default() {
                 break;
@@ -215,35 +254,31 @@ impl<E: Environment> Client<E> {
         Ok(latest)
     }
 
-    /// Returns the receipt of the input that the revision decides, which may be another client's.
-    async fn decide_revision(
+    /// Returns the receipt, or `None` if another submission or the closing of the job won the register.
+    async fn propose_input(
         &self,
         input: &StoredInput,
+        proposal: InputProposal,
         deadline: Timestamp,
-    ) -> Result<InputReceipt, ClientError> {
-        let (bank, revision) = (input.bank, input.revision);
-        let proposal = input.bundle.clone().map(|(bundle, receipts)| {
-            let record = InputRecord {
-                bundle,
-                amounts_tag: input.amounts_tag,
-                committed_at: self.environment.get_time(),
-                occurrence: input.job.occurrence,
-            };
-            Box::new((record, receipts))
-        });
+    ) -> Result<Option<InputReceipt>, ClientError> {
+        let bank = input.bank;
+        let revision = match proposal {
+            InputProposal::Input(..) => input.status.revision_count,
+            InputProposal::Confirmation { .. } => input.status.revision_count.saturating_sub(1),
+        };
         let request = RequestBody::CommitInput {
             job: input.job.get_id(),
-            revision,
-            proposal,
+            position: input.status.position,
+            proposal: Box::new(proposal),
         };
         let mut exchange = Exchange::start_request(self, "committing the input", request, deadline);
         let job = input.job.compute_digest();
         let mut answers = Vec::new();
         loop {
-            let (party, ResponseBody::InputSaved(record, signature)) =
-                exchange.receive_answer().await?
-            else {
-                continue;
+            let (party, record, signature) = match exchange.receive_answer().await? {
+                (party, ResponseBody::InputSaved(record, signature)) => (party, record, signature),
+                (_, ResponseBody::Superseded) => return Ok(None),
+                _ => continue,
             };
             let statement = InputSaved {
                 job,
@@ -257,13 +292,13 @@ impl<E: Environment> Client<E> {
             let matching = answers.iter().filter(|(other, _)| *other == record);
             let signatures = Signatures(matching.map(|(_, signature)| *signature).collect());
             if signatures.0.len() >= self.get_quorum_size() {
-                return Ok(InputReceipt {
+                return Ok(Some(InputReceipt {
                     job: (*input.job).clone(),
                     bank,
                     revision,
                     record: *record,
                     signatures,
-                });
+                }));
             }
         }
     }

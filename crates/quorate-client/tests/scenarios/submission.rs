@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quorate_circuit::Program;
-use quorate_client::{ClientError, PolicyViolation};
+use quorate_client::{ClientError, Job, PolicyViolation};
 use quorate_protocol::directory::limits::MAX_REVISION_COUNT;
-use quorate_protocol::directory::{Refusal, RequestBody, ResponseBody, Signatures};
+use quorate_protocol::directory::{InputProposal, Refusal, RequestBody, ResponseBody, Signatures};
 
 use crate::cluster::{
     Cluster, JOB_DEADLINE, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
@@ -173,8 +173,8 @@ async fn a_slot_takes_only_its_own_banks_stored_bundle() {
     };
     let build_commit = |signatures| RequestBody::CommitInput {
         job: job.get_id(),
-        revision: 0,
-        proposal: Some(Box::new((receipt.record.clone(), signatures))),
+        position: 0,
+        proposal: Box::new(InputProposal::Input(receipt.record.clone(), signatures)),
     };
     for request in [
         upload,
@@ -301,4 +301,89 @@ async fn an_upload_that_arrives_after_the_plan_needs_no_repair() {
     );
     let blob_counts = cluster.count_blobs();
     assert_eq!(blob_counts[0], blob_counts[1]);
+}
+
+/// Lets a replacement of bank 0 time out, and returns its commit request, which no party received.
+async fn intercept_commit(cluster: &Cluster, job: &Job, amount: i64) -> RequestBody {
+    let client = &cluster.banks[0];
+    let input = client.store_input(job, build_values(amount), true, cluster.get_deadline());
+    let input = input.await.unwrap();
+    let outcome = client.commit_input(input, client.compute_deadline(Duration::ZERO));
+    assert_eq!(outcome.await.unwrap_err().get_exit_status(), 3);
+    let mut commit = None;
+    cluster.lock_world().packets.retain(|packet| match packet {
+        Packet::Request(.., request) if matches!(request.body, RequestBody::CommitInput { .. }) => {
+            commit = Some(request.body.clone());
+            false
+        }
+        _ => true,
+    });
+    commit.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_that_timed_out_never_overwrites_a_later_successful_submission() {
+    let cluster = Cluster::start_default().await;
+    for (amount, is_replacement) in [(100, false), (100, true), (300, true)] {
+        let parameters = build_parameters(&format!("job-{amount}-{is_replacement}"));
+        let job = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_input(&job, 0, 100).await.unwrap();
+        let delayed_commit = intercept_commit(&cluster, &job, 200).await;
+        cluster.banks[0]
+            .submit_input(
+                &job,
+                build_values(amount),
+                is_replacement,
+                cluster.get_deadline(),
+            )
+            .await
+            .unwrap();
+        cluster.send_request(0, delayed_commit).await;
+        cluster.submit_inputs(&job, 1..4, 0).await;
+        assert_eq!(cluster.wait_for_total(&job).await, amount.into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_amounts_that_lose_to_a_delayed_replacement_are_uploaded_again_or_refused() {
+    let cluster = Cluster::start_default().await;
+    for is_replacement in [false, true] {
+        let parameters = build_parameters(&format!("job-{is_replacement}"));
+        let job = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_input(&job, 0, 100).await.unwrap();
+        let delayed_commit = intercept_commit(&cluster, &job, 200).await;
+        let (client, deadline) = (&cluster.banks[0], cluster.get_deadline());
+        let input = client.store_input(&job, build_values(100), is_replacement, deadline);
+        let input = input.await.unwrap();
+        cluster.send_request(0, delayed_commit).await;
+        let outcome = client.commit_input(input, deadline).await;
+        cluster.submit_inputs(&job, 1..4, 0).await;
+        let total = cluster.wait_for_total(&job).await;
+        if is_replacement {
+            assert_eq!((outcome.unwrap().revision, total), (2, 100));
+        } else {
+            let expected = Refusal::AlreadySubmitted(job.get_id());
+            assert_eq!((get_refusal(outcome), total), (expected, 200));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_amounts_use_no_revision_and_store_no_blob() {
+    let cluster = Cluster::start_default().await;
+    let mut parameters = build_parameters("daily");
+    parameters.deadline = Duration::from_secs(600);
+    let job = cluster.create_job(&parameters).await.unwrap();
+    let first = cluster.submit_input(&job, 0, 100).await.unwrap();
+    let blob_counts = cluster.count_blobs();
+    for _ in 0..=MAX_REVISION_COUNT {
+        let receipt = cluster.replace_input(&job, 0, 100).await.unwrap();
+        receipt.verify(&cluster.roster).unwrap();
+        assert_eq!((receipt.revision, &receipt.record), (0, &first.record));
+    }
+    assert_eq!(cluster.count_blobs(), blob_counts);
+    let replacement = cluster.replace_input(&job, 0, 200).await.unwrap();
+    assert_eq!(replacement.revision, 1);
+    cluster.submit_inputs(&job, 1..4, 0).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 200);
 }

@@ -108,13 +108,13 @@ impl Job {
                 let value = postcard::from_bytes(value)?;
                 self.closing = Some(Candidate { value, is_decided });
             }
-            JobRegister::Slot { bank, revision } if self.plan.is_none() => {
+            JobRegister::Slot { bank, position } if self.plan.is_none() => {
                 let value: SlotValue = postcard::from_bytes(value)?;
                 if let Some(record) = value.get_record() {
                     self.reference_blobs(now, content, record.bundle.iter_content());
                 }
                 if let Some(slot) = self.slots.get_mut(bank) {
-                    slot.record_value(revision, Candidate { value, is_decided });
+                    slot.record_value(position, Candidate { value, is_decided });
                 }
             }
             _ => {}

@@ -13,7 +13,7 @@ pub(super) const GROUP_PREFIX: &[u8] = b"j";
 const DEFINITION_INDEX: u32 = 0;
 const CLOSING_INDEX: u32 = 1;
 const FIRST_SLOT_INDEX: u32 = 2;
-const SLOTS_PER_REVISION: u32 = 128;
+const SLOTS_PER_POSITION: u32 = 128;
 /// The registers from this index on belong to the engine.
 pub(super) const FIRST_ENGINE_INDEX: u32 = 1 << 31;
 
@@ -40,8 +40,8 @@ pub(super) enum JobRegister {
     Definition,
     /// Decides the [`super::Closing`].
     Closing,
-    /// Decides one revision of the input slot of `bank`.
-    Slot { bank: usize, revision: u32 },
+    /// Decides the value at `position` in the input slot of `bank`.
+    Slot { bank: usize, position: u32 },
 }
 
 impl JobId {
@@ -80,8 +80,8 @@ impl JobId {
         let index = match register {
             JobRegister::Definition => DEFINITION_INDEX,
             JobRegister::Closing => CLOSING_INDEX,
-            JobRegister::Slot { bank, revision } => {
-                FIRST_SLOT_INDEX + revision * SLOTS_PER_REVISION + bank as u32
+            JobRegister::Slot { bank, position } => {
+                FIRST_SLOT_INDEX + position * SLOTS_PER_POSITION + bank as u32
             }
         };
         RegisterKey::new(&self.to_group(), index)
@@ -94,8 +94,8 @@ impl JobRegister {
             DEFINITION_INDEX => Self::Definition,
             CLOSING_INDEX => Self::Closing,
             _ => Self::Slot {
-                bank: ((index - FIRST_SLOT_INDEX) % SLOTS_PER_REVISION) as usize,
-                revision: (index - FIRST_SLOT_INDEX) / SLOTS_PER_REVISION,
+                bank: ((index - FIRST_SLOT_INDEX) % SLOTS_PER_POSITION) as usize,
+                position: (index - FIRST_SLOT_INDEX) / SLOTS_PER_POSITION,
             },
         }
     }

@@ -221,8 +221,8 @@ impl Directory {
             );
         }
         for bank in 0..self.roster.get_parties().len() {
-            if let Some((revision, value)) = self.find_slot_default(id, bank) {
-                self.propose_default(context, id, JobRegister::Slot { bank, revision }, &value);
+            if let Some((position, value)) = self.find_slot_default(id, bank) {
+                self.propose_default(context, id, JobRegister::Slot { bank, position }, &value);
             }
         }
     }
@@ -233,13 +233,13 @@ impl Directory {
         if slot.find_end(Certainty::Decided).is_closed {
             return None;
         }
-        let revision = slot.find_end(Certainty::Probable).fresh_count;
-        if revision == super::limits::MAX_REVISION_COUNT {
+        let end = slot.find_end(Certainty::Probable);
+        if end.is_at_limit() {
             return None;
         }
         let predecessor = id.get_predecessor().and_then(|id| self.jobs.get(&id));
-        let Some(predecessor) = predecessor.filter(|_| revision == 0) else {
-            return Some((revision, SlotValue::Closed));
+        let Some(predecessor) = predecessor.filter(|_| end.position == 0) else {
+            return Some((end.position, SlotValue::Closed));
         };
         predecessor.plan.as_ref()?;
         let carried = predecessor.find_carried_input(&job.instance, bank).cloned();

@@ -16,6 +16,8 @@ pub const MAX_BUNDLE_BYTES: u64 = 192 << 20;
 pub const MAX_BUNDLE_PART_COUNT: usize = 256;
 /// The most inputs that one bank can save for one job, replacements included.
 pub const MAX_REVISION_COUNT: u32 = 16;
+/// The most successful submissions of one bank for one job, repeated amounts included.
+pub const MAX_SUBMISSION_COUNT: u32 = 1024;
 /// The most bundles that one bank can upload for one job, abandoned ones included.
 pub const MAX_UPLOAD_COUNT: usize = 64;
 /// The most jobs that are collecting inputs or running.

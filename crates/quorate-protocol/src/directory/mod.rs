@@ -55,8 +55,8 @@ pub use self::refusal::Refusal;
 use self::relay::RelayedOrigins;
 pub use self::relay::{RelayMessage, RelayedRequest};
 pub use self::request::{
-    JobState, JobView, LinkStatus, PartyStatus, Request, RequestBody, Response, ResponseBody,
-    ResultShare, SlotStatus,
+    InputProposal, JobState, JobView, LinkStatus, PartyStatus, Request, RequestBody, Response,
+    ResponseBody, ResultShare, SlotStatus,
 };
 use self::retention::Retention;
 pub use self::share_repair::RepairMessage;

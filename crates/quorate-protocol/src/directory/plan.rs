@@ -36,22 +36,24 @@ pub struct InputRecord {
     pub occurrence: Option<u32>,
 }
 
-/// What one revision of a slot decides.
+/// What one register of a slot decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum SlotValue {
-    /// The bank submitted this input. The next revision may replace it.
+    /// The bank submitted this input. A later register may replace it.
     Fresh(InputRecord),
-    /// Only in revision 0: the bank missed the deadline, and its earlier input is used.
+    /// Only at position 0: the bank missed the deadline, and its earlier input is used.
     Carried(InputRecord),
-    /// The slot ends with the previous revision. In revision 0 the bank is absent.
+    /// The slot ends with its last input. At position 0 the bank is absent.
     Closed,
+    /// The bank submitted the amounts of its last input again. The nonce identifies the request.
+    Confirmed { nonce: u64 },
 }
 
 impl SlotValue {
     pub(super) fn get_record(&self) -> Option<&InputRecord> {
         match self {
             Self::Fresh(record) | Self::Carried(record) => Some(record),
-            Self::Closed => None,
+            Self::Closed | Self::Confirmed { .. } => None,
         }
     }
 }

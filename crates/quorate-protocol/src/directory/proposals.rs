@@ -1,18 +1,19 @@
 //! The client requests that propose a register value: creation, input and cancellation.
 
 use super::Directory;
+use super::job::Job;
 use super::job_id::{JobId, JobRegister};
 use super::lifecycle::ProposalKind;
-use super::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT};
-use super::plan::{Closing, InputRecord, SlotValue};
+use super::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
+use super::plan::{Closing, SlotValue};
 use super::refusal::Refusal;
-use super::request::ResponseBody;
+use super::request::{InputProposal, ResponseBody};
 use super::serving::Outcome;
-use super::slot::Certainty;
+use super::slot::ProposalState;
 use super::specification::Definition;
-use super::statement::{BundleStored, InputSaved, Signatures, sign_statement};
+use super::statement::{BundleStored, InputSaved, sign_statement};
 use crate::context::Context;
-use crate::ids::MemberId;
+use crate::ids::{MemberId, PartyId};
 use crate::signed::Signed;
 
 impl Directory {
@@ -56,26 +57,29 @@ impl Directory {
         Ok(None)
     }
 
-    /// Answers once `revision` of the member's slot is decided. Takes `proposal` when it is used.
+    /// Answers once the register at `position` of the member's slot is decided.
     pub(super) fn commit_input(
         &mut self,
         context: &Context,
         member: MemberId,
         id: &JobId,
-        revision: u32,
-        proposal: &mut Option<Box<(InputRecord, Signatures)>>,
+        position: u32,
+        proposal: &InputProposal,
+        is_started: &mut bool,
     ) -> Outcome {
         let bank = self.get_bank(member)?;
-        if revision >= MAX_REVISION_COUNT {
+        if position > MAX_SUBMISSION_COUNT {
             return Err(Refusal::TooManyRevisions);
         }
         let Some(job) = self.find_opened_job(context.now, id)? else {
             return Ok(None);
         };
-        let slot = &job.slots[bank.to_index()];
-        let end = slot.find_end(Certainty::Decided);
-        match slot.get_value(revision, Certainty::Decided) {
-            Some(SlotValue::Fresh(record)) if revision < end.fresh_count => {
+        let value = match proposal {
+            InputProposal::Input(record, _) => SlotValue::Fresh(record.clone()),
+            &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
+        };
+        match job.slots[bank.to_index()].get_proposal_state(position, &value) {
+            ProposalState::Accepted { revision, record } => {
                 let statement = InputSaved {
                     job: job.digest,
                     bank,
@@ -83,42 +87,50 @@ impl Directory {
                     record,
                 };
                 let signature = sign_statement(&self.identity, &statement);
-                return Ok(Some(ResponseBody::InputSaved(
-                    Box::new(record.clone()),
-                    signature,
-                )));
+                let record = Box::new(record.clone());
+                return Ok(Some(ResponseBody::InputSaved(record, signature)));
             }
-            _ if end.is_closed => return Err(Refusal::JobClosed(id.clone())),
-            _ if end.fresh_count < revision => return Ok(None),
-            _ => {}
+            ProposalState::Superseded => return Ok(Some(ResponseBody::Superseded)),
+            ProposalState::Premature => return Ok(None),
+            ProposalState::Undecided => {}
         }
         // A closing party still supports an input that a peer has proposed, through the register.
-        let is_closing = job.is_closing || job.should_close(context.now);
-        let Some((record, receipts)) = proposal.take().filter(|_| !is_closing).map(|boxed| *boxed)
-        else {
+        if job.is_closing || job.should_close(context.now) || std::mem::replace(is_started, true) {
             return Ok(None);
-        };
-        if record.occurrence != id.get_occurrence() {
-            let cause = "the input names another occurrence".to_owned();
-            return Err(Refusal::InvalidRequest(cause));
         }
-        let statement = BundleStored {
-            job: job.digest,
-            bank,
-            bundle: &record.bundle,
-        };
-        (receipts.verify_quorum(&self.roster, &statement))
-            .map_err(|error| Refusal::InvalidRequest(format!("storage receipts: {error}")))?;
+        self.check_proposal(job, bank, position, proposal)
+            .map_err(Refusal::InvalidRequest)?;
         let bank = bank.to_index();
-        let register = JobRegister::Slot { bank, revision };
-        self.propose_value(
-            context,
-            id,
-            register,
-            &SlotValue::Fresh(record),
-            ProposalKind::Requested,
-        );
+        let register = JobRegister::Slot { bank, position };
+        self.propose_value(context, id, register, &value, ProposalKind::Requested);
         Ok(None)
+    }
+
+    fn check_proposal(
+        &self,
+        job: &Job,
+        bank: PartyId,
+        position: u32,
+        proposal: &InputProposal,
+    ) -> Result<(), String> {
+        match proposal {
+            InputProposal::Confirmation { .. } if position == 0 => {
+                Err("the slot has no input to confirm".to_owned())
+            }
+            InputProposal::Confirmation { .. } => Ok(()),
+            InputProposal::Input(record, _) if record.occurrence != job.instance.occurrence => {
+                Err("the input names another occurrence".to_owned())
+            }
+            InputProposal::Input(record, receipts) => {
+                let statement = BundleStored {
+                    job: job.digest,
+                    bank,
+                    bundle: &record.bundle,
+                };
+                (receipts.verify_quorum(&self.roster, &statement))
+                    .map_err(|error| format!("storage receipts: {error}"))
+            }
+        }
     }
 
     /// Cancels a job or an occurrence. For a series, cancels its first occurrence that is not due.

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::job_id::JobId;
-use super::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT, MAX_UPLOAD_COUNT};
+use super::limits::{
+    MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT,
+    MAX_UPLOAD_COUNT,
+};
 use super::specification::SpecificationError;
 
 /// Why a party refuses a request. A refused request changes nothing.
@@ -55,7 +58,9 @@ pub enum Refusal {
     #[error("the cluster already has {MAX_ACTIVE_JOB_COUNT} active jobs")]
     TooManyJobs,
     /// The bank has replaced its input too often.
-    #[error("a bank can save at most {MAX_REVISION_COUNT} inputs per job")]
+    #[error(
+        "a bank can save at most {MAX_REVISION_COUNT} inputs per job, in {MAX_SUBMISSION_COUNT} submissions"
+    )]
     TooManyRevisions,
     /// The bank has uploaded too many bundles.
     #[error("a bank can upload at most {MAX_UPLOAD_COUNT} bundles per job")]

@@ -60,7 +60,7 @@ pub enum RequestBody {
     GetDefinition(JobId),
     /// Reads the program or counterparty list of a job. Answered with `Content`.
     GetContent(JobId, Digest),
-    /// Reads the client's own slot. Answered with `Slot` when no revision is being decided.
+    /// Reads the client's own slot. Answered with `Slot` when no register is being decided.
     GetSlot(JobId),
     /// Stores a bundle. Answered with `BundleStored`.
     StoreBundle {
@@ -72,14 +72,15 @@ pub enum RequestBody {
         #[serde(deserialize_with = "deserialize_blobs")]
         parts: Vec<Bytes>,
     },
-    /// Waits for one revision of the client's own slot. Answered with `InputSaved`.
+    /// Proposes a value for one register of the client's own slot, and waits for its decision.
+    /// Answered with `InputSaved` or `Superseded`.
     CommitInput {
         /// The job.
         job: JobId,
-        /// The zero-based revision.
-        revision: u32,
-        /// An input to propose for it, with 2t+1 storage receipts.
-        proposal: Option<Box<(InputRecord, Signatures)>>,
+        /// [`SlotStatus::position`].
+        position: u32,
+        /// The value.
+        proposal: Box<InputProposal>,
     },
     /// Cancels a job or one occurrence, or ends a series. Answered with `Done`.
     CancelJob(JobId),
@@ -132,8 +133,7 @@ pub enum ResponseBody {
     Slot(SlotStatus),
     /// The party's signature on [`super::BundleStored`].
     BundleStored(Signature),
-    /// The decided input, which may differ from the proposal, and a signature on
-    /// [`super::InputSaved`].
+    /// The saved or confirmed input, and a signature on [`super::InputSaved`].
     InputSaved(Box<InputRecord>, Signature),
     /// The party's view of a job.
     Status(Box<JobView>),
@@ -156,11 +156,27 @@ pub enum ResponseBody {
         /// The postcard encoding of its `ResponseBody`.
         body: Bytes,
     },
+    /// Another submission or the closing of the job won the register.
+    Superseded,
 }
 
-/// The decided revisions of a slot.
+/// What a bank proposes for a register of its slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum InputProposal {
+    /// A new input, with 2t+1 storage receipts.
+    Input(InputRecord, Signatures),
+    /// The last input stays.
+    Confirmation {
+        /// A random value that distinguishes the proposal from those of earlier submissions.
+        nonce: u64,
+    },
+}
+
+/// The decided registers of a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotStatus {
+    /// The zero-based position of the register after the last input or confirmation.
+    pub position: u32,
     /// The number of inputs that the bank has saved.
     pub revision_count: u32,
     /// [`InputRecord::amounts_tag`] of the last one.

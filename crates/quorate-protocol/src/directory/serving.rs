@@ -186,8 +186,8 @@ impl Directory {
             }
             RequestBody::GetSlot(_) => self.read_slot(context.now, member, id),
             RequestBody::CommitInput {
-                revision, proposal, ..
-            } => self.commit_input(context, member, id, *revision, proposal),
+                position, proposal, ..
+            } => self.commit_input(context, member, id, *position, proposal, is_started),
             RequestBody::CancelJob(_) => self.cancel_job(context, member, id),
             RequestBody::GetStatus(_) => self.read_status(context, engine, id),
             RequestBody::GetResult(_) => {

@@ -1,12 +1,15 @@
 //! One bank's input slot: a chain of write-once registers.
 //!
-//! Revision 0 decides the first input, a carried input, or absence. After a fresh input, the next
-//! revision decides a replacement or the end of the chain. A replacement and the closing of the
-//! job therefore compete for one register, and exactly one of them wins.
+//! Position 0 decides the first input, a carried input, or absence. After a fresh input, each
+//! position decides a replacement, a confirmation of the last input, or the end of the chain.
+//!
+//! A submission to an open slot succeeds only by winning a register. Neither the closing of the job
+//! nor a proposal of an earlier submission that timed out can then take that register, and the
+//! earlier submission cannot have proposed for a later one.
 
 use std::collections::BTreeMap;
 
-use super::limits::MAX_REVISION_COUNT;
+use super::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use super::plan::{InputRecord, SlotValue};
 use super::request::SlotStatus;
 
@@ -29,55 +32,111 @@ pub(super) struct ChainEnd<'a> {
     /// The last input.
     pub(super) record: Option<&'a InputRecord>,
     pub(super) fresh_count: u32,
-    /// Whether the chain is complete. If not, revision `fresh_count` has no value yet.
+    /// The number of fresh inputs and confirmations, which is the position of the next register.
+    pub(super) position: u32,
+    /// Whether the chain is complete. If not, the register at `position` has no value yet.
     pub(super) is_closed: bool,
+}
+
+impl ChainEnd<'_> {
+    /// Returns whether a limit ends the chain, so that no register has to.
+    pub(super) fn is_at_limit(&self) -> bool {
+        self.fresh_count >= MAX_REVISION_COUNT || self.position >= MAX_SUBMISSION_COUNT
+    }
+
+    fn get_fresh_record(&self) -> Option<&InputRecord> {
+        self.record.filter(|_| self.fresh_count > 0)
+    }
+}
+
+/// What the decided registers of a slot mean for a client's proposal.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum ProposalState<'a> {
+    /// An earlier register is undecided at this party.
+    Premature,
+    /// The proposal's register is the first undecided one.
+    Undecided,
+    /// The proposal saved or confirmed `record`.
+    Accepted {
+        revision: u32,
+        record: &'a InputRecord,
+    },
+    /// Another submission or the closing of the job won the register.
+    Superseded,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Slot {
-    revisions: BTreeMap<u32, Candidate<SlotValue>>,
+    values: BTreeMap<u32, Candidate<SlotValue>>,
 }
 
 impl Slot {
-    pub(super) fn record_value(&mut self, revision: u32, candidate: Candidate<SlotValue>) {
-        if self.get_value(revision, Certainty::Decided).is_none() {
-            self.revisions.insert(revision, candidate);
+    pub(super) fn record_value(&mut self, position: u32, candidate: Candidate<SlotValue>) {
+        if self.get_value(position, Certainty::Decided).is_none() {
+            self.values.insert(position, candidate);
         }
     }
 
-    pub(super) fn get_value(&self, revision: u32, certainty: Certainty) -> Option<&SlotValue> {
-        let candidate = self.revisions.get(&revision)?;
+    fn get_value(&self, position: u32, certainty: Certainty) -> Option<&SlotValue> {
+        let candidate = self.values.get(&position)?;
         (candidate.is_decided || certainty == Certainty::Probable).then_some(&candidate.value)
     }
 
     pub(super) fn find_end(&self, certainty: Certainty) -> ChainEnd<'_> {
+        self.find_end_before(u32::MAX, certainty)
+    }
+
+    /// Follows the registers at the positions below `position_limit`.
+    fn find_end_before(&self, position_limit: u32, certainty: Certainty) -> ChainEnd<'_> {
         let mut end = ChainEnd {
             record: None,
             fresh_count: 0,
-            is_closed: true,
+            position: 0,
+            is_closed: false,
         };
-        while end.fresh_count < MAX_REVISION_COUNT {
-            let Some(value) = self.get_value(end.fresh_count, certainty) else {
-                end.is_closed = false;
-                break;
-            };
+        while !end.is_closed
+            && end.position < position_limit
+            && let Some(value) = self.get_value(end.position, certainty)
+        {
             end.record = value.get_record().or(end.record);
-            if !matches!(value, SlotValue::Fresh(_)) {
-                break;
+            if matches!(value, SlotValue::Carried(_) | SlotValue::Closed) {
+                end.is_closed = true;
+            } else {
+                end.fresh_count += u32::from(matches!(value, SlotValue::Fresh(_)));
+                end.position += 1;
+                end.is_closed = end.is_at_limit();
             }
-            end.fresh_count += 1;
         }
         end
+    }
+
+    /// Returns the state of a client's proposal of `value` for `position`.
+    pub(super) fn get_proposal_state(&self, position: u32, value: &SlotValue) -> ProposalState<'_> {
+        let end = self.find_end_before(position.saturating_add(1), Certainty::Decided);
+        let is_accepted = if end.position > position {
+            self.get_value(position, Certainty::Decided) == Some(value)
+        } else if end.is_closed {
+            // The end of the chain makes the last input final, which is all that a confirmation needs.
+            end.position == position && matches!(value, SlotValue::Confirmed { .. })
+        } else if end.position == position {
+            return ProposalState::Undecided;
+        } else {
+            return ProposalState::Premature;
+        };
+        match end.fresh_count.checked_sub(1).zip(end.record) {
+            Some((revision, record)) if is_accepted => ProposalState::Accepted { revision, record },
+            _ => ProposalState::Superseded,
+        }
     }
 
     /// Returns the decided state, unless an input may be about to change it.
     pub(super) fn get_settled_status(&self) -> Option<SlotStatus> {
         let end = self.find_end(Certainty::Decided);
-        let is_settled = end.is_closed || !self.revisions.contains_key(&end.fresh_count);
-        let fresh_record = end.record.filter(|_| end.fresh_count > 0);
+        let is_settled = end.is_closed || !self.values.contains_key(&end.position);
         is_settled.then(|| SlotStatus {
+            position: end.position,
             revision_count: end.fresh_count,
-            amounts_tag: fresh_record.map(|record| record.amounts_tag),
+            amounts_tag: end.get_fresh_record().map(|record| record.amounts_tag),
             is_closed: end.is_closed,
         })
     }

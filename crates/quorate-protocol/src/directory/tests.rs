@@ -85,7 +85,7 @@ fn register_keys_and_values_keep_their_format() {
     let plan = build_plan();
     let slot = JobRegister::Slot {
         bank: 99,
-        revision: 2,
+        position: 2,
     };
     for (register, index) in [
         (JobRegister::Definition, 0),
@@ -101,8 +101,12 @@ fn register_keys_and_values_keep_their_format() {
         SlotValue::Fresh(record.clone()),
         SlotValue::Carried(record),
         SlotValue::Closed,
+        SlotValue::Confirmed { nonce: 5 },
     ];
-    assert_eq!(slot_values.map(|value| encode_value(&value)[0]), [0, 1, 2]);
+    assert_eq!(
+        slot_values.map(|value| encode_value(&value)[0]),
+        [0, 1, 2, 3]
+    );
     assert_eq!(
         encode_value(&Tombstone(Closing::Cancelled { ends_series: true })),
         [1, 1]
@@ -129,8 +133,8 @@ fn requests_and_responses_keep_their_format() {
         },
         RequestBody::CommitInput {
             job: job.clone(),
-            revision: 1,
-            proposal: None,
+            position: 1,
+            proposal: Box::new(InputProposal::Confirmation { nonce: 5 }),
         },
         RequestBody::GetResult(job.clone()),
         RequestBody::GetPartyStatus,
@@ -145,8 +149,8 @@ fn requests_and_responses_keep_their_format() {
     assert_eq!(
         [requests.join(" "), responses.join(" ")].join(" "),
         concat!(
-            "0700 0706036140320168010170 0707036140320100 070a03614032 070c ",
-            "07000a03614032 0705000000 070b00"
+            "0700 0706036140320168010170 070703614032010105 070a03614032 070c ",
+            "07000a03614032 070500000000 070b00"
         )
     );
 }
