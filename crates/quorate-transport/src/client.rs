@@ -136,10 +136,7 @@ impl ClientState {
             };
             tracing::debug!(%party, %error, "no connection");
             if let Some(reason) = error.get_refusal_reason() {
-                self.emit_event(ClientEvent::Refused {
-                    party,
-                    reason: reason.to_owned(),
-                });
+                self.emit_event(ClientEvent::Refused { party, reason });
             }
         }
     }

@@ -9,16 +9,17 @@ use std::time::Duration;
 use quorate_protocol::ids::{MemberId, PartyId};
 use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
+use rustls::server::Acceptor;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::config::TransportConfig;
 use crate::emulation::EmulatedNetwork;
 use crate::error::{ConnectionError, TransportError};
-use crate::tls::{ConnectionKind, TlsIdentity};
+use crate::tls::{ConnectionKind, TlsIdentity, check_version};
 
 /// The limit on the TCP and TLS handshakes together.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -135,22 +136,27 @@ impl Connector {
                 Some(network) => Box::new(network.wrap_accepted_socket(socket).await?),
                 None => wrap_real_socket(socket)?,
             };
-            Ok(TlsAcceptor::from(self.server_config.clone())
-                .accept(socket)
-                .await?
-                .into())
+            let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+            let hello = start.client_hello().alpn().and_then(|mut all| all.next());
+            let version_check = hello.map_or(Ok(()), check_version);
+            // With another version, this sends the alert that refuses the hello.
+            let stream = start.into_stream(self.server_config.clone()).await;
+            version_check?;
+            Ok(stream?.into())
         };
         self.complete_handshake(handshake).await
     }
 
     async fn complete_handshake(
         &self,
-        handshake: impl Future<Output = io::Result<Stream>>,
+        handshake: impl Future<Output = Result<Stream, ConnectionError>>,
     ) -> Result<(Stream, MemberId, ConnectionKind), ConnectionError> {
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
             .await
             .map_err(|_| ConnectionError::HandshakeTimeout)??;
-        let (member, kind) = (self.identity.identify_session(stream.get_ref().1))
+        let session = stream.get_ref().1;
+        session.alpn_protocol().map_or(Ok(()), check_version)?;
+        let (member, kind) = (self.identity.identify_session(session))
             .ok_or(ConnectionError::Violation("the handshake has no hello"))?;
         Ok((stream, member, kind))
     }
@@ -192,5 +198,56 @@ impl RedialBackoff {
         }
         self.next_dial_at = Instant::now() + self.delay;
         self.delay = (self.delay * 2).min(self.max_delay);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ed25519_dalek::SigningKey;
+    use quorate_protocol::ids::Digest;
+    use tokio::net::TcpListener;
+    use tokio_rustls::TlsAcceptor;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn wire_version_1_is_refused_in_both_directions_with_both_versions_named() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let signing_key = SigningKey::from_bytes(&[1; 32]);
+        let roster_fingerprint = Digest([1; 32]);
+        let (connector, _shutdown) = Connector::new(TransportConfig {
+            member_keys: vec![signing_key.verifying_key().to_bytes()],
+            signing_key,
+            party_addresses: vec![address.to_string()],
+            roster_fingerprint,
+            links_file: None,
+        })
+        .unwrap();
+        let kind = ConnectionKind::Client;
+        let old_hellos = vec![format!("quorate/1/{roster_fingerprint}/client").into_bytes()];
+        let accept_socket = async || listener.accept().await.unwrap().0;
+
+        let mut old_server = connector.identity.build_server_config().unwrap();
+        old_server.alpn_protocols = old_hellos.clone();
+        let old_server = TlsAcceptor::from(Arc::new(old_server));
+        let (dialed, _) = tokio::join!(connector.dial_party(PartyId(0), kind), async {
+            old_server.accept(accept_socket().await).await
+        });
+
+        let mut old_client = (connector.identity.build_client_config(MemberId(0), kind)).unwrap();
+        old_client.alpn_protocols = old_hellos;
+        let socket = TcpStream::connect(address).await.unwrap();
+        let (accepted, old_outcome) = tokio::join!(
+            connector.accept_socket(accept_socket().await),
+            TlsConnector::from(Arc::new(old_client)).connect(address.ip().into(), socket)
+        );
+
+        assert!(old_outcome.is_err());
+        for error in [dialed.err(), accepted.err()] {
+            let reason = error.unwrap().get_refusal_reason().unwrap();
+            let expected = "has wire version 1, and this program has wire version 2";
+            assert!(reason.contains(expected), "{reason}");
+        }
     }
 }

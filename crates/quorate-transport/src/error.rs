@@ -3,6 +3,7 @@
 use std::io;
 
 use crate::emulation::LinksError;
+use crate::tls::WIRE_VERSION;
 
 /// The cause of an endpoint's failure to start.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +48,12 @@ pub(crate) enum ConnectionError {
     /// The party has too many connections from this organization.
     #[error("too many client connections")]
     ConnectionLimit,
+    /// The remote end has this wire version.
+    #[error(
+        "the remote end has wire version {0}, and this program has wire version {WIRE_VERSION}: \
+         upgrade the older one"
+    )]
+    Version(u32),
     /// The remote end broke the wire format or a limit.
     #[error("protocol violation: {0}")]
     Violation(&'static str),
@@ -55,27 +62,31 @@ pub(crate) enum ConnectionError {
 impl ConnectionError {
     /// Returns the cause if either end rejected the other's key, roster or version, or if the
     /// party is at its connection limit.
-    pub(crate) fn get_refusal_reason(&self) -> Option<&'static str> {
+    pub(crate) fn get_refusal_reason(&self) -> Option<String> {
         use rustls::AlertDescription::{AccessDenied, NoApplicationProtocol};
         let error = match self {
             Self::Io(error) => error,
             Self::ConnectionLimit => {
-                return Some("this organization has reached its limit of client connections");
+                return Some(
+                    "this organization has reached its limit of client connections".into(),
+                );
+            }
+            Self::Version(_) => return Some(self.to_string()),
+            _ => return None,
+        };
+        let reason = match error.get_ref()?.downcast_ref()? {
+            rustls::Error::AlertReceived(NoApplicationProtocol)
+            | rustls::Error::NoApplicationProtocol => {
+                "the two ends have different roster fingerprints or wire versions"
+            }
+            rustls::Error::AlertReceived(AccessDenied) => {
+                "the remote end does not accept this identity key"
+            }
+            rustls::Error::InvalidCertificate(_) => {
+                "the key of the remote end does not match the roster"
             }
             _ => return None,
         };
-        match error.get_ref()?.downcast_ref()? {
-            rustls::Error::AlertReceived(NoApplicationProtocol)
-            | rustls::Error::NoApplicationProtocol => {
-                Some("the two ends have different roster fingerprints or transport versions")
-            }
-            rustls::Error::AlertReceived(AccessDenied) => {
-                Some("the remote end does not accept this identity key")
-            }
-            rustls::Error::InvalidCertificate(_) => {
-                Some("the key of the remote end does not match the roster")
-            }
-            _ => None,
-        }
+        Some(reason.to_owned())
     }
 }

@@ -20,9 +20,10 @@ use rustls::{
 };
 
 use crate::config::TransportConfig;
+use crate::error::ConnectionError;
 
-/// The version of the hello and of the frames.
-const WIRE_VERSION: u32 = 1;
+/// The version of the hello, of the frames and of the messages in them.
+pub(crate) const WIRE_VERSION: u32 = 2;
 
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo`, up to the key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -48,13 +49,25 @@ impl ConnectionKind {
         Self::Client,
     ];
 
-    fn encode_hello(self, roster_fingerprint: Digest) -> Vec<u8> {
+    fn encode_hello(self, version: u32, roster_fingerprint: Digest) -> Vec<u8> {
         let name = match self {
             Self::Party(Lane::Control) => "control",
             Self::Party(Lane::Bulk) => "bulk",
             Self::Client => "client",
         };
-        format!("quorate/{WIRE_VERSION}/{roster_fingerprint}/{name}").into_bytes()
+        format!("quorate/{version}/{roster_fingerprint}/{name}").into_bytes()
+    }
+}
+
+/// Fails if `hello` names another wire version.
+pub(crate) fn check_version(hello: &[u8]) -> Result<(), ConnectionError> {
+    let decode_version = || {
+        let fields = str::from_utf8(hello).ok()?.strip_prefix("quorate/")?;
+        fields.split_once('/')?.0.parse().ok()
+    };
+    match decode_version() {
+        Some(version) if version != WIRE_VERSION => Err(ConnectionError::Version(version)),
+        _ => Ok(()),
     }
 }
 
@@ -108,7 +121,10 @@ impl TlsIdentity {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(verifier))
             .with_client_cert_resolver(Arc::new(resolver));
-        config.alpn_protocols = vec![kind.encode_hello(self.roster_fingerprint)];
+        // Earlier versions are offered only so that a refusal can name the remote end's version.
+        config.alpn_protocols = ((1..=WIRE_VERSION).rev())
+            .map(|version| kind.encode_hello(version, self.roster_fingerprint))
+            .collect();
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
         Ok(config)
@@ -122,7 +138,7 @@ impl TlsIdentity {
             .with_client_cert_verifier(self.members.clone())
             .with_cert_resolver(Arc::new(resolver));
         config.alpn_protocols = ConnectionKind::ALL
-            .map(|kind| kind.encode_hello(self.roster_fingerprint))
+            .map(|kind| kind.encode_hello(WIRE_VERSION, self.roster_fingerprint))
             .into();
         config.send_tls13_tickets = 0;
         Ok(config)
@@ -139,7 +155,7 @@ impl TlsIdentity {
             .ok()?;
         let hello = session.alpn_protocol()?;
         let kind = (ConnectionKind::ALL.into_iter())
-            .find(|kind| kind.encode_hello(self.roster_fingerprint) == hello)?;
+            .find(|kind| kind.encode_hello(WIRE_VERSION, self.roster_fingerprint) == hello)?;
         Some((MemberId(index.try_into().ok()?), kind))
     }
 }
@@ -234,9 +250,10 @@ mod tests {
 
     #[test]
     fn hello_matches_the_snapshot() {
-        let hellos = ConnectionKind::ALL.map(|kind| kind.encode_hello(Digest([0xab; 32])));
+        let hellos =
+            ConnectionKind::ALL.map(|kind| kind.encode_hello(WIRE_VERSION, Digest([0xab; 32])));
         let expected = ["control", "bulk", "client"]
-            .map(|name| format!("quorate/1/{}/{name}", "ab".repeat(32)).into_bytes());
+            .map(|name| format!("quorate/2/{}/{name}", "ab".repeat(32)).into_bytes());
         assert_eq!(hellos, expected);
     }
 }

@@ -88,7 +88,7 @@ impl Peer {
                 Err(error) => error,
             };
             let reason = error.get_refusal_reason();
-            match reason {
+            match &reason {
                 Some(reason) if !was_refused => {
                     tracing::warn!(peer = %self.party, reason, "dial refused")
                 }
