@@ -56,6 +56,11 @@ impl Snapshot {
                 load(&storage.failed_write_count),
             ),
             (
+                "failed_reads",
+                "Disk reads that failed and are repeated",
+                load(&storage.failed_read_count),
+            ),
+            (
                 "corrupted_blobs",
                 "Blobs with an invalid checksum",
                 load(&storage.corrupted_blob_count),

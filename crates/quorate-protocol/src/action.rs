@@ -53,7 +53,7 @@ pub enum Action {
         /// Its content.
         data: Bytes,
     },
-    /// Reads a blob for `Party::handle_read`, which gets `None` if it is missing or corrupted.
+    /// Reads a blob for `Party::handle_read`.
     ReadBlob(BlobName),
     /// Deletes a blob, if it exists.
     DeleteBlob(BlobName),

@@ -13,6 +13,7 @@ pub mod ids;
 pub mod key_setup;
 pub mod message;
 pub mod party;
+mod read_retries;
 pub mod register;
 pub mod roster;
 pub mod routing;

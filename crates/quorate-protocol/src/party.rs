@@ -16,9 +16,10 @@ use crate::engine::{Engine, EngineConfig, EngineStatistics};
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::message::{Forward, Message};
+use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
 use crate::routing::Router;
-use crate::storage::{BlobName, StoredState, WriteError, WriteId};
+use crate::storage::{BlobName, ReadError, ReadResult, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
 
 /// After a freeze, the timers wait this long for the messages in the socket buffers.
@@ -62,6 +63,7 @@ pub struct Party {
     directory: Directory,
     engine: Engine,
     outbox: Outbox,
+    read_retries: ReadRetries,
     /// The copies of a message or of a cancellation for receivers that need a relay.
     forwarded_actions: VecDeque<Action>,
     forwarded_bytes: u64,
@@ -95,6 +97,7 @@ impl Party {
             engine: Engine::new(engine, roster.clone(), identity.clone(), &stored),
             directory: Directory::new(&mut context, directory, roster, identity, &stored, seed),
             outbox,
+            read_retries: ReadRetries::default(),
             forwarded_actions: VecDeque::new(),
             forwarded_bytes: 0,
             timers_resume_at: None,
@@ -154,6 +157,7 @@ impl Party {
 
     /// Returns whether a control message for all peers is queued.
     fn run_timers(&mut self, now: Timestamp) -> bool {
+        self.read_retries.start_due_reads(now, &mut self.outbox);
         let changes = self.router.update_routes(now);
         self.directory.links.direct_peers = self.router.get_heard_parties(now);
         self.engine.set_relaying(self.router.get_relaying(now));
@@ -186,11 +190,15 @@ impl Party {
         });
     }
 
-    /// Applies the content of a blob, which is `None` if it is missing or corrupted.
-    pub fn handle_read(&mut self, now: Timestamp, name: BlobName, data: Option<Bytes>) {
+    /// Applies the result of a read, and repeats a read that failed.
+    pub fn handle_read(&mut self, now: Timestamp, name: BlobName, result: ReadResult) {
+        self.read_retries.record_result(now, name, &result);
         self.run_handler(now, |context, directory, engine| match name {
-            BlobName::Content(digest) => directory.handle_read(context, engine, digest, data),
-            BlobName::Checkpoint(plan) => engine.handle_read(context, plan, data),
+            BlobName::Content(_) if matches!(result, Err(ReadError::Failed(_))) => {}
+            BlobName::Content(digest) => {
+                directory.handle_read(context, engine, digest, result.ok())
+            }
+            BlobName::Checkpoint(plan) => engine.handle_read(context, plan, result),
         });
     }
 

@@ -59,3 +59,21 @@ pub enum WriteError {
     #[error("the disk write failed: {0}")]
     Failed(String),
 }
+
+/// The verified content of a blob, or why there is none.
+pub type ReadResult = Result<Bytes, ReadError>;
+
+/// Why a read returned no data.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The blob does not exist.
+    #[error("the blob does not exist")]
+    Missing,
+    /// The checksum did not match, and the storage layer has deleted the blob.
+    #[error("the checksum of the blob does not match")]
+    Corrupted,
+    /// The operating system reported an error, so the blob may be intact. This result is not
+    /// final: the party repeats the read until it has another one.
+    #[error("the disk read failed: {0}")]
+    Failed(String),
+}

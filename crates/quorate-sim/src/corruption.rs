@@ -9,6 +9,7 @@ use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::PartyId;
 use quorate_protocol::message::Message;
 use quorate_protocol::sealing::Sealed;
+use quorate_protocol::storage::ReadResult;
 use quorate_protocol::{content, engine};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -35,8 +36,8 @@ pub fn corrupt_message(message: &mut Message, random: &mut ChaCha8Rng) {
 }
 
 /// Corrupts a blob after its checksum was verified, which makes the party compute on a wrong operand.
-pub fn corrupt_read(data: &mut Option<Bytes>, random: &mut ChaCha8Rng) {
-    if let Some(data) = data {
+pub fn corrupt_read(result: &mut ReadResult, random: &mut ChaCha8Rng) {
+    if let Ok(data) = result {
         flip_bit(data, BLOB_PROBABILITY, random);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_protocol::ids::PartyId;
 use quorate_protocol::storage::{
-    BlobName, DiskCondition, RecordKey, StoredState, WriteError, WriteId,
+    BlobName, DiskCondition, ReadError, ReadResult, RecordKey, StoredState, WriteError, WriteId,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -17,6 +17,7 @@ use crate::process::ProcessEvent;
 
 const MAX_LATENCY: Duration = Duration::from_millis(10);
 const MAX_SLOW_LATENCY: Duration = Duration::from_secs(2);
+const IO_ERROR_MESSAGE: &str = "too many open files";
 
 /// The durable content of a disk.
 #[derive(Clone, Default)]
@@ -63,6 +64,8 @@ pub struct Disk {
     pub slow_count: u32,
     /// The number of active faults that make it refuse blobs; from two on, also records.
     pub full_count: u32,
+    /// The number of active faults that make reads and writes of blobs fail.
+    pub error_count: u32,
     party: PartyId,
     planted_bug: Option<PlantedBug>,
     random: ChaCha8Rng,
@@ -77,6 +80,7 @@ impl Disk {
             written_blobs: BTreeSet::new(),
             slow_count: 0,
             full_count: 0,
+            error_count: 0,
             party,
             planted_bug,
             random,
@@ -123,10 +127,7 @@ impl Disk {
     pub fn complete_operation(&mut self, operation_id: u64) -> Option<ProcessEvent> {
         let (_, operation) = self.pending.remove(&operation_id)?;
         if let DiskOperation::ReadBlob(name) = operation {
-            return Some(ProcessEvent::Read(
-                name,
-                self.image.blobs.get(&name).cloned().flatten(),
-            ));
+            return Some(ProcessEvent::Read(name, self.read_blob(name)));
         }
         let write_id = operation
             .get_write_id()
@@ -163,6 +164,17 @@ impl Disk {
         }
     }
 
+    fn read_blob(&mut self, name: BlobName) -> ReadResult {
+        if self.error_count > 0 {
+            return Err(ReadError::Failed(IO_ERROR_MESSAGE.into()));
+        }
+        let data = self.image.blobs.get(&name).ok_or(ReadError::Missing)?;
+        data.clone().ok_or_else(|| {
+            self.image.blobs.remove(&name);
+            ReadError::Corrupted
+        })
+    }
+
     fn apply_operation(&mut self, operation: DiskOperation) -> Result<(), WriteError> {
         match operation {
             DiskOperation::WriteRecords(..) | DiskOperation::MarkIntact if self.full_count > 1 => {
@@ -170,6 +182,9 @@ impl Disk {
             }
             DiskOperation::WriteBlob(..) if self.full_count > 0 => {
                 return Err(WriteError::DiskFull);
+            }
+            DiskOperation::WriteBlob(..) if self.error_count > 0 => {
+                return Err(WriteError::Failed(IO_ERROR_MESSAGE.into()));
             }
             DiskOperation::WriteRecords(_, records) => {
                 for (key, value) in records {

@@ -106,6 +106,7 @@ impl Simulation {
         let count = match kind {
             FaultKind::Freeze => &mut machine.freeze_count,
             FaultKind::SlowDisk => &mut machine.disk.slow_count,
+            FaultKind::DiskErrors => &mut machine.disk.error_count,
             FaultKind::FullDisk => &mut machine.disk.full_count,
             FaultKind::CorruptedMemory => &mut machine.corruption_count,
             _ => &mut machine.stop_count,

@@ -233,6 +233,8 @@ pub enum FaultKind {
     SlowDisk,
     /// The party's disk refuses writes.
     FullDisk,
+    /// No file can be opened, so reads and writes of blobs fail. Deletions succeed.
+    DiskErrors,
     /// The party is stopped and its data is deleted.
     LostDisk,
     /// The party is stopped and its data is replaced by an older copy.

@@ -9,7 +9,7 @@ use quorate_protocol::directory::Request;
 use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::{Party, PartyConfig};
-use quorate_protocol::storage::{BlobName, WriteError, WriteId};
+use quorate_protocol::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use rand::Rng;
 
@@ -27,7 +27,7 @@ pub enum ProcessEvent {
     Tick,
     Network(Endpoint, Signal),
     Written(WriteId, Result<(), WriteError>),
-    Read(BlobName, Option<Bytes>),
+    Read(BlobName, ReadResult),
     Computed(TaskOutput),
 }
 

@@ -15,7 +15,7 @@ use crate::history::FaultKind::{self, *};
 const OUTAGES: [FaultKind; 7] = [
     Kill, PowerLoss, Freeze, Partition, OneWayCut, SlowLink, SlowDisk,
 ];
-const OTHER_FAULTS: [FaultKind; 3] = [LinkCut, LossyLink, FullDisk];
+const OTHER_FAULTS: [FaultKind; 4] = [LinkCut, LossyLink, FullDisk, DiskErrors];
 
 /// One fault and its time.
 #[derive(Clone, Debug)]

@@ -11,7 +11,7 @@ use quorate_protocol::directory::{Request, RequestBody, Response};
 use quorate_protocol::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::{Party, PartyConfig};
-use quorate_protocol::storage::{BlobName, DiskCondition, StoredState, WriteError};
+use quorate_protocol::storage::{BlobName, DiskCondition, ReadError, StoredState, WriteError};
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -168,7 +168,11 @@ impl World {
                 }
                 Action::ReadBlob(name) => {
                     node.blob_read_count += 1;
-                    party.handle_read(now, name, node.blobs.get(&name).cloned())
+                    party.handle_read(
+                        now,
+                        name,
+                        node.blobs.get(&name).cloned().ok_or(ReadError::Missing),
+                    )
                 }
                 Action::DeleteBlob(name) => drop(node.blobs.remove(&name)),
                 Action::MarkDiskIntact => node.stored.condition = DiskCondition::Intact,

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use quorate_protocol::ids::Digest;
-use quorate_protocol::storage::{BlobName, WriteError};
+use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
 
 use super::error::{StorageError, WithPath, to_write_error};
 use super::{FORMAT_VERSION, StorageConfig, StorageStatistics, files};
@@ -61,26 +61,26 @@ impl BlobFiles {
         })
     }
 
-    /// Returns the verified content of a blob. A corrupted file is deleted.
-    pub(super) fn read_blob(&self, name: BlobName) -> Option<Bytes> {
-        let mut content = match fs::read(self.get_path(name)) {
-            Ok(content) => Bytes::from(content),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-            Err(error) => {
-                tracing::warn!(?name, %error, "blob read failed");
-                return None;
-            }
-        };
-        let data = content.split_off(HEADER_SIZE_BYTES.min(content.len()));
-        if content == encode_header(compute_checksum(name, &data)) && !is_misnamed(name, &content) {
-            return Some(data);
+    /// Returns the verified content of a blob. A file is deleted only if two reads return the same
+    /// invalid content, because faulty memory may corrupt the copy of an intact file.
+    pub(super) fn read_blob(&self, name: BlobName) -> ReadResult {
+        let first_content = self.read_file(name)?;
+        if let Some(data) = verify_content(name, &first_content) {
+            return Ok(data);
+        }
+        let second_content = self.read_file(name)?;
+        if let Some(data) = verify_content(name, &second_content) {
+            return Ok(data);
+        }
+        if first_content != second_content {
+            return Err(self.record_read_failure(name, "two reads of the file differ".into()));
         }
         tracing::warn!(?name, "deleting a blob with an invalid checksum");
         self.statistics
             .corrupted_blob_count
             .fetch_add(1, Ordering::Relaxed);
         self.delete_blob(name);
-        None
+        Err(ReadError::Corrupted)
     }
 
     /// Deletes a blob. A power loss may undo the deletion.
@@ -92,6 +92,22 @@ impl BlobFiles {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(?name, %error, "blob deletion failed"),
         }
+    }
+
+    fn read_file(&self, name: BlobName) -> ReadResult {
+        match fs::read(self.get_path(name)) {
+            Ok(content) => Ok(content.into()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(ReadError::Missing),
+            Err(error) => Err(self.record_read_failure(name, error.to_string())),
+        }
+    }
+
+    fn record_read_failure(&self, name: BlobName, error: String) -> ReadError {
+        tracing::warn!(?name, %error, "blob read failed");
+        self.statistics
+            .failed_read_count
+            .fetch_add(1, Ordering::Relaxed);
+        ReadError::Failed(error)
     }
 
     fn replace_blob(&self, name: BlobName, data: &[u8]) -> io::Result<()> {
@@ -180,6 +196,13 @@ fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64)>> {
 
 fn get_file_size(path: &Path) -> u64 {
     fs::metadata(path).map_or(0, |metadata| metadata.len())
+}
+
+/// Returns the data in the `content` of a file, if its header is valid.
+fn verify_content(name: BlobName, content: &Bytes) -> Option<Bytes> {
+    let (header, data) = content.split_at_checked(HEADER_SIZE_BYTES)?;
+    (header == encode_header(compute_checksum(name, data)) && !is_misnamed(name, header))
+        .then(|| content.slice(HEADER_SIZE_BYTES..))
 }
 
 fn compute_checksum(name: BlobName, data: &[u8]) -> Digest {

@@ -19,7 +19,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use quorate_protocol::ids::Digest;
-use quorate_protocol::storage::{BlobName, RecordKey, StoredState, WriteError, WriteId};
+use quorate_protocol::storage::{
+    BlobName, ReadResult, RecordKey, StoredState, WriteError, WriteId,
+};
 use serde::{Deserialize, Serialize};
 
 use blob_files::BlobFiles;
@@ -64,8 +66,8 @@ impl Default for StorageConfig {
 pub enum StorageEvent {
     /// A write is durable, or has failed.
     Written(WriteId, Result<(), WriteError>),
-    /// The content of a blob, or `None` if it is missing or corrupted.
-    Read(BlobName, Option<Bytes>),
+    /// A read has ended.
+    Read(BlobName, ReadResult),
 }
 
 /// Counters since the start of the process.
@@ -79,6 +81,8 @@ pub struct StorageStatistics {
     pub commit_count: AtomicU64,
     /// Writes that were refused or failed.
     pub failed_write_count: AtomicU64,
+    /// Reads that ended with an error of the operating system.
+    pub failed_read_count: AtomicU64,
     /// Blobs whose checksum did not match when they were read.
     pub corrupted_blob_count: AtomicU64,
     /// Whether the records are not known to be complete.

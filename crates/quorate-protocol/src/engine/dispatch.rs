@@ -7,7 +7,7 @@ use super::task::{Output, SnapshotSource};
 use super::{Body, Engine, Message, TaskOutput, list_snapshot_names};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
-use crate::storage::{WriteError, WriteId};
+use crate::storage::{ReadError, ReadResult, WriteError, WriteId};
 use crate::time::Timestamp;
 
 impl Engine {
@@ -63,17 +63,17 @@ impl Engine {
         true
     }
 
-    /// Applies the content of a checkpoint blob, which is `None` if it is missing or corrupted.
-    pub fn handle_read(&mut self, context: &mut Context, name: Digest, data: Option<Bytes>) {
+    /// Applies the result of reading a checkpoint blob.
+    pub fn handle_read(&mut self, context: &mut Context, name: Digest, result: ReadResult) {
+        let data = match result {
+            Ok(data) => data,
+            Err(ReadError::Missing | ReadError::Corrupted) => Bytes::new(),
+            Err(ReadError::Failed(_)) => return,
+        };
         let slot = usize::from(!self.jobs.contains_key(&name));
         let plan = list_snapshot_names(name)[slot];
         self.update_job(context, plan, |job, context, shared| {
-            job.verify_snapshot(
-                context,
-                shared,
-                SnapshotSource::Disk(slot),
-                data.unwrap_or_default(),
-            );
+            job.verify_snapshot(context, shared, SnapshotSource::Disk(slot), data);
         });
     }
 

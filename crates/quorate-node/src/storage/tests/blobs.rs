@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use quorate_protocol::storage::{ReadError, ReadResult};
+
 use super::*;
 
 const CHECKPOINT: BlobName = BlobName::Checkpoint(Digest([1; 32]));
@@ -17,7 +19,7 @@ impl OpenDisk {
         }
     }
 
-    fn read_blob(&self, name: BlobName) -> Option<Bytes> {
+    fn read_blob(&self, name: BlobName) -> ReadResult {
         self.storage.read_blob(name);
         match self.receive_event() {
             StorageEvent::Read(read_name, data) if read_name == name => data,
@@ -51,7 +53,7 @@ fn blobs_survive_a_restart_and_temporary_files_do_not() {
     assert_eq!(run.stored.blobs, BTreeSet::from([content, CHECKPOINT]));
     assert_eq!(
         (run.read_blob(content), run.read_blob(CHECKPOINT)),
-        (Some("bundle".into()), Some("".into()))
+        (Ok("bundle".into()), Ok("".into()))
     );
     assert!(!temporary_path.exists());
 }
@@ -73,7 +75,7 @@ fn operations_on_one_name_apply_in_order() {
         expected.push(StorageEvent::Written(WriteId(index), Ok(())));
         expected.push(StorageEvent::Read(
             CHECKPOINT,
-            (!is_deleted).then_some(data),
+            (!is_deleted).then_some(data).ok_or(ReadError::Missing),
         ));
     }
     for event in expected {
@@ -82,7 +84,7 @@ fn operations_on_one_name_apply_in_order() {
 }
 
 #[test]
-fn a_corrupted_or_truncated_blob_reads_as_missing() {
+fn a_corrupted_or_truncated_blob_is_deleted() {
     let disk = Disk::new();
     let run = disk.open_storage();
     for name in [get_content_name(b"data"), CHECKPOINT] {
@@ -92,16 +94,30 @@ fn a_corrupted_or_truncated_blob_reads_as_missing() {
         for offset in 0..content.len() {
             fs::write(&path, &content).unwrap();
             flip_bit(&path, offset);
-            assert_eq!(run.read_blob(name), None);
+            assert_eq!(run.read_blob(name), Err(ReadError::Corrupted));
             fs::write(&path, &content[..offset]).unwrap();
-            assert_eq!(run.read_blob(name), None);
+            assert_eq!(run.read_blob(name), Err(ReadError::Corrupted));
         }
         assert!(!path.exists());
     }
 }
 
 #[test]
-fn a_valid_file_under_another_name_reads_as_missing() {
+fn a_read_error_is_reported_as_a_failure_and_deletes_nothing() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let path = get_blob_path(&disk, CHECKPOINT);
+    // Opening a link to itself fails with ELOOP, also for the root user.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(matches!(
+        run.read_blob(CHECKPOINT),
+        Err(ReadError::Failed(_))
+    ));
+    assert!(path.is_symlink());
+}
+
+#[test]
+fn a_valid_file_under_another_name_is_corrupted() {
     let disk = Disk::new();
     let run = disk.open_storage();
     let other_checkpoint = BlobName::Checkpoint(Digest([2; 32]));
@@ -111,7 +127,7 @@ fn a_valid_file_under_another_name_reads_as_missing() {
     ] {
         run.write_blob(name, b"data").unwrap();
         fs::rename(get_blob_path(&disk, name), get_blob_path(&disk, other_name)).unwrap();
-        assert_eq!(run.read_blob(other_name), None);
+        assert_eq!(run.read_blob(other_name), Err(ReadError::Corrupted));
     }
 }
 
@@ -140,7 +156,7 @@ fn a_full_quota_refuses_blobs_loses_nothing_and_recovers_after_a_deletion() {
     run.write_record("vote", "a");
 
     run.storage.delete_blob(names[0]);
-    assert_eq!(run.read_blob(names[0]), None);
+    assert_eq!(run.read_blob(names[0]), Err(ReadError::Missing));
     run.write_blob(names[1], &data[1]).unwrap();
 }
 
