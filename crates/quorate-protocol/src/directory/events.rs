@@ -20,7 +20,11 @@ impl Directory {
                 return;
             } else {
                 for id in std::mem::take(&mut self.changed_jobs) {
+                    let was_closing = self.is_plan_pending(&id);
                     self.advance_job(context, engine, &id);
+                    if was_closing {
+                        self.endorse_plan(&id);
+                    }
                     self.serve_job_requests(context, engine, &id);
                 }
             }
@@ -50,8 +54,13 @@ impl Directory {
         event: RegisterEvent,
     ) {
         match event {
-            RegisterEvent::Synced => self.mark_all_changed(),
-            RegisterEvent::Probable { key, .. } if key.index >= FIRST_ENGINE_INDEX => {}
+            RegisterEvent::Synced | RegisterEvent::ContinuityChanged => self.mark_all_changed(),
+            RegisterEvent::Probable { key, .. } | RegisterEvent::Accepted { key }
+                if key.index >= FIRST_ENGINE_INDEX => {}
+            RegisterEvent::Accepted { key } => {
+                self.changed_jobs.extend(JobId::from_group(&key.group));
+            }
+            RegisterEvent::Bound { group } => self.changed_jobs.extend(JobId::from_group(&group)),
             RegisterEvent::Decided { key, value } if key.index >= FIRST_ENGINE_INDEX => {
                 self.pass_decision(context, engine, &key, &value);
             }

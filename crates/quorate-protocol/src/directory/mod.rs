@@ -4,6 +4,7 @@
 //! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
 mod client_frame;
+mod continuity;
 mod dealt_inputs;
 mod events;
 mod execution;

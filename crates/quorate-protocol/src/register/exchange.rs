@@ -37,6 +37,16 @@ impl Registers {
                 self.catch_up.unanswered_requests.insert(from, request);
             }
             Body::PullResponse(response) => self.handle_pull_response(context, from, response),
+            Body::Continuity(body) => {
+                (self.continuity).handle_message(context, (from, message.sender), body)
+            }
+        }
+    }
+
+    pub(super) fn send_continuity_messages(&mut self, context: &mut Context) {
+        while let Some((receivers, message)) = self.continuity.poll_message(context) {
+            let delivery = message.select_delivery();
+            self.send_body(context, receivers, Body::Continuity(message), delivery);
         }
     }
 
@@ -71,12 +81,14 @@ impl Registers {
         self.writer.discard_unsent_votes();
         self.discard_votes(context.party);
         self.start_sync(context);
+        self.continuity.start_incarnation(context, self.incarnation);
     }
 
     fn handle_new_incarnations(&mut self, context: &mut Context, parties: PartySet) {
         for peer in (parties & context.peers).iter() {
             self.writer.mark_dirty(RecordName::Incarnations);
             self.discard_votes(peer);
+            self.continuity.discard_peer(peer);
             self.catch_up.unanswered_requests.remove(&peer);
             self.discard_sync_answer(context, peer);
             self.resend_votes(context, peer);

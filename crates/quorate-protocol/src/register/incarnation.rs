@@ -13,7 +13,9 @@ use crate::ids::{Digest, PartyId, PartySet};
 const DIGEST_HISTORY_LENGTH: usize = 256;
 
 /// One start of a party.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(super) struct Incarnation {
     pub counter: u64,
     /// Random. It distinguishes two starts whose counter repeats after a rollback.

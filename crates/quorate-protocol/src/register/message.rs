@@ -5,6 +5,7 @@ use std::iter::Peekable;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::continuity;
 use super::incarnation::{Incarnation, VectorEncoding};
 use super::key::RegisterKey;
 use super::log::{Cursor, Entry};
@@ -35,6 +36,7 @@ pub(super) enum Body {
     Superseded,
     PullRequest(PullRequest),
     PullResponse(PullResponse),
+    Continuity(continuity::Message),
 }
 
 /// Asks for the entries that the sender has not read, and during a sync for the votes too.

@@ -5,6 +5,7 @@
 //! describes the protocol and its fault limits.
 
 mod catch_up;
+mod continuity;
 mod exchange;
 mod incarnation;
 mod instance;
@@ -28,6 +29,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use self::catch_up::CatchUp;
+use self::continuity::Continuity;
+pub use self::continuity::ContinuityValue;
 use self::incarnation::{Incarnation, Incarnations};
 pub use self::key::{MAX_GROUP_BYTES, MAX_VALUE_BYTES, ProposeError, RegisterKey};
 use self::log::{DecisionLog, Entry, Subject};
@@ -41,7 +44,7 @@ pub use self::voting::MAX_UNDECIDED_COUNT;
 use self::voting::OpenRegister;
 use self::writer::Writer;
 use crate::context::Context;
-use crate::ids::PartyId;
+use crate::ids::{Digest, PartyId};
 use crate::storage::{DiskCondition, StoredState};
 
 /// A change that the owner of the registers reacts to. Stored decisions cause no event at start.
@@ -55,6 +58,11 @@ pub enum RegisterEvent {
         key: RegisterKey,
         /// The value, which a later event may replace.
         value: Bytes,
+    },
+    /// This party has accepted the probable value of a register, which now rarely changes.
+    Accepted {
+        /// The register.
+        key: RegisterKey,
     },
     /// A register is decided. Decisions arrive in any order, also before `Synced`.
     Decided {
@@ -71,6 +79,13 @@ pub enum RegisterEvent {
         tombstone: Bytes,
         /// The decisions that this party has removed.
         decisions: Vec<(RegisterKey, Bytes)>,
+    },
+    /// [`Registers::get_continuity`] has changed, and no earlier binding holds under the new value.
+    ContinuityChanged,
+    /// A job is bound to the plan that this party has requested.
+    Bound {
+        /// The group of the job.
+        group: Bytes,
     },
 }
 
@@ -90,6 +105,7 @@ pub struct Registers {
     log: DecisionLog,
     catch_up: CatchUp,
     writer: Writer,
+    continuity: Continuity,
     events: VecDeque<RegisterEvent>,
 }
 
@@ -101,8 +117,9 @@ impl Registers {
         stored: &StoredState,
         seed: [u8; 32],
     ) -> Self {
+        let quorums = Quorums::new(context.peers.len() + 1, threshold);
         let mut registers = Self {
-            quorums: Quorums::new(context.peers.len() + 1, threshold),
+            quorums,
             rng: ChaCha12Rng::from_seed(blake3::derive_key("quorate register seed", &seed)),
             incarnation: Incarnation::default(),
             incarnations: Incarnations::default(),
@@ -113,6 +130,7 @@ impl Registers {
             log: DecisionLog::default(),
             catch_up: CatchUp::default(),
             writer: Writer::default(),
+            continuity: Continuity::new(context, quorums, seed),
             events: VecDeque::new(),
         };
         registers.load_records(stored);
@@ -152,6 +170,30 @@ impl Registers {
     /// Returns whether the party has caught up since its start, so that it may answer clients.
     pub fn is_synced(&self) -> bool {
         self.sync.is_none()
+    }
+
+    /// Returns the continuity value, or `None` while this party recovers it.
+    pub fn get_continuity(&self) -> Option<ContinuityValue> {
+        self.continuity.get_value()
+    }
+
+    /// Returns the continuity value if the job of `group` is bound to `plan` under it. Otherwise
+    /// [`RegisterEvent::Bound`] follows. No party ever gets the same value for another plan.
+    pub fn bind_decided_plan(&mut self, group: &[u8], plan: Digest) -> Option<ContinuityValue> {
+        self.continuity.bind_plan(group, plan, true)
+    }
+
+    /// Starts the binding of `plan` before its decision. If another plan is decided, the
+    /// continuity value may have to change.
+    pub fn endorse_probable_plan(&mut self, group: &[u8], plan: Digest) {
+        self.continuity.bind_plan(group, plan, false);
+    }
+
+    /// Returns whether this party has accepted a value in every pending register of `group` whose
+    /// index is below `end_index`.
+    pub fn is_group_accepted(&self, group: &[u8], end_index: u32) -> bool {
+        let keys = RegisterKey::new(group, 0)..RegisterKey::new(group, end_index);
+        (self.open_registers.range(keys)).all(|(_, register)| register.is_accepted)
     }
 
     /// Returns whether this party knows a proposal or a vote for `key`, but no decision.
@@ -209,12 +251,14 @@ impl Registers {
         self.poll_sync_timer(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
+        (self.continuity).handle_tick(context, self.incarnations.get_vector());
     }
 
     /// Repeats the exchanges with `peer`, because messages to or from it may have been lost.
     pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         self.resend_votes(context, peer);
         self.send_pull_request(context, peer);
+        self.continuity.handle_peer_returned(peer);
     }
 
     /// Returns the next event. When none is left, it starts one write for all changes so far.
@@ -222,9 +266,11 @@ impl Registers {
         if self.events.is_empty() {
             self.advance_registers(context);
         }
+        self.events.extend(self.continuity.poll_event());
         if self.events.is_empty() {
             self.start_write(context);
             self.answer_pull_requests(context);
+            self.send_continuity_messages(context);
         }
         self.events.pop_front()
     }

@@ -43,6 +43,8 @@ pub(super) struct OpenRegister {
     pub instance: Instance,
     /// The value of the last `Probable` event.
     pub probable_value: Option<Bytes>,
+    /// Whether an `Accepted` event was emitted.
+    pub is_accepted: bool,
     /// Cleared by every new vote, and started by the next tick.
     timers: Option<Timers>,
 }
@@ -139,8 +141,14 @@ impl Registers {
                     && register.probable_value.as_ref() != Some(&value)
                 {
                     register.probable_value = Some(value.clone());
+                    let key = key.clone();
                     self.events
                         .push_back(RegisterEvent::Probable { key, value });
+                }
+                if instance.vote.get_accepted_ballot().is_some()
+                    && !std::mem::replace(&mut register.is_accepted, true)
+                {
+                    self.events.push_back(RegisterEvent::Accepted { key });
                 }
             }
         }
@@ -252,6 +260,7 @@ impl Registers {
 
     /// Removes the registers of `group` from memory and disk, and returns their decisions.
     pub(super) fn remove_group(&mut self, group: &[u8]) -> Vec<(RegisterKey, Bytes)> {
+        self.continuity.cancel_binding(group);
         let decisions: Vec<_> = self
             .iter_group(group)
             .map(|(key, value)| (key.clone(), value.clone()))

@@ -101,8 +101,8 @@ fn record_encodings_are_stable() {
     assert_eq!(
         encodings,
         [
-            "720100 00030001bcf49de9deeedbc6520101e0fccc81cdc3fead490201cff8b2bbf6e8e2b713",
-            "720101 010180ace0adcdf2b7eb0c000201d099c2eaf4fd9ec87400028ba796be9b81bbe12100",
+            "720100 00030001bcf49de9deeedbc6520101e8dccf83a1bb9093a3010201a5be93dcb8dab6dafb01",
+            "720101 010180ace0adcdf2b7eb0c000201819aa0e1b2c6d6aa9e010002bbd3bed3b99efeee3200",
             "72010200036a6f6200 030005696e707574",
             "72010200036a6f6201 0200000106616273656e740101",
             "72010201036f6c64 030106616273656e74"

@@ -1,6 +1,8 @@
 //! Scenario tests, a randomized test and a model of the registers.
 
 mod cluster;
+mod continuity;
+mod continuity_model;
 mod formats;
 mod model;
 mod model_checks;

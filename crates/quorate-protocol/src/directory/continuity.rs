@@ -1,0 +1,43 @@
+//! Binds each job to its plan under the continuity value.
+
+use super::Directory;
+use super::job_id::{FIRST_ENGINE_INDEX, JobId};
+use super::slot::Certainty;
+use crate::register::ContinuityValue;
+
+impl Directory {
+    /// Returns the value that randomness must name if it is made before its job's plan is known.
+    /// Every job that has not ended is advanced when it changes.
+    pub fn get_continuity(&self) -> Option<ContinuityValue> {
+        self.registers.get_continuity()
+    }
+
+    /// Returns the continuity value whose randomness the decided plan of the job may consume. After
+    /// `None`, the job is advanced when its plan is bound.
+    pub(super) fn bind_decided_plan(&mut self, id: &JobId) -> Option<ContinuityValue> {
+        let plan = self.jobs.get(id)?.plan.as_ref()?.digest;
+        self.registers.bind_decided_plan(&id.to_group(), plan)
+    }
+
+    /// Returns whether this party votes on the plan of the job.
+    pub(super) fn is_plan_pending(&self, id: &JobId) -> bool {
+        self.registers.is_synced()
+            && (self.jobs.get(id)).is_some_and(|job| job.is_closing && job.plan.is_none())
+    }
+
+    /// Endorses the plan of a closing job once this party has accepted all of its registers, so
+    /// that the binding completes in the same hop as the decision.
+    pub(super) fn endorse_plan(&mut self, id: &JobId) {
+        let Some(job) = self.jobs.get(id) else {
+            return;
+        };
+        let group = id.to_group();
+        if job.plan.is_some() {
+            self.bind_decided_plan(id);
+        } else if (self.registers).is_group_accepted(&group, FIRST_ENGINE_INDEX)
+            && let Some(plan) = job.build_plan(Certainty::Probable)
+        {
+            (self.registers).endorse_probable_plan(&group, plan.compute_digest());
+        }
+    }
+}
