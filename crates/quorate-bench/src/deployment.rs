@@ -31,7 +31,8 @@ pub async fn run_burst(options: &Options, directory: &Path) -> anyhow::Result<Su
         )
     });
     let name = format!("bench-{:08x}", rand::random::<u32>());
-    let mut prepared = PreparedJobs::prepare_jobs(&clients, &name, workloads.collect()).await?;
+    let mut prepared =
+        PreparedJobs::prepare_jobs(&clients, &name, workloads.collect(), options.lead_time).await?;
     tokio::time::sleep(Duration::from_secs(options.due_delay_seconds.unwrap_or(0))).await;
     let (jobs, results) = prepared.finish_jobs(&clients);
     Ok(measure_jobs(jobs, &results.await?).build_summary(options.scenario))

@@ -7,11 +7,12 @@ use quorate_protocol::ids::{PartyId, PartySet};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use tokio_util::sync::CancellationToken;
 
 use crate::rolling_restart::restart_in_turn;
 use crate::usage::Usage;
 
-const SLOW_LINK_MBIT: f64 = 10.0;
+pub const SLOW_LINK_MBIT: f64 = 10.0;
 const KILL_DELAY: Duration = Duration::from_secs(2);
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 const FREEZE_DURATION: Duration = Duration::from_secs(2);
@@ -48,6 +49,12 @@ pub fn draw_fault_targets(cluster: &LocalCluster, random: &mut impl Rng) -> Vec<
     parties
 }
 
+/// Returns how many parties may be unresponsive.
+pub fn get_slack(cluster: &LocalCluster) -> usize {
+    let parameters = cluster.get_roster().get_parameters();
+    parameters.party_count - parameters.get_quorum_size()
+}
+
 /// Assigns one of `outages` to each of `parties`.
 pub fn draw_outages(
     parties: &[PartyId],
@@ -61,12 +68,26 @@ pub fn draw_outages(
 }
 
 impl Faults {
-    /// Injects the faults until `is_finished`, and then thaws the frozen parties. It blocks.
-    /// Returns the last metrics of the processes that a rolling restart has killed.
-    pub fn inject_faults(
+    /// Injects the faults while `operation` runs, and then thaws the frozen parties. Also returns
+    /// the last metrics of the processes that a rolling restart has killed.
+    pub async fn inject_during<T>(
         self,
         cluster: &LocalCluster,
-        slack: usize,
+        operation: impl Future<Output = T>,
+    ) -> anyhow::Result<(T, Usage)> {
+        let (cluster, token) = (cluster.clone(), CancellationToken::new());
+        let guard = token.clone().drop_guard();
+        let injection = tokio::task::spawn_blocking(move || {
+            self.inject_faults(&cluster, &|| token.is_cancelled())
+        });
+        let output = operation.await;
+        drop(guard);
+        Ok((output, injection.await??))
+    }
+
+    fn inject_faults(
+        self,
+        cluster: &LocalCluster,
         is_finished: &dyn Fn() -> bool,
     ) -> anyhow::Result<Usage> {
         match self {
@@ -84,7 +105,13 @@ impl Faults {
             Self::Stalls {
                 slow_and_killed,
                 mut random,
-            } => inject_stalls(cluster, slack, slow_and_killed, &mut random, is_finished)?,
+            } => inject_stalls(
+                cluster,
+                get_slack(cluster),
+                slow_and_killed,
+                &mut random,
+                is_finished,
+            )?,
         }
         for party in cluster.find_running_parties(cluster.get_parties())?.iter() {
             cluster.thaw_party(party)?;
@@ -106,7 +133,8 @@ pub fn start_outages(cluster: &LocalCluster, outages: &[(PartyId, Outage)]) -> a
     Ok(cluster.kill_parties(killed_parties)?)
 }
 
-fn change_party_links(
+/// Applies `change` to all links of `party` and of its bank's clients.
+pub fn change_party_links(
     cluster: &LocalCluster,
     party: PartyId,
     change: LinkChange,

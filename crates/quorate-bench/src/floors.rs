@@ -3,10 +3,14 @@
 use quorate::cluster::{Links, LocalCluster};
 use quorate_protocol::ids::MemberId;
 
+use crate::usage::MEGA;
+
 /// After the last layer: one hop for its check, and one to the recipient.
 const FINAL_HOP_COUNT: usize = 2;
 /// The hops that a job runs while the commit of its last input returns to the bank.
 const EARLY_HOP_COUNT: usize = 3;
+/// Before the first layer: two hops each for TCP, TLS, the upload and the commit.
+const SUBMISSION_HOP_COUNT: usize = 8;
 /// The number of hops over which the steady rate is averaged.
 const AVERAGED_HOP_COUNT: usize = 200;
 
@@ -50,6 +54,16 @@ pub fn compute_quorum_hop_seconds(cluster: &LocalCluster) -> anyhow::Result<f64>
 /// Returns the job time if the `hop_count` hops of a job's layers were its only cost.
 pub fn compute_hop_floor_seconds(hop_count: f64, hop_seconds: f64) -> f64 {
     (hop_count + FINAL_HOP_COUNT as f64 - EARLY_HOP_COUNT as f64) * hop_seconds
+}
+
+/// Returns the wait if the hops of a submission and the `hop_count` of the layers were its only cost.
+pub fn compute_wait_floor_seconds(hop_count: f64, hop_seconds: f64) -> f64 {
+    (hop_count + (SUBMISSION_HOP_COUNT + FINAL_HOP_COUNT) as f64) * hop_seconds
+}
+
+/// Returns the time in which a link of `bandwidth_mbit` carries `size_bytes`.
+pub fn compute_transfer_seconds(size_bytes: f64, bandwidth_mbit: f64) -> f64 {
+    size_bytes * 8.0 / (bandwidth_mbit * MEGA)
 }
 
 /// Returns what a party sends to open `opened_bytes` in the coded form, without any overhead.

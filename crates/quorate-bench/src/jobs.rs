@@ -20,13 +20,13 @@ pub struct BenchJob {
     workload: Box<dyn Workload>,
     /// The banks that submit.
     bank_indices: Vec<usize>,
-    created_at: Instant,
+    started_at: Instant,
 }
 
 /// The times of a job whose result has arrived.
 pub struct FinishedJob {
-    /// When the risk desk had created the job, and the banks started to submit.
-    pub created_at: Instant,
+    /// When the banks started to submit.
+    pub started_at: Instant,
     /// When the last input had its 2t+1 storage receipts.
     pub stored_at: Instant,
     /// When the last submission returned, or the deadline passed.
@@ -36,17 +36,18 @@ pub struct FinishedJob {
 }
 
 impl BenchJob {
-    /// Creates the job, with `deadline` in place of the default one if it is set.
+    /// Creates the job, and waits for `lead_time`. A `deadline` counts from the end of that wait.
     pub async fn create_job(
         clients: &Clients,
         name: &str,
         workload: Box<dyn Workload>,
         mut bank_indices: Vec<usize>,
+        lead_time: Duration,
         deadline: Option<Duration>,
     ) -> anyhow::Result<Self> {
         let id: JobId = name.parse()?;
         let mut parameters = workload.build_parameters(id.clone())?;
-        parameters.deadline = deadline.unwrap_or(parameters.deadline);
+        parameters.deadline = lead_time + deadline.unwrap_or(parameters.deadline);
         let suppliers = find_suppliers(&parameters.program, clients.desk.get_roster());
         bank_indices.retain(|&index| suppliers.contains(PartyId(index as u8)));
         let job = clients
@@ -54,13 +55,14 @@ impl BenchJob {
             .create_job(&parameters, clients.desk.compute_deadline(CALL_TIMEOUT))
             .await?;
         let digest = job.instance.get_specification().program.digest;
+        tokio::time::sleep(lead_time).await;
 
         Ok(Self {
             id,
             job: job.with_approval(digest),
             workload,
             bank_indices,
-            created_at: Instant::now(),
+            started_at: Instant::now(),
         })
     }
 
@@ -151,7 +153,7 @@ impl BenchJob {
             .get_result(&self.job, true, clients.desk.compute_deadline(CALL_TIMEOUT))
             .await?;
         Ok(FinishedJob {
-            created_at: self.created_at,
+            started_at: self.started_at,
             stored_at: due_at,
             due_at,
             finished_at: Instant::now(),

@@ -6,6 +6,7 @@ mod committees;
 mod deployment;
 mod faults;
 mod floors;
+mod hourly;
 mod hundred;
 mod jobs;
 mod measurement;
@@ -39,6 +40,9 @@ async fn main() -> anyhow::Result<ExitCode> {
             deployment::run_burst(&options, directory).await?
         }
         Scenario::Chaos => chaos::run_chaos(&options).await?,
+        Scenario::Hourly | Scenario::HourlyFaults | Scenario::HourlyCold | Scenario::SlowBank => {
+            hourly::run_hourly(&options).await?
+        }
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,
     };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::time::Duration;
 
 use serde::Serialize;
 
@@ -16,9 +17,11 @@ pub struct Measurement {
     /// The promises that a round broke.
     pub violations: Vec<String>,
     /// Figures whose mean is reported.
-    means: BTreeMap<&'static str, Vec<f64>>,
+    means: BTreeMap<String, Vec<f64>>,
     /// Figures whose maximum is reported.
-    maxima: BTreeMap<&'static str, Vec<f64>>,
+    maxima: BTreeMap<String, Vec<f64>>,
+    /// Durations in seconds whose percentiles are reported.
+    durations: BTreeMap<&'static str, Vec<f64>>,
 }
 
 /// The output of a scenario.
@@ -32,19 +35,44 @@ pub struct Summary {
     p99_seconds: f64,
     max_seconds: f64,
     #[serde(flatten)]
-    figures: BTreeMap<&'static str, f64>,
+    figures: BTreeMap<String, f64>,
     job_seconds: Vec<f64>,
+    #[serde(flatten)]
+    durations: BTreeMap<String, Vec<f64>>,
 }
 
 impl Measurement {
     /// Adds samples of a figure whose mean is reported.
-    pub fn add_to_mean(&mut self, name: &'static str, samples: impl IntoIterator<Item = f64>) {
-        self.means.entry(name).or_default().extend(samples);
+    pub fn add_to_mean(&mut self, name: &str, samples: impl IntoIterator<Item = f64>) {
+        self.means
+            .entry(name.to_owned())
+            .or_default()
+            .extend(samples);
     }
 
     /// Adds samples of a figure whose maximum is reported.
-    pub fn add_to_maximum(&mut self, name: &'static str, samples: impl IntoIterator<Item = f64>) {
-        self.maxima.entry(name).or_default().extend(samples);
+    pub fn add_to_maximum(&mut self, name: &str, samples: impl IntoIterator<Item = f64>) {
+        self.maxima
+            .entry(name.to_owned())
+            .or_default()
+            .extend(samples);
+    }
+
+    /// Adds a sample of a duration whose percentiles are reported.
+    pub fn add_duration(&mut self, name: &'static str, duration: Duration) {
+        let samples = self.durations.entry(name).or_default();
+        samples.push(duration.as_secs_f64());
+    }
+
+    /// Returns the largest sample of the duration `name`.
+    pub fn get_longest_seconds(&self, name: &str) -> f64 {
+        (self.durations.get(name)).map_or(0.0, |samples| find_maximum(samples))
+    }
+
+    /// Adds only the wrong results and the violations of `other`.
+    pub fn merge_failures(&mut self, other: Self) {
+        self.wrong_count += other.wrong_count;
+        self.violations.extend(other.violations);
     }
 
     /// Adds everything that `other` has measured.
@@ -52,25 +80,22 @@ impl Measurement {
         self.job_seconds.extend(other.job_seconds);
         self.wrong_count += other.wrong_count;
         self.violations.extend(other.violations);
+        for (name, samples) in other.durations {
+            self.durations.entry(name).or_default().extend(samples);
+        }
         other
             .means
             .into_iter()
-            .for_each(|(name, samples)| self.add_to_mean(name, samples));
+            .for_each(|(name, samples)| self.add_to_mean(&name, samples));
         other
             .maxima
             .into_iter()
-            .for_each(|(name, samples)| self.add_to_maximum(name, samples));
+            .for_each(|(name, samples)| self.add_to_maximum(&name, samples));
     }
 
     /// Returns the job time that a `fraction` of the jobs do not exceed, by nearest rank.
     pub fn get_percentile_seconds(&self, fraction: f64) -> f64 {
-        let mut seconds = self.job_seconds.clone();
-        seconds.sort_by(f64::total_cmp);
-        let rank = (fraction * seconds.len() as f64).ceil() as usize;
-        seconds
-            .get(rank.saturating_sub(1))
-            .copied()
-            .unwrap_or_default()
+        compute_percentile(&self.job_seconds, fraction)
     }
 
     /// Reduces the samples to the reported figures.
@@ -78,11 +103,23 @@ impl Measurement {
         let means = self
             .means
             .iter()
-            .map(|(&name, samples)| (name, compute_mean(samples)));
+            .map(|(name, samples)| (name.clone(), compute_mean(samples)));
         let maxima = self
             .maxima
             .iter()
-            .map(|(&name, samples)| (name, find_maximum(samples)));
+            .map(|(name, samples)| (name.clone(), find_maximum(samples)));
+        let percentiles = self.durations.iter().flat_map(|(name, samples)| {
+            [("p50", 0.5), ("p99", 0.99), ("max", 1.0)].map(|(label, fraction)| {
+                (
+                    format!("{name}_{label}_seconds"),
+                    compute_percentile(samples, fraction),
+                )
+            })
+        });
+        let durations = self.durations.iter().map(|(name, samples)| {
+            let samples = samples.iter().copied().map(round_figure);
+            (format!("{name}_seconds"), samples.collect())
+        });
         Summary {
             scenario,
             job_count: self.job_seconds.len(),
@@ -92,9 +129,11 @@ impl Measurement {
             max_seconds: round_figure(self.get_percentile_seconds(1.0)),
             figures: means
                 .chain(maxima)
+                .chain(percentiles)
                 .map(|(name, value)| (name, round_figure(value)))
                 .collect(),
             job_seconds: self.job_seconds.iter().copied().map(round_figure).collect(),
+            durations: durations.collect(),
             violations: self.violations,
         }
     }
@@ -119,7 +158,7 @@ impl Summary {
         for (name, value) in self
             .figures
             .iter()
-            .map(|(&name, &value)| (name, value))
+            .map(|(name, &value)| (name.as_str(), value))
             .chain(totals)
         {
             writeln!(text, "{name:34} {value}")?;
@@ -137,6 +176,13 @@ pub fn compute_mean(samples: &[f64]) -> f64 {
 
 pub fn find_maximum(samples: &[f64]) -> f64 {
     samples.iter().copied().fold(0.0, f64::max)
+}
+
+fn compute_percentile(samples: &[f64], fraction: f64) -> f64 {
+    let mut sorted = samples.to_vec();
+    sorted.sort_by(f64::total_cmp);
+    let rank = (fraction * sorted.len() as f64).ceil() as usize;
+    (sorted.get(rank.saturating_sub(1)).copied()).unwrap_or_default()
 }
 
 fn round_figure(value: f64) -> f64 {

@@ -1,6 +1,7 @@
 //! The command line.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// Runs a scenario on real party processes, through the real client, and checks every result.
 #[derive(Clone, clap::Parser)]
@@ -16,6 +17,13 @@ pub struct Options {
     /// Number of repetitions, each on a new cluster with new latencies [default: by scenario]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub rounds: Option<u64>,
+    /// The `quorate` executable [default: the one beside this program]. Only `hourly`,
+    /// `hourly-faults`, `hourly-cold` and `slow-bank` can run that of another release
+    #[arg(long, value_name = "FILE")]
+    pub executable: Option<PathBuf>,
+    /// Time from the jobs' creation to the first submission
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
+    pub lead_time: Duration,
     /// Omits the rounds without faults that a scenario is compared with
     #[arg(long)]
     pub skip_reference: bool,
@@ -62,13 +70,23 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub log_directory: Option<PathBuf>,
     #[command(flatten)]
+    pub hourly: crate::hourly::HourlyOptions,
+    #[command(flatten)]
     pub chaos: crate::chaos::ChaosOptions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scenario {
-    /// One job
+    /// 30 jobs, for which all banks start `input submit` at once
+    Hourly,
+    /// `hourly` with the faults of `burst-faults`, from 1 s before the submissions
+    HourlyFaults,
+    /// `hourly` with the jobs created just before the submissions
+    HourlyCold,
+    /// `hourly` with one job, and one bank on a slow link
+    SlowBank,
+    /// One job, whose last input is late
     Single,
     /// 30 jobs due at once
     Burst,

@@ -1,7 +1,6 @@
 //! One round of a scenario: jobs become due on a cluster, faults strike, and the results arrive.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use quorate_client::StoredInput;
@@ -14,11 +13,11 @@ use crate::jobs::{BenchJob, CALL_TIMEOUT, FinishedJob};
 use crate::measurement::{Measurement, find_maximum};
 use crate::rolling_restart::check_discards;
 use crate::testbed::Testbed;
-use crate::usage::{CPU_SECONDS, FILE_DESCRIPTOR_COUNT, PEAK_MEMORY_BYTES, Usage};
+use crate::usage::{
+    CPU_SECONDS, FILE_DESCRIPTOR_COUNT, MEGA, PEAK_MEMORY_BYTES, RECEIVED_BYTES, SENT_BYTES, Usage,
+};
 use crate::workload::Workload;
 
-const SENT_BYTES: &str = "quorate_sent_bytes_total";
-const MEGA: f64 = 1e6;
 /// The name, the metric and the unit of each figure that only dealt randomness has. They count
 /// from the start of each process, so they include parties that were restarted.
 const DEALT_FIGURES: [(&str, &str, f64); 4] = [
@@ -35,11 +34,13 @@ pub struct PreparedJobs {
 }
 
 impl PreparedJobs {
-    /// Creates the jobs, submits all inputs but the last bank's, and then uploads those.
+    /// Creates the jobs, submits all inputs but the last bank's after `lead_time`, and then uploads
+    /// those.
     pub async fn prepare_jobs(
         clients: &Clients,
         name: &str,
         workloads: Vec<Box<dyn Workload>>,
+        lead_time: Duration,
     ) -> anyhow::Result<Self> {
         let jobs = try_join_all(workloads.into_iter().enumerate().map(
             |(index, workload)| async move {
@@ -49,6 +50,7 @@ impl PreparedJobs {
                     &format!("{name}-{index}"),
                     workload,
                     bank_indices,
+                    lead_time,
                     None,
                 )
                 .await?;
@@ -88,18 +90,7 @@ pub async fn measure_round(
 ) -> anyhow::Result<Measurement> {
     let before = Usage::sample_parties(&testbed.cluster, observed_parties);
     let is_rolling_restart = matches!(faults, Faults::RollingRestart);
-    let is_finished = Arc::new(AtomicBool::new(false));
-    let injection = tokio::task::spawn_blocking({
-        let (cluster, slack, is_finished) = (
-            testbed.cluster.clone(),
-            testbed.get_slack(),
-            is_finished.clone(),
-        );
-        move || faults.inject_faults(&cluster, slack, &|| is_finished.load(Ordering::Relaxed))
-    });
-    let results = results.await;
-    is_finished.store(true, Ordering::Relaxed);
-    let mut processes = injection.await??;
+    let (results, mut processes) = faults.inject_during(&testbed.cluster, results).await?;
     let results = results?;
     let after = Usage::sample_parties(&testbed.cluster, observed_parties);
 
@@ -138,7 +129,7 @@ pub fn measure_jobs(jobs: &[BenchJob], results: &[FinishedJob]) -> Measurement {
         );
         measurement.add_to_mean(
             "mean_from_first_submission_seconds",
-            [get_seconds_since(finished.created_at)],
+            [get_seconds_since(finished.started_at)],
         );
     }
     measurement
@@ -159,10 +150,7 @@ pub fn measure_usage(
     );
     measurement.add_to_mean(
         "received_before_due_mb",
-        scale(
-            before.get_values("quorate_received_bytes_total"),
-            MEGA * job_count,
-        ),
+        scale(before.get_values(RECEIVED_BYTES), MEGA * job_count),
     );
     measurement.add_to_mean(
         "sent_after_due_mb",
@@ -269,15 +257,15 @@ async fn measure_floors(
         [opened_bytes / MEGA / jobs.len() as f64],
     );
     if let Some(bandwidth_mbit) = cluster.get_options().bandwidth_mbit {
-        let bytes_per_second = bandwidth_mbit * MEGA / 8.0;
-        measurement.add_to_mean(
-            "floor_coded_bytes_seconds",
-            [floors::compute_coded_bytes(cluster, opened_bytes) / bytes_per_second],
-        );
-        measurement.add_to_mean(
-            "floor_sent_bytes_seconds",
-            [find_maximum(&after.get_increases(before, SENT_BYTES)) / bytes_per_second],
-        );
+        let coded_bytes = floors::compute_coded_bytes(cluster, opened_bytes);
+        let sent_bytes = find_maximum(&after.get_increases(before, SENT_BYTES));
+        for (name, size_bytes) in [
+            ("floor_coded_bytes_seconds", coded_bytes),
+            ("floor_sent_bytes_seconds", sent_bytes),
+        ] {
+            let seconds = floors::compute_transfer_seconds(size_bytes, bandwidth_mbit);
+            measurement.add_to_mean(name, [seconds]);
+        }
     }
     let cpu_seconds: f64 = after.get_increases(before, CPU_SECONDS).iter().sum();
     measurement.add_to_mean(

@@ -8,14 +8,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::committees::measure_committees;
-use crate::faults::{Faults, Outage, draw_fault_targets, draw_outages, start_outages};
+use crate::faults::{Faults, Outage, draw_fault_targets, draw_outages, get_slack, start_outages};
 use crate::jobs::BenchJob;
 use crate::measurement::{Measurement, Summary};
 use crate::options::{Options, Scenario};
 use crate::programs::ProgramWorkload;
 use crate::resume;
 use crate::round::{PreparedJobs, measure_dealing, measure_jobs, measure_round, measure_usage};
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, copy_logs};
 use crate::usage::Usage;
 use crate::workload::{ReportWorkload, Workload};
 
@@ -124,10 +124,13 @@ pub async fn run_round(
         _ => round.run_due_at_once(has_faults).await,
     };
     if let Some(directory) = &options.log_directory {
-        testbed.copy_logs(&directory.join(format!(
-            "{seed}{}",
-            if has_faults { "" } else { "-no-faults" }
-        )))?;
+        copy_logs(
+            &testbed.cluster,
+            &directory.join(format!(
+                "{seed}{}",
+                if has_faults { "" } else { "-no-faults" }
+            )),
+        )?;
     }
     outcome
 }
@@ -160,7 +163,7 @@ impl Round<'_> {
 
     fn draw_faults(&mut self) -> Faults {
         let targets = draw_fault_targets(&self.testbed.cluster, &mut self.random);
-        let slack = self.testbed.get_slack();
+        let slack = get_slack(&self.testbed.cluster);
         match self.options.scenario {
             Scenario::BurstFaults => Faults::Stalls {
                 slow_and_killed: (slack >= 2).then(|| [targets[0], targets[1]]),
@@ -203,6 +206,7 @@ impl Round<'_> {
             "late",
             workload,
             bank_indices,
+            self.options.lead_time,
             Some(LATE_BANK_DEADLINE),
         )
         .await?];
@@ -236,12 +240,17 @@ impl Round<'_> {
             .collect();
         let parties = testbed.cluster.get_parties();
         let before = Usage::sample_parties(&testbed.cluster, parties);
+        let lead_time = self.options.lead_time;
         let finished_bursts =
             try_join_all((0..).zip(bursts).map(|(index, workloads)| async move {
                 tokio::time::sleep(MIXED_BURST_INTERVAL * index).await;
-                let mut prepared =
-                    PreparedJobs::prepare_jobs(testbed, &format!("burst-{index}"), workloads)
-                        .await?;
+                let mut prepared = PreparedJobs::prepare_jobs(
+                    testbed,
+                    &format!("burst-{index}"),
+                    workloads,
+                    lead_time,
+                )
+                .await?;
                 let results = prepared.finish_jobs(testbed).1.await?;
                 anyhow::Ok((prepared.jobs, results))
             }))
@@ -294,7 +303,7 @@ impl Round<'_> {
         let workloads = (0..job_count)
             .map(generate_workload)
             .collect::<anyhow::Result<_>>()?;
-        PreparedJobs::prepare_jobs(self.testbed, "job", workloads).await
+        PreparedJobs::prepare_jobs(self.testbed, "job", workloads, self.options.lead_time).await
     }
 
     fn generate_workload(&mut self, counterparty_count: usize) -> Box<dyn Workload> {

@@ -4,7 +4,9 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use quorate::cluster::{ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
+use quorate::cluster::{
+    ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, LocalCluster, TemporaryCluster,
+};
 use quorate_node::NodeConfig;
 use tokio::task::block_in_place;
 
@@ -42,43 +44,34 @@ impl Testbed {
             seed: Some(seed),
         };
         let cluster =
-            TemporaryCluster::create_cluster(&cluster_options, &find_party_executable()?)?;
-        for party in cluster.get_parties().iter() {
-            let mut outcome = Ok(());
-            cluster.change_party_config(party, |config| {
-                outcome = apply_settings(config, &options.settings)
-            })?;
-            outcome?;
-        }
+            TemporaryCluster::create_cluster(&cluster_options, &find_executable(options)?)?;
+        apply_settings(&cluster, &options.settings)?;
         block_in_place(|| cluster.start_cluster(DEFAULT_START_TIMEOUT))?;
         Ok(Self {
             clients: Clients::connect_clients(cluster.get_directory())?,
             cluster,
         })
     }
-
-    /// Returns how many parties may be unresponsive.
-    pub fn get_slack(&self) -> usize {
-        let parameters = self.cluster.get_roster().get_parameters();
-        parameters.party_count - parameters.get_quorum_size()
-    }
-
-    /// Copies the parties' logs to `output_directory`.
-    pub fn copy_logs(&self, output_directory: &Path) -> anyhow::Result<()> {
-        std::fs::create_dir_all(output_directory)?;
-        for party in self.cluster.get_parties().iter() {
-            std::fs::copy(
-                self.cluster.get_log_path(party),
-                output_directory.join(format!("{party}.log")),
-            )?;
-        }
-        Ok(())
-    }
 }
 
-/// Returns the `quorate` binary beside this one.
-pub fn find_party_executable() -> anyhow::Result<PathBuf> {
-    let path = std::env::current_exe()?.with_file_name("quorate");
+/// Copies the parties' logs to `output_directory`.
+pub fn copy_logs(cluster: &LocalCluster, output_directory: &Path) -> anyhow::Result<()> {
+    std::fs::create_dir_all(output_directory)?;
+    for party in cluster.get_parties().iter() {
+        std::fs::copy(
+            cluster.get_log_path(party),
+            output_directory.join(format!("{party}.log")),
+        )?;
+    }
+    Ok(())
+}
+
+/// Returns the `quorate` binary that `options` name, or else the one beside this binary.
+pub fn find_executable(options: &Options) -> anyhow::Result<PathBuf> {
+    let path = match &options.executable {
+        Some(path) => std::path::absolute(path)?,
+        None => std::env::current_exe()?.with_file_name("quorate"),
+    };
     ensure!(
         path.exists(),
         "{} is missing; build it with `cargo build --release`",
@@ -87,7 +80,17 @@ pub fn find_party_executable() -> anyhow::Result<PathBuf> {
     Ok(path)
 }
 
-fn apply_settings(config: &mut NodeConfig, settings: &[String]) -> anyhow::Result<()> {
+/// Applies each `KEY=VALUE` of `settings` to the `party.toml` of every party.
+pub fn apply_settings(cluster: &LocalCluster, settings: &[String]) -> anyhow::Result<()> {
+    for party in cluster.get_parties().iter() {
+        let mut outcome = Ok(());
+        cluster.change_party_config(party, |config| outcome = change_config(config, settings))?;
+        outcome?;
+    }
+    Ok(())
+}
+
+fn change_config(config: &mut NodeConfig, settings: &[String]) -> anyhow::Result<()> {
     let mut table = serde_json::to_value(&*config)?;
     for setting in settings {
         let (key, value) = setting

@@ -1,4 +1,4 @@
-//! The resources that the party processes have used.
+//! The resources that the party and client processes have used.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,13 @@ use quorate_protocol::ids::PartySet;
 
 /// The unit of the CPU times in `/proc/PID/stat`.
 const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
+/// The index of the user and system times among the fields after the command name.
+const OWN_TIMES_INDEX: usize = 11;
+/// The same for the times of the reaped children.
+const CHILD_TIMES_INDEX: usize = 13;
+pub const MEGA: f64 = 1e6;
+pub const SENT_BYTES: &str = "quorate_sent_bytes_total";
+pub const RECEIVED_BYTES: &str = "quorate_received_bytes_total";
 pub const CPU_SECONDS: &str = "cpu_seconds";
 pub const PEAK_MEMORY_BYTES: &str = "peak_memory_bytes";
 pub const FILE_DESCRIPTOR_COUNT: &str = "file_descriptor_count";
@@ -56,20 +63,51 @@ impl Usage {
     }
 }
 
+/// The resources of this process's children that have exited.
+#[derive(Clone, Copy, Default)]
+pub struct ChildUsage {
+    pub cpu_seconds: f64,
+    /// The bytes passed to `write` and `writev`, which emulated links use, by this process too.
+    pub written_bytes: f64,
+}
+
+impl ChildUsage {
+    /// Returns `None` on systems without `/proc`.
+    pub fn sample_children() -> Option<Self> {
+        let read_file = |name| std::fs::read_to_string(format!("/proc/self/{name}")).ok();
+        Some(Self {
+            cpu_seconds: parse_cpu_seconds(&read_file("stat")?, CHILD_TIMES_INDEX)?,
+            written_bytes: parse_field(&read_file("io")?, "wchar:")?,
+        })
+    }
+
+    /// Returns the growth since the `earlier` sample.
+    pub fn get_increase(self, earlier: Self) -> Self {
+        Self {
+            cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
+            written_bytes: self.written_bytes - earlier.written_bytes,
+        }
+    }
+}
+
+fn parse_cpu_seconds(stat: &str, times_index: usize) -> Option<f64> {
+    let fields = stat.rsplit_once(')')?.1.split_whitespace();
+    let times = fields.skip(times_index).take(2);
+    let tick_count: f64 = times.filter_map(|field| field.parse::<f64>().ok()).sum();
+    Some(tick_count / CLOCK_TICKS_PER_SECOND)
+}
+
+/// Returns the number after `label` in `text`.
+fn parse_field(text: &str, label: &str) -> Option<f64> {
+    let value = text.split_once(label)?.1.split_whitespace().next()?;
+    value.parse().ok()
+}
+
 /// Returns `None` on systems without `/proc`.
 fn read_process_metrics(process_id: u32) -> Option<[(String, f64); 3]> {
     let read_file = |name| std::fs::read_to_string(format!("/proc/{process_id}/{name}")).ok();
     let (stat, status) = (read_file("stat")?, read_file("status")?);
-    // The user and system times are the 12th and 13th fields after the command name.
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let tick_count: f64 = times.filter_map(|field| field.parse::<f64>().ok()).sum();
-    let peak_kib: f64 = status
-        .split_once("VmHWM:")?
-        .1
-        .split_whitespace()
-        .next()?
-        .parse()
-        .ok()?;
+    let peak_kib = parse_field(&status, "VmHWM:")?;
     // Only root can list a non-dumpable process's descriptors. From Linux 6.2, the size is their count.
     let directory = format!("/proc/{process_id}/fd");
     let descriptor_count = match std::fs::read_dir(&directory) {
@@ -77,7 +115,10 @@ fn read_process_metrics(process_id: u32) -> Option<[(String, f64); 3]> {
         Err(_) => std::fs::metadata(&directory).ok()?.len(),
     };
     Some([
-        (CPU_SECONDS.to_owned(), tick_count / CLOCK_TICKS_PER_SECOND),
+        (
+            CPU_SECONDS.to_owned(),
+            parse_cpu_seconds(&stat, OWN_TIMES_INDEX)?,
+        ),
         (PEAK_MEMORY_BYTES.to_owned(), peak_kib * 1024.0),
         (FILE_DESCRIPTOR_COUNT.to_owned(), descriptor_count as f64),
     ])

@@ -9,7 +9,7 @@ use quorate_protocol::directory::JobId;
 
 use crate::options::Options;
 
-const TOP_COUNT: usize = 200;
+pub const TOP_COUNT: usize = 200;
 
 /// The program and the data of one job.
 pub trait Workload: Send + Sync {

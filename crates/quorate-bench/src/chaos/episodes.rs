@@ -16,6 +16,7 @@ use super::Run;
 use super::injector::{ActiveFault, wait_until};
 use super::load::{CALL_TIMEOUT, draw_duration};
 use super::recording::RECOVERY_TIME;
+use crate::faults::get_slack;
 
 const MAX_NO_FAULT_DURATION: Duration = Duration::from_secs(60);
 const CHURN_DURATION: Duration = Duration::from_secs(15);
@@ -112,7 +113,7 @@ pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
 /// jobs that may have seen damaged disks.
 fn run_dealer_episodes(run: &Run) -> anyhow::Result<u64> {
     let mut damaged_job_count = 0;
-    if !run.is_dealt() || run.testbed.get_slack() == 0 {
+    if !run.is_dealt() || get_slack(&run.testbed.cluster) == 0 {
         return Ok(damaged_job_count);
     }
     let random = &mut run.create_random(u64::MAX);
@@ -154,7 +155,7 @@ impl<'a> Script<'a> {
         let cluster = &run.testbed.cluster;
         let mut parties = Vec::from_iter(cluster.get_parties().iter());
         parties.shuffle(random);
-        let slack = run.testbed.get_slack();
+        let slack = get_slack(&run.testbed.cluster);
         let damage_count = match has_damage {
             true => slack.min(cluster.get_roster().get_parameters().threshold),
             false => 0,

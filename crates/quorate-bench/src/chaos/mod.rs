@@ -26,7 +26,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::measurement::Summary;
 use crate::options::Options;
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, copy_logs};
 use dealing::DealingCounts;
 use injector::Injector;
 use load::JobTable;
@@ -109,7 +109,7 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
     run.tasks.wait().await;
     search.await??;
     if let Some(output_directory) = &run.options.log_directory {
-        run.testbed.copy_logs(output_directory)?;
+        copy_logs(&run.testbed.cluster, output_directory)?;
     }
     Ok(run.recorder.finish_recording())
 }

@@ -1,0 +1,183 @@
+//! The jobs of one hour: their files, their submissions and their results.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::{join_all, try_join_all};
+use quorate::dataset::{Dataset, DatasetFiles};
+use quorate_protocol::ids::PartyId;
+use rand::Rng;
+use tokio::time::{sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::commands::{CommandCluster, SavedInput};
+use crate::measurement::Measurement;
+use crate::workload::TOP_COUNT;
+
+pub const WAIT: &str = "wait";
+const SUBMISSION: &str = "submission";
+/// How long a job may take after a failed submission. Its deadline is 10 minutes away.
+const FAILED_SUBMISSION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Jobs whose inputs are submitted together.
+pub struct Batch {
+    jobs: Vec<BatchJob>,
+}
+
+struct BatchJob {
+    /// The ID that the banks submit to.
+    id: String,
+    /// The ID with the occurrence of a series.
+    full_id: String,
+    dataset: Dataset,
+    files: DatasetFiles,
+    /// For each bank, the time from the start of the batch to the start of its submission.
+    delays: Vec<Duration>,
+}
+
+/// The size and the arrival pattern of a [`Batch`].
+#[derive(Clone, Copy)]
+pub struct BatchShape {
+    pub job_count: usize,
+    pub bank_count: usize,
+    pub counterparty_count: usize,
+    pub spread: Duration,
+}
+
+impl Batch {
+    /// Generates the data, and writes its files below `output_directory`.
+    pub fn generate_batch(
+        shape: BatchShape,
+        occurrence: Option<u32>,
+        output_directory: &Path,
+        random: &mut impl Rng,
+    ) -> anyhow::Result<Self> {
+        let jobs = (0..shape.job_count).map(|index| {
+            let id = format!("job-{index}");
+            let full_id = occurrence.map_or(id.clone(), |number| format!("{id}@{number}"));
+            let dataset = Dataset::generate_exposures(
+                shape.bank_count,
+                shape.counterparty_count,
+                random.random(),
+            );
+            anyhow::Ok(BatchJob {
+                files: dataset.write_files(&output_directory.join(&full_id))?,
+                delays: (0..shape.bank_count)
+                    .map(|_| shape.spread.mul_f64(random.random()))
+                    .collect(),
+                id,
+                full_id,
+                dataset,
+            })
+        });
+        Ok(Self {
+            jobs: jobs.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Creates all jobs, or with `period` their series.
+    pub async fn create_jobs(
+        &self,
+        cluster: &CommandCluster,
+        period: Option<Duration>,
+    ) -> anyhow::Result<()> {
+        let creations = (self.jobs.iter())
+            .map(|job| cluster.create_job(&job.id, &job.files.counterparties, period));
+        try_join_all(creations).await.map(drop)
+    }
+
+    /// Returns the time until the last deadline of the jobs.
+    pub async fn get_time_to_deadline(&self, cluster: &CommandCluster) -> anyhow::Result<Duration> {
+        let queries = (self.jobs.iter()).map(|job| cluster.get_deadline(&job.full_id));
+        let deadline = try_join_all(queries).await?.into_iter().max();
+        let now = std::time::SystemTime::now();
+        (deadline.and_then(|deadline| deadline.duration_since(now).ok()))
+            .ok_or_else(|| anyhow::anyhow!("the first occurrence took longer than its period"))
+    }
+
+    /// Submits all inputs from `start_at` on, and checks and times the results.
+    pub async fn run_jobs(&self, cluster: &Arc<CommandCluster>, start_at: Instant) -> Measurement {
+        let runs = self.jobs.iter().map(async |job| {
+            let mut measurement = Measurement::default();
+            if let Err(error) = job.run_job(cluster, start_at, &mut measurement).await {
+                (measurement.violations).push(format!("{}: {error:#}", job.full_id));
+            }
+            measurement
+        });
+        let mut measurement = Measurement::default();
+        for job_measurement in join_all(runs).await {
+            measurement.merge_round(job_measurement);
+        }
+        measurement
+    }
+}
+
+impl BatchJob {
+    async fn run_job(
+        &self,
+        cluster: &Arc<CommandCluster>,
+        start_at: Instant,
+        measurement: &mut Measurement,
+    ) -> anyhow::Result<()> {
+        let report = spawn_task({
+            let (cluster, id) = (cluster.clone(), self.full_id.clone());
+            async move { cluster.wait_for_report(&id).await }
+        });
+        let submissions: Vec<_> = (cluster.get_parties().iter().zip(&self.delays))
+            .map(|(bank, &delay)| self.start_submission(cluster, bank, start_at + delay))
+            .collect();
+        let (mut last_started_at, mut due_at) = (start_at, start_at);
+        for (submission, &delay) in submissions.into_iter().zip(&self.delays) {
+            last_started_at = last_started_at.max(start_at + delay);
+            match submission.await? {
+                Ok(input) => {
+                    due_at = due_at.max(input.saved_at);
+                    measurement.add_duration(SUBMISSION, input.exited_at - (start_at + delay));
+                }
+                Err(error) => (measurement.violations).push(format!("{}: {error}", self.full_id)),
+            }
+        }
+        let (report, finished_at) = if measurement.violations.is_empty() {
+            report.await??
+        } else {
+            let report = timeout(FAILED_SUBMISSION_TIMEOUT, report).await;
+            report.map_err(|_| anyhow::anyhow!("no result after a failed submission"))???
+        };
+        measurement.add_duration(WAIT, finished_at - last_started_at);
+        (measurement.job_seconds).push((finished_at - due_at).as_secs_f64());
+
+        let bank_indices: Vec<usize> = (0..self.delays.len()).collect();
+        (self
+            .dataset
+            .verify_report(&report, &bank_indices, TOP_COUNT))
+        .inspect_err(|_| measurement.wrong_count += 1)?;
+        anyhow::ensure!(
+            report.stale_banks.is_empty(),
+            "the inputs of {:?} are stale",
+            report.stale_banks
+        );
+        Ok(())
+    }
+
+    /// Each submission is a task of its own, so that the processes are spawned in parallel.
+    fn start_submission(
+        &self,
+        cluster: &Arc<CommandCluster>,
+        bank: PartyId,
+        start_at: Instant,
+    ) -> AbortOnDropHandle<anyhow::Result<SavedInput>> {
+        let (cluster, id) = (cluster.clone(), self.id.clone());
+        let input_path = self.files.inputs[bank.to_index()].clone();
+        spawn_task(async move {
+            sleep_until(start_at.into()).await;
+            cluster.submit_input(bank, &id, &input_path).await
+        })
+    }
+}
+
+fn spawn_task<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> AbortOnDropHandle<T> {
+    AbortOnDropHandle::new(tokio::spawn(future))
+}

@@ -1,0 +1,239 @@
+//! Drives a local cluster through the commands of a `quorate` executable of any release.
+
+use std::ffi::OsStr;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, ensure};
+use quorate::cluster::{DEFAULT_START_TIMEOUT, LatencyRange, LocalCluster};
+use quorate_files::{Report, ReportRow};
+use quorate_protocol::ids::{MemberId, PartyId};
+use serde::Deserialize;
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+use tokio::task::block_in_place;
+
+use crate::jobs::CALL_TIMEOUT;
+use crate::options::Options;
+use crate::testbed::{apply_settings, find_executable};
+use crate::workload::TOP_COUNT;
+
+/// A cluster that `cluster up` has created. Dropping it kills the parties and deletes its files.
+pub struct CommandCluster {
+    cluster: LocalCluster,
+    executable: PathBuf,
+    _directory: TempDir,
+}
+
+/// The times of an `input submit` process that has exited with status 0.
+#[derive(Clone, Copy)]
+pub struct SavedInput {
+    /// When the process reported that the input is saved.
+    pub saved_at: Instant,
+    pub exited_at: Instant,
+}
+
+#[derive(Deserialize)]
+struct PrintedReport {
+    rows: Vec<PrintedRow>,
+    included_banks: Vec<String>,
+    stale_banks: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct PrintedRow {
+    rank: usize,
+    counterparty_id: String,
+    total_exposure: String,
+}
+
+#[derive(Deserialize)]
+struct PrintedStatus {
+    deadline_at: String,
+}
+
+impl CommandCluster {
+    /// Starts the parties on wide-area links drawn from `seed`.
+    pub async fn start_cluster(options: &Options, seed: u64) -> anyhow::Result<Self> {
+        let executable = find_executable(options)?;
+        let directory = TempDir::with_prefix("quorate-")?;
+        let mut command = Command::new(&executable);
+        command.args(["cluster", "up"]).arg(directory.path());
+        command.arg(format!("--latency-ms={}", LatencyRange::WIDE_AREA));
+        command.arg(format!("--bandwidth-mbit={}", options.bandwidth_mbit));
+        command.arg(format!("--seed={seed}"));
+        command.args(options.dealt.then_some("--dealt"));
+        for (name, value) in [
+            ("parties", options.parties),
+            ("threshold", options.threshold),
+            ("committee-size", options.committee_size),
+        ] {
+            command.args(value.map(|value| format!("--{name}={value}")));
+        }
+        read_output(&mut command).await?;
+        let cluster = Self {
+            cluster: LocalCluster::open_cluster(directory.path(), &executable)?,
+            executable,
+            _directory: directory,
+        };
+        if !options.settings.is_empty() {
+            apply_settings(&cluster, &options.settings)?;
+            block_in_place(|| {
+                cluster.stop_cluster()?;
+                cluster.cluster.start_cluster(DEFAULT_START_TIMEOUT)
+            })?;
+        }
+        Ok(cluster)
+    }
+
+    /// Creates a report over the list at `list_path`, or with `period` a series of them.
+    pub async fn create_job(
+        &self,
+        id: &str,
+        list_path: &Path,
+        period: Option<Duration>,
+    ) -> anyhow::Result<()> {
+        let mut command = self.build_command(self.get_risk_desk(), ["job", "create", id]);
+        command.arg("--counterparties").arg(list_path);
+        command.arg(format!("--top={TOP_COUNT}"));
+        command.args(period.map(|period| format!("--every={}s", period.as_secs())));
+        read_output(&mut command).await.map(drop)
+    }
+
+    /// Returns the deadline of the job `id`.
+    pub async fn get_deadline(&self, id: &str) -> anyhow::Result<SystemTime> {
+        let mut command = self.build_command(self.get_risk_desk(), ["job", "status", id, "--json"]);
+        let status: PrintedStatus = serde_json::from_slice(&read_output(&mut command).await?)?;
+        Ok(humantime::parse_rfc3339(&status.deadline_at)?)
+    }
+
+    /// Runs `input submit` with default options.
+    pub async fn submit_input(
+        &self,
+        bank: PartyId,
+        id: &str,
+        input_path: &Path,
+    ) -> anyhow::Result<SavedInput> {
+        let mut command = self.build_command(bank.into(), ["input", "submit", id]);
+        let mut child = (command.arg(input_path).stdout(Stdio::null()))
+            .stderr(Stdio::piped())
+            .spawn()?;
+        let mut lines = BufReader::new(child.stderr.take().context("no stderr pipe")?).lines();
+        let (mut saved_at, mut last_line) = (None, String::new());
+        while let Some(line) = lines.next_line().await? {
+            if line.starts_with("Saved") {
+                saved_at = Some(Instant::now());
+            }
+            last_line = line;
+        }
+        let status = child.wait().await?;
+        ensure!(status.success(), "{bank}: {status}: {last_line}");
+        let exited_at = Instant::now();
+        Ok(SavedInput {
+            saved_at: saved_at.unwrap_or(exited_at),
+            exited_at,
+        })
+    }
+
+    /// Runs `job result --wait`, and returns the report and the time of the process's exit.
+    pub async fn wait_for_report(&self, id: &str) -> anyhow::Result<(Report, Instant)> {
+        let arguments = ["job", "result", id, "--wait", "--format=json"];
+        let mut command = self.build_command(self.get_risk_desk(), arguments);
+        command.arg(format!("--timeout={}s", CALL_TIMEOUT.as_secs()));
+        let output = read_output(&mut command).await?;
+        let finished_at = Instant::now();
+        Ok((parse_report(&output)?, finished_at))
+    }
+
+    /// Each member has its own cache directory, as it would on its own machine.
+    fn build_command(
+        &self,
+        member: MemberId,
+        arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
+    ) -> Command {
+        let config_path = self.get_client_config_path(member);
+        let mut command = Command::new(&self.executable);
+        command.args(arguments).arg("--config").arg(&config_path);
+        command.env("XDG_CACHE_HOME", config_path.with_file_name("cache"));
+        command.stdin(Stdio::null()).kill_on_drop(true);
+        command
+    }
+}
+
+impl Deref for CommandCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl Drop for CommandCluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.kill_parties(self.get_parties()) {
+            eprintln!("cannot stop the cluster: {error}");
+        }
+    }
+}
+
+/// Returns the standard output of `command`, which must exit with status 0.
+async fn read_output(command: &mut Command) -> anyhow::Result<Vec<u8>> {
+    let output = command.output().await?;
+    ensure!(
+        output.status.success(),
+        "{:?}: {}: {}",
+        command.as_std(),
+        output.status,
+        String::from_utf8_lossy(&output.stderr).trim_end()
+    );
+    Ok(output.stdout)
+}
+
+fn parse_report(json: &[u8]) -> anyhow::Result<Report> {
+    let printed: PrintedReport = serde_json::from_slice(json)?;
+    let rows = printed.rows.into_iter().map(|row| {
+        anyhow::Ok(ReportRow {
+            rank: row.rank,
+            counterparty_id: row.counterparty_id,
+            name: String::new(),
+            // A total has two decimal places, and may exceed the range of one amount.
+            total_exposure: Some(row.total_exposure.replace('.', "").parse()?),
+        })
+    });
+    Ok(Report {
+        rows: rows.collect::<Result<_, _>>()?,
+        included_banks: printed.included_banks,
+        stale_banks: printed.stale_banks,
+        ..Report::default()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_files::OutputFormat;
+
+    use super::*;
+
+    #[test]
+    fn a_printed_report_is_parsed_exactly() {
+        let rows = (1..)
+            .zip([10i128.pow(20), 5, -5])
+            .map(|(rank, total)| ReportRow {
+                rank,
+                counterparty_id: format!("CP{rank}"),
+                name: String::new(),
+                total_exposure: Some(total),
+            });
+        let report = Report {
+            rows: rows.collect(),
+            included_banks: vec!["bank-01".to_owned(), "bank-02".to_owned()],
+            stale_banks: vec!["bank-02".to_owned()],
+            ..Report::default()
+        };
+        let json = report.render_text(OutputFormat::Json);
+        assert_eq!(parse_report(json.as_bytes()).ok(), Some(report));
+    }
+}
