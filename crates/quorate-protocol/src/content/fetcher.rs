@@ -1,65 +1,79 @@
-//! Decides which missing blob to request from which peer.
+//! Decides which chunks of which missing blob to request from which peer.
 //!
-//! Requests go out in order of urgency while the requested bytes fit a window. The window grows
-//! with every blob that arrives and halves on a timeout, so a slow link is not asked for more
-//! than it can deliver.
+//! Requests go out in order of urgency while they fit the window of a source. A chunk that has
+//! arrived is kept when its request times out, so any link makes progress.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::ops::{Bound, Range};
 
-use super::{ContentId, Message, Urgency};
+use bytes::Bytes;
+
+use super::lane::{Lane, QueueKey};
+use super::sources::Sources;
+use super::{ContentId, Message, PartialData, RequestStart, Urgency};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::time::Timestamp;
 
-const MIN_WINDOW_BYTES: u64 = 1 << 20;
-const INITIAL_WINDOW_BYTES: u64 = 16 << 20;
-const MAX_WINDOW_BYTES: u64 = 32 << 20;
-/// Repair may fill this fraction of the window.
-const REPAIR_WINDOW_DIVISOR: u64 = 4;
-const MAX_REQUEST_COUNT: usize = 128;
-const BASE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The timeout allows for the requested bytes to arrive at this rate.
-const EXPECTED_BYTES_PER_MILLISECOND: u64 = 8_000;
-/// The delay after every peer has been asked in vain.
-const BASE_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_BACKOFF_EXPONENT: u32 = 4;
+const MAX_JOB_BYTES: u64 = 64 << 20;
+const INITIAL_JOB_WINDOW_BYTES: u64 = 12 << 20;
+const MAX_REPAIR_BYTES: u64 = 16 << 20;
+const INITIAL_REPAIR_WINDOW_BYTES: u64 = 1 << 20;
+/// The most chunks of one request. Larger blobs come from several peers at once.
+pub(super) const MAX_REQUEST_CHUNK_COUNT: u32 = 32;
+/// The most blobs that one pass over a queue skips because their sources are busy.
+const MAX_SKIPPED_BLOB_COUNT: usize = 128;
 
-struct MissingBlob {
-    size_bytes: u64,
-    urgency: Urgency,
-    not_before: Timestamp,
-    asked_peers: PartySet,
-    failure_count: u32,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    DelayedUntil(Timestamp),
+    Fetching,
+    Verifying,
 }
 
-impl MissingBlob {
-    fn apply_backoff(&self, duration: Duration) -> Duration {
-        duration * (1 << self.failure_count.min(MAX_BACKOFF_EXPONENT))
-    }
+struct MissingBlob {
+    urgency: Urgency,
+    sequence: u64,
+    phase: Phase,
+    data: PartialData,
+    /// Allocated on first use, because a party with an empty disk queues every blob.
+    sources: Option<Box<Sources>>,
 }
 
 struct Request {
     peer: PartyId,
-    size_bytes: u64,
-    timeout_at: Timestamp,
+    urgency: Urgency,
+    chunks: Range<u32>,
+    pending_chunks: BTreeSet<u32>,
+    start: RequestStart,
 }
+
+/// A blob and the first chunk of a request.
+type RequestKey = (Digest, u32);
 
 pub(super) struct Fetcher {
     blobs: BTreeMap<Digest, MissingBlob>,
-    /// The blobs that are neither requested nor being verified.
-    queue: BTreeSet<(Urgency, Timestamp, Digest)>,
-    requests: BTreeMap<Digest, Request>,
-    window_bytes: u64,
+    blob_count: u64,
+    delayed_blobs: BTreeSet<(Timestamp, Digest)>,
+    requests: BTreeMap<RequestKey, Request>,
+    /// Indexed by [`get_lane_index`].
+    lanes: [Lane; 2],
+    /// Nothing of this urgency or a lower one is requested.
+    paused_urgency: Option<Urgency>,
 }
 
 impl Default for Fetcher {
     fn default() -> Self {
         Self {
             blobs: BTreeMap::new(),
-            queue: BTreeSet::new(),
+            blob_count: 0,
+            delayed_blobs: BTreeSet::new(),
             requests: BTreeMap::new(),
-            window_bytes: INITIAL_WINDOW_BYTES,
+            lanes: [
+                Lane::new(MAX_JOB_BYTES, INITIAL_JOB_WINDOW_BYTES),
+                Lane::new(MAX_REPAIR_BYTES, INITIAL_REPAIR_WINDOW_BYTES),
+            ],
+            paused_urgency: None,
         }
     }
 }
@@ -69,173 +83,310 @@ impl Fetcher {
         self.blobs.len()
     }
 
+    pub(super) fn is_lost(&self, digest: Digest) -> bool {
+        let sources = self
+            .blobs
+            .get(&digest)
+            .and_then(|blob| blob.sources.as_ref());
+        sources.is_some_and(|sources| sources.is_lost())
+    }
+
+    pub(super) fn set_paused_urgency(&mut self, urgency: Option<Urgency>) {
+        self.paused_urgency = urgency;
+    }
+
     /// Queues the blob, or raises the urgency of a queued one.
     pub(super) fn add_blob(&mut self, id: ContentId, urgency: Urgency, not_before: Timestamp) {
-        let Some(blob) = self.blobs.get_mut(&id.digest) else {
-            let blob = MissingBlob {
-                size_bytes: id.size_bytes,
-                urgency,
-                not_before,
-                asked_peers: PartySet::default(),
-                failure_count: 0,
-            };
-            self.blobs.insert(id.digest, blob);
-            self.queue.insert((urgency, not_before, id.digest));
-            return;
-        };
-        if urgency < blob.urgency {
-            let was_queued = (self.queue).remove(&(blob.urgency, blob.not_before, id.digest));
-            (blob.urgency, blob.not_before) = (urgency, not_before);
-            if was_queued {
-                self.queue_blob(id.digest);
+        if self.blobs.contains_key(&id.digest) {
+            if self.raise_urgency(id.digest, urgency) {
+                self.shorten_delay(id.digest, not_before);
             }
+            return;
+        }
+        self.blob_count += 1;
+        let blob = MissingBlob {
+            urgency,
+            sequence: self.blob_count,
+            phase: Phase::DelayedUntil(not_before),
+            data: PartialData::new(id.size_bytes),
+            sources: None,
+        };
+        self.blobs.insert(id.digest, blob);
+        self.delayed_blobs.insert((not_before, id.digest));
+    }
+
+    /// Returns whether the blob is queued and had a lower urgency.
+    pub(super) fn raise_urgency(&mut self, digest: Digest, urgency: Urgency) -> bool {
+        let is_raised = (self.blobs.get(&digest)).is_some_and(|blob| urgency < blob.urgency);
+        if is_raised {
+            self.update_blob(digest, |blob| blob.urgency = urgency);
+        }
+        is_raised
+    }
+
+    /// Restricts the requests for a queued blob to `holders`.
+    pub(super) fn set_holders(&mut self, digest: Digest, holders: PartySet) {
+        if (self.blobs.get_mut(&digest)).is_some_and(|blob| blob.get_sources().set_holders(holders))
+        {
+            self.shorten_delay(digest, Timestamp::default());
         }
     }
 
     pub(super) fn remove_blob(&mut self, context: &mut Context, digest: Digest) {
-        self.cancel_request(context, digest);
-        if let Some(blob) = self.blobs.remove(&digest) {
-            self.queue.remove(&(blob.urgency, blob.not_before, digest));
-        }
+        self.stop_fetching(context, digest);
+        self.blobs.remove(&digest);
     }
 
-    /// Returns whether the blob is missing. If so, the caller verifies the data and then calls
-    /// `remove_blob` or `handle_corrupted`.
-    pub(super) fn handle_received(
+    /// Returns the urgency and all chunks of the blob if this was the last one. The caller verifies
+    /// them and then calls `remove_blob` or `handle_wrong_hash`.
+    pub(super) fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        (digest, index): (Digest, u32),
+        data: Bytes,
+    ) -> Option<(Urgency, Vec<Bytes>)> {
+        let (blob, size_bytes) = (self.blobs.get_mut(&digest)?, data.len() as u64);
+        if !blob.data.add_chunk(index, data) {
+            return None;
+        }
+        blob.get_sources().record_chunk(peer);
+        let complete = blob
+            .data
+            .take_complete()
+            .map(|chunks| (blob.urgency, chunks));
+        let mut requests = self.requests.range_mut((digest, 0)..=(digest, index)).rev();
+        let answered = requests
+            .find(|(_, request)| request.peer == peer && request.pending_chunks.contains(&index));
+        let mut finished_key = None;
+        if let Some((&key, request)) = answered {
+            request.pending_chunks.remove(&index);
+            let lane = &mut self.lanes[get_lane_index(request.urgency)];
+            lane.requested_bytes -= size_bytes;
+            (lane.get_window_mut(peer)).record_delivery(context.now, request.start, size_bytes);
+            finished_key = request.pending_chunks.is_empty().then_some(key);
+        }
+        let is_finished = finished_key
+            .and_then(|key| self.remove_request(key))
+            .is_some();
+        if complete.is_some() {
+            self.stop_fetching(context, digest);
+        }
+        if is_finished {
+            self.send_requests(context);
+        }
+        complete
+    }
+
+    pub(super) fn handle_wrong_hash(&mut self, digest: Digest) {
+        self.update_blob(digest, |blob| {
+            blob.get_sources().record_wrong_hash();
+            blob.phase = Phase::Fetching;
+        });
+    }
+
+    /// Handles that `peer` does not serve the blob. With `is_lacking`, it has no copy.
+    pub(super) fn handle_refusal(
         &mut self,
         context: &mut Context,
         peer: PartyId,
         digest: Digest,
-    ) -> bool {
-        let Some(blob) = self.blobs.get(&digest) else {
-            return false;
-        };
-        self.queue.remove(&(blob.urgency, blob.not_before, digest));
-        if self.is_requested_from(peer, digest) {
-            self.window_bytes = (self.window_bytes + blob.size_bytes / 2).min(MAX_WINDOW_BYTES);
-            self.requests.remove(&digest);
-        }
-        self.cancel_request(context, digest);
-        true
-    }
-
-    pub(super) fn handle_corrupted(&mut self, digest: Digest) {
-        self.queue_blob(digest);
-    }
-
-    pub(super) fn handle_missing(&mut self, context: &mut Context, peer: PartyId, digest: Digest) {
-        if self.is_requested_from(peer, digest) {
-            self.requests.remove(&digest);
-            self.queue_blob(digest);
-            self.send_requests(context);
-        }
-    }
-
-    pub(super) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
-        for (digest, request) in &self.requests {
-            if let Some(blob) = self.blobs.get(digest).filter(|_| request.peer == peer) {
-                let message = Message::Fetch(*digest, blob.urgency);
-                context.outbox.send_control(peer, message.into());
+        is_lacking: bool,
+    ) {
+        for key in self.list_requests(digest) {
+            if self.requests[&key].peer == peer {
+                self.remove_request(key);
+                self.update_blob(digest, |blob| {
+                    blob.get_sources().record_failure(peer, is_lacking)
+                });
             }
-        }
-    }
-
-    pub(super) fn handle_tick(&mut self, context: &mut Context) {
-        let failures: Vec<(Digest, bool)> = (self.requests.iter())
-            .filter_map(|(digest, request)| {
-                let is_timeout = request.timeout_at <= context.now;
-                (is_timeout || !context.responsive_peers.contains(request.peer))
-                    .then_some((*digest, is_timeout))
-            })
-            .collect();
-        if failures.iter().any(|(_, is_timeout)| *is_timeout) {
-            self.window_bytes = (self.window_bytes / 2).max(MIN_WINDOW_BYTES);
-        }
-        for (digest, is_timeout) in failures {
-            self.cancel_request(context, digest);
-            if let Some(blob) = self.blobs.get_mut(&digest) {
-                blob.failure_count += u32::from(is_timeout);
-            }
-            self.queue_blob(digest);
         }
         self.send_requests(context);
     }
 
-    /// Requests queued blobs until the window is full.
-    pub(super) fn send_requests(&mut self, context: &mut Context) {
-        while self.requests.len() < MAX_REQUEST_COUNT && !context.responsive_peers.is_empty() {
-            let Some(key @ (urgency, _, digest)) = self.find_next_blob(context.now) else {
-                return;
-            };
-            let Some(blob) = self.blobs.get_mut(&digest) else {
-                return;
-            };
-            let requested_bytes: u64 = self.requests.values().map(|entry| entry.size_bytes).sum();
-            let limit_bytes = match urgency {
-                Urgency::Needed(_) => self.window_bytes,
-                Urgency::Repair => self.window_bytes / REPAIR_WINDOW_DIVISOR,
-            };
-            if requested_bytes >= limit_bytes {
-                return;
-            }
-            self.queue.remove(&key);
-            let candidates = context.responsive_peers - blob.asked_peers;
-            let Some(peer) = choose_peer(context.party, candidates, &self.requests, digest) else {
-                blob.asked_peers = PartySet::default();
-                blob.not_before = context.now + blob.apply_backoff(BASE_RETRY_DELAY);
-                blob.failure_count = blob.failure_count.saturating_add(1);
-                self.queue_blob(digest);
+    /// Replaces the requests to `peer`, which may have been lost.
+    pub(super) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+        let requests = self
+            .requests
+            .iter()
+            .filter(|(_, request)| request.peer == peer);
+        for key in Vec::from_iter(requests.map(|(key, _)| *key)) {
+            self.cancel_request(context, key);
+        }
+        self.send_requests(context);
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &mut Context) {
+        let mut cancelled_keys = Vec::new();
+        for (key, request) in &mut self.requests {
+            let Some(blob) = self.blobs.get_mut(&key.0) else {
                 continue;
             };
-            blob.asked_peers.insert(peer);
-            let transfer_time = Duration::from_millis(
-                (requested_bytes + blob.size_bytes) / EXPECTED_BYTES_PER_MILLISECOND,
-            );
-            let request = Request {
-                peer,
-                size_bytes: blob.size_bytes,
-                timeout_at: context.now + blob.apply_backoff(BASE_TIMEOUT + transfer_time),
+            let lane_index = get_lane_index(request.urgency);
+            let window = self.lanes[lane_index].get_window_mut(request.peer);
+            let has_timed_out = window.check_timeout(context.now, &mut request.start);
+            if has_timed_out && window.is_minimal() {
+                blob.get_sources().record_failure(request.peer, false);
+            }
+            if has_timed_out
+                || !context.responsive_peers.contains(request.peer)
+                || lane_index != get_lane_index(blob.urgency)
+                || self
+                    .paused_urgency
+                    .is_some_and(|urgency| blob.urgency >= urgency)
+            {
+                cancelled_keys.push(*key);
+            }
+        }
+        for key in cancelled_keys {
+            self.cancel_request(context, key);
+        }
+        for window in self.lanes.iter_mut().flat_map(Lane::iter_windows_mut) {
+            window.expire_measurements(context.now);
+        }
+        self.send_requests(context);
+    }
+
+    /// Requests queued chunks until the windows are full.
+    pub(super) fn send_requests(&mut self, context: &mut Context) {
+        while let Some(&(time, digest)) = self.delayed_blobs.first()
+            && time <= context.now
+        {
+            self.update_blob(digest, |blob| blob.phase = Phase::Fetching);
+        }
+        if !context.responsive_peers.is_empty() && self.fill_lane(context, 0) {
+            self.fill_lane(context, 1);
+        }
+    }
+
+    /// Returns whether the links have room for a less urgent lane.
+    fn fill_lane(&mut self, context: &mut Context, lane_index: usize) -> bool {
+        let (mut position, mut skipped_count) = (Bound::Unbounded, 0);
+        while skipped_count < MAX_SKIPPED_BLOB_COUNT {
+            let lane = &self.lanes[lane_index];
+            let next_key = lane.queue.range((position, Bound::Unbounded)).next();
+            let is_active =
+                |key: &&QueueKey| self.paused_urgency.is_none_or(|urgency| key.0 < urgency);
+            let Some(&key @ (_, sequence, digest)) = next_key.filter(is_active) else {
+                break;
             };
-            self.requests.insert(digest, request);
-            (context.outbox).send_control(peer, Message::Fetch(digest, urgency).into());
+            let Some(blob) = self.blobs.get_mut(&digest).filter(|_| !lane.is_full()) else {
+                return false;
+            };
+            let candidates = blob.get_sources().get_candidates(context.responsive_peers);
+            if candidates.is_empty() {
+                let time = context.now + blob.get_sources().finish_round(context);
+                self.update_blob(digest, |blob| blob.phase = Phase::DelayedUntil(time));
+            } else if let Some(peer) =
+                lane.choose_source(candidates, sequence + u64::from(context.party.0))
+            {
+                self.send_request(context, key, peer);
+            } else if candidates == context.responsive_peers {
+                return false;
+            } else {
+                (position, skipped_count) = (Bound::Excluded(key), skipped_count + 1);
+            }
+        }
+        true
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        (urgency, _, digest): QueueKey,
+        peer: PartyId,
+    ) {
+        let Some(blob) = self.blobs.get_mut(&digest) else {
+            return;
+        };
+        let lane = &mut self.lanes[get_lane_index(urgency)];
+        let window = lane.get_window_mut(peer);
+        let chunks =
+            (blob.data).request_chunks(window.count_free_chunks().min(MAX_REQUEST_CHUNK_COUNT));
+        let size_bytes = blob.data.get_size_bytes(chunks.clone());
+        let request = Request {
+            peer,
+            urgency,
+            chunks: chunks.clone(),
+            pending_chunks: chunks.clone().collect(),
+            start: window.start_request(context.now, size_bytes),
+        };
+        lane.requested_bytes += size_bytes;
+        lane.request_count += 1;
+        self.requests.insert((digest, chunks.start), request);
+        self.update_blob(digest, |blob| blob.get_sources().record_request(peer));
+        (context.outbox).send_control(peer, Message::Fetch(digest, chunks, urgency).into());
+    }
+
+    /// Applies `change`, and moves the blob to the queue that its new state implies.
+    fn update_blob(&mut self, digest: Digest, change: impl FnOnce(&mut MissingBlob)) {
+        let Some(blob) = self.blobs.get_mut(&digest) else {
+            return;
+        };
+        if let Phase::DelayedUntil(time) = blob.phase {
+            self.delayed_blobs.remove(&(time, digest));
+        }
+        let queue = &mut self.lanes[get_lane_index(blob.urgency)].queue;
+        queue.remove(&(blob.urgency, blob.sequence, digest));
+        change(blob);
+        if let Phase::DelayedUntil(time) = blob.phase {
+            self.delayed_blobs.insert((time, digest));
+        } else if blob.phase == Phase::Fetching && blob.data.has_unrequested_chunk() {
+            let queue = &mut self.lanes[get_lane_index(blob.urgency)].queue;
+            queue.insert((blob.urgency, blob.sequence, digest));
         }
     }
 
-    fn find_next_blob(&self, now: Timestamp) -> Option<(Urgency, Timestamp, Digest)> {
-        // Repair comes last and is sorted by time, so its first delayed entry ends the search.
-        (self.queue.iter().copied())
-            .find(|&(urgency, not_before, _)| not_before <= now || urgency == Urgency::Repair)
-            .filter(|&(_, not_before, _)| not_before <= now)
+    fn shorten_delay(&mut self, digest: Digest, not_before: Timestamp) {
+        self.update_blob(digest, |blob| {
+            if let Phase::DelayedUntil(time) = &mut blob.phase {
+                *time = not_before.min(*time);
+            }
+        });
     }
 
-    fn is_requested_from(&self, peer: PartyId, digest: Digest) -> bool {
-        (self.requests.get(&digest)).is_some_and(|request| request.peer == peer)
-    }
-
-    fn queue_blob(&mut self, digest: Digest) {
-        if let Some(blob) = self.blobs.get(&digest) {
-            self.queue.insert((blob.urgency, blob.not_before, digest));
+    fn stop_fetching(&mut self, context: &mut Context, digest: Digest) {
+        self.update_blob(digest, |blob| blob.phase = Phase::Verifying);
+        for key in self.list_requests(digest) {
+            self.cancel_request(context, key);
         }
     }
 
-    fn cancel_request(&mut self, context: &mut Context, digest: Digest) {
-        if let Some(request) = self.requests.remove(&digest) {
-            (context.outbox).send_control(request.peer, Message::Cancel(digest).into());
+    fn list_requests(&self, digest: Digest) -> Vec<RequestKey> {
+        let requests = self.requests.range((digest, 0)..=(digest, u32::MAX));
+        requests.map(|(key, _)| *key).collect()
+    }
+
+    fn cancel_request(&mut self, context: &mut Context, key: RequestKey) {
+        if let Some(request) = self.remove_request(key) {
+            (context.outbox)
+                .send_control(request.peer, Message::Cancel(key.0, request.chunks).into());
         }
+    }
+
+    fn remove_request(&mut self, key: RequestKey) -> Option<Request> {
+        let request = self.requests.remove(&key)?;
+        let data = &self.blobs.get(&key.0)?.data;
+        let pending_chunks = || request.pending_chunks.iter().copied();
+        let size_bytes: u64 = pending_chunks()
+            .map(|index| data.get_size_bytes(index..index + 1))
+            .sum();
+        let lane = &mut self.lanes[get_lane_index(request.urgency)];
+        lane.requested_bytes -= size_bytes;
+        lane.request_count -= 1;
+        lane.get_window_mut(request.peer).release_bytes(size_bytes);
+        self.update_blob(key.0, |blob| blob.data.release_chunks(pending_chunks()));
+        Some(request)
     }
 }
 
-/// Returns the candidate with the fewest open requests. Ties differ by blob and by requester, which
-/// stripes the load over the peers.
-fn choose_peer(
-    requester: PartyId,
-    candidates: PartySet,
-    requests: &BTreeMap<Digest, Request>,
-    digest: Digest,
-) -> Option<PartyId> {
-    candidates.iter().min_by_key(|&peer| {
-        let request_count = requests.values().filter(|entry| entry.peer == peer).count();
-        let tie_index = (peer.to_index() + requester.to_index()) % digest.0.len();
-        (request_count, digest.0[tie_index])
-    })
+impl MissingBlob {
+    fn get_sources(&mut self) -> &mut Sources {
+        self.sources.get_or_insert_default()
+    }
+}
+
+/// Repair has windows of its own, because its small share of a busy link would shrink the others.
+fn get_lane_index(urgency: Urgency) -> usize {
+    usize::from(matches!(urgency, Urgency::Repair(_)))
 }

@@ -1,6 +1,6 @@
 //! How long a blob is kept: references, pins and the sweep.
 
-use super::{Content, ContentId, Urgency};
+use super::{Content, ContentId, FileState, Urgency};
 use crate::action::Action;
 use crate::context::Context;
 use crate::ids::Digest;
@@ -13,14 +13,14 @@ impl Content {
         let entry = self.entries.entry(id.digest).or_default();
         entry.size_bytes = id.size_bytes;
         entry.reference_count += 1;
-        if !entry.is_durable && entry.unwritten_data.is_none() {
+        if !entry.is_durable() && entry.unwritten_data.is_none() {
             let is_lost = repair_at < self.recovery_ends_at;
             let not_before = if is_lost {
                 Timestamp::default()
             } else {
                 repair_at
             };
-            self.fetcher.add_blob(id, Urgency::Repair, not_before);
+            self.fetcher.add_blob(id, Urgency::LOWEST, not_before);
         }
     }
 
@@ -67,7 +67,7 @@ impl Content {
                 || entry.pinned_until >= horizon
                 || entry.unwritten_data.is_some()
                 || entry.is_reading;
-            if !is_kept && entry.is_durable {
+            if !is_kept && entry.file != FileState::Absent {
                 let name = BlobName::Content(*digest);
                 context.outbox.push_action(Action::DeleteBlob(name));
             }

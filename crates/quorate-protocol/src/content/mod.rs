@@ -4,32 +4,44 @@
 //! corrupted is fetched from a peer: in the background, or in job order once it is loaded. Blob
 //! data stays in memory only while it is being hashed, written or sent.
 
+mod cache;
+mod chunks;
 mod fetcher;
+mod lane;
 mod lifetime;
 mod message;
+mod sources;
 #[cfg(test)]
 mod tests;
+mod volatile;
+mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::cache::BlobCache;
+pub(crate) use self::chunks::{CHUNK_BYTES, PartialData, count_chunks, get_byte_range};
 use self::fetcher::Fetcher;
+use self::message::PeerRequest;
+pub(crate) use self::message::cancel_chunks;
 pub use self::message::{Message, Urgency};
-use self::message::{cancel_blob, send_blob};
+pub(crate) use self::window::{RequestStart, RequestWindow};
 use crate::action::{self, Action};
 use crate::context::Context;
 use crate::directory;
 use crate::ids::{Digest, PartyId};
-use crate::storage::{BlobName, DiskCondition, StoredState, WriteError, WriteId};
+use crate::storage::{
+    BlobName, DiskCondition, ReadError, ReadResult, StoredState, WriteError, WriteId,
+};
 use crate::time::Timestamp;
 
 /// One stored blob is read per interval, so that corruption is found before the blob is needed.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
-/// The delay before a blob whose write failed is fetched again.
+/// Repair pauses for this long after a failed write.
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// For this long after a start with a damaged disk, missing blobs were lost and are not in flight.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
@@ -68,18 +80,27 @@ pub enum Event {
     Stored(Digest, Result<(), WriteError>),
 }
 
+/// What the party knows about the file of a blob.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FileState {
+    #[default]
+    Absent,
+    Durable,
+    /// The last read failed. The file is kept and read again, and a peer's copy may replace it.
+    Unreadable,
+}
+
 #[derive(Default)]
 struct Entry {
     size_bytes: u64,
     reference_count: usize,
     /// An unreferenced blob is kept until the sweep horizon passes this time.
     pinned_until: Timestamp,
-    is_durable: bool,
+    file: FileState,
     unwritten_data: Option<Bytes>,
     is_reading: bool,
-    is_hashing: bool,
     load_priority: Option<u64>,
-    waiting_peers: BTreeMap<PartyId, Urgency>,
+    peer_requests: Vec<PeerRequest>,
 }
 
 /// The blobs of one party.
@@ -88,6 +109,11 @@ pub struct Content {
     writes: BTreeMap<WriteId, Digest>,
     unwritten_bytes: usize,
     fetcher: Fetcher,
+    cache: BlobCache,
+    volatile_blobs: BTreeMap<Digest, Bytes>,
+    volatile_fetches: BTreeSet<Digest>,
+    repair_paused_until: Timestamp,
+    link_reserved_until: Timestamp,
     scrub_position: Digest,
     next_scrub_at: Timestamp,
     /// Repairs that are due before this time start at once.
@@ -101,7 +127,7 @@ impl Content {
         let entries = stored.blobs.iter().filter_map(|name| match name {
             BlobName::Content(digest) => {
                 let entry = Entry {
-                    is_durable: true,
+                    file: FileState::Durable,
                     ..Entry::default()
                 };
                 Some((*digest, entry))
@@ -113,6 +139,11 @@ impl Content {
             writes: BTreeMap::new(),
             unwritten_bytes: 0,
             fetcher: Fetcher::default(),
+            cache: BlobCache::default(),
+            volatile_blobs: BTreeMap::new(),
+            volatile_fetches: BTreeSet::new(),
+            repair_paused_until: Timestamp::default(),
+            link_reserved_until: Timestamp::default(),
             scrub_position: Digest::default(),
             next_scrub_at: now + SCRUB_INTERVAL,
             recovery_ends_at: match stored.condition {
@@ -130,13 +161,13 @@ impl Content {
 
     /// Returns whether the blob is on disk.
     pub fn is_durable(&self, digest: Digest) -> bool {
-        (self.entries.get(&digest)).is_some_and(|entry| entry.is_durable)
+        (self.entries.get(&digest)).is_some_and(|entry| entry.is_durable())
     }
 
     /// Returns whether the blob is on disk or being written.
     pub fn is_stored(&self, digest: Digest) -> bool {
         (self.entries.get(&digest))
-            .is_some_and(|entry| entry.is_durable || entry.unwritten_data.is_some())
+            .is_some_and(|entry| entry.is_durable() || entry.unwritten_data.is_some())
     }
 
     /// Returns the total size of the blobs whose writes have not ended.
@@ -146,7 +177,36 @@ impl Content {
 
     /// Returns the number of referenced blobs that are being fetched.
     pub fn get_missing_count(&self) -> usize {
-        self.fetcher.get_missing_count()
+        self.fetcher
+            .get_missing_count()
+            .saturating_sub(self.volatile_fetches.len())
+    }
+
+    /// Returns whether this party has no file of a referenced blob, and every other party has
+    /// repeatedly said the same. An error or an unresponsive party never counts as such an answer.
+    pub fn is_lost(&self, digest: Digest) -> bool {
+        self.fetcher.is_lost(digest) && self.is_absent(digest)
+    }
+
+    /// Returns whether the party has no copy of the blob, not even an unreadable one.
+    pub fn is_absent(&self, digest: Digest) -> bool {
+        (self.entries.get(&digest))
+            .is_none_or(|entry| entry.file == FileState::Absent && entry.unwritten_data.is_none())
+    }
+
+    /// Leaves the link to the bank's clients until `time`: the party requests and serves only the
+    /// blobs that a job or a client waits for.
+    pub fn reserve_link_until(&mut self, time: Timestamp) {
+        self.link_reserved_until = time;
+    }
+
+    /// Returns the highest urgency whose transfers are paused.
+    pub(crate) fn get_paused_urgency(&self, now: Timestamp) -> Option<Urgency> {
+        if now < self.link_reserved_until {
+            Some(Urgency::Ahead(0))
+        } else {
+            (now < self.repair_paused_until).then_some(Urgency::Repair(0))
+        }
     }
 
     /// Writes `data`, whose hash the caller has verified to be `digest`, and keeps it until the
@@ -184,7 +244,7 @@ impl Content {
             return self.events.push_back(Event::Loaded(digest, data.clone()));
         }
         entry.load_priority = Some(priority.min(entry.load_priority.unwrap_or(u64::MAX)));
-        if entry.is_durable {
+        if entry.is_durable() {
             entry.start_read(context, digest);
         } else {
             self.fetch_blob(context, digest, Duration::ZERO);
@@ -199,7 +259,7 @@ impl Content {
             return self.events.push_back(Event::Loaded(digest, data.clone()));
         }
         entry.load_priority = Some(u64::MAX);
-        if entry.is_durable {
+        if entry.is_durable() {
             entry.start_read(context, digest);
         }
     }
@@ -207,28 +267,51 @@ impl Content {
     /// Handles a message from `peer`.
     pub fn handle_message(&mut self, context: &mut Context, peer: PartyId, message: Message) {
         match message {
-            Message::Fetch(digest, urgency) => self.serve_blob(context, peer, digest, urgency),
-            Message::Cancel(digest) => {
+            Message::Fetch(digest, chunks, urgency) => self.serve_blob(
+                context,
+                digest,
+                PeerRequest {
+                    peer,
+                    chunks,
+                    urgency,
+                },
+            ),
+            Message::Cancel(digest, chunks) => {
                 if let Some(entry) = self.entries.get_mut(&digest) {
-                    entry.waiting_peers.remove(&peer);
+                    (entry.peer_requests)
+                        .retain(|request| request.peer != peer || request.chunks != chunks);
                 }
-                cancel_blob(context, peer, digest);
+                cancel_chunks(context, peer, digest.to_prefix(), chunks);
             }
-            Message::Missing(digest) => self.fetcher.handle_missing(context, peer, digest),
-            Message::Data(digest, data) => self.verify_blob(context, peer, digest, data),
+            Message::Missing(digest) => self.fetcher.handle_refusal(context, peer, digest, true),
+            Message::Unavailable(digest) => {
+                self.fetcher.handle_refusal(context, peer, digest, false)
+            }
+            Message::Data((digest, index), data) => {
+                if let Some((urgency, chunks)) =
+                    self.fetcher
+                        .handle_chunk(context, peer, (digest, index), data)
+                {
+                    verify_blob(context, digest, urgency, chunks);
+                }
+            }
         }
     }
 
-    /// Stores a fetched blob if its hash is right, and otherwise asks another peer.
+    /// Keeps a fetched blob if its hash is right, and otherwise asks another peer.
     pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
         let TaskOutput { digest, data } = output;
-        let Some(entry) = self.entries.get_mut(&digest) else {
-            return;
-        };
-        entry.is_hashing = false;
         match data {
-            Some(data) => self.store_blob(context, digest, data, Timestamp::default()),
-            None => self.fetcher.handle_corrupted(digest),
+            Some(data) if self.volatile_fetches.remove(&digest) => {
+                self.fetcher.remove_blob(context, digest);
+                self.hold_volatile_blob(digest, data.clone());
+                self.events.push_back(Event::Loaded(digest, data));
+            }
+            Some(data) if self.entries.contains_key(&digest) => {
+                self.store_blob(context, digest, data, Timestamp::default())
+            }
+            Some(_) => {}
+            None => self.fetcher.handle_wrong_hash(digest),
         }
         self.fetcher.send_requests(context);
     }
@@ -245,7 +328,12 @@ impl Content {
         };
         if let Some(entry) = self.entries.get_mut(&digest) {
             self.unwritten_bytes -= entry.unwritten_data.take().map_or(0, |data| data.len());
-            entry.is_durable |= result.is_ok();
+            if result.is_ok() {
+                entry.file = FileState::Durable;
+            }
+        }
+        if result.is_err() {
+            self.repair_paused_until = context.now + WRITE_RETRY_DELAY;
         }
         if !self.is_durable(digest) {
             self.fetch_blob(context, digest, WRITE_RETRY_DELAY);
@@ -255,32 +343,55 @@ impl Content {
 
     /// Handles a read; `data` is `None` for a missing or corrupted blob.
     pub fn handle_read(&mut self, context: &mut Context, digest: Digest, data: Option<Bytes>) {
+        self.handle_read_result(context, digest, data.ok_or(ReadError::Missing));
+    }
+
+    /// Handles the result of a read. The party repeats a read that failed.
+    pub fn handle_read_result(
+        &mut self,
+        context: &mut Context,
+        digest: Digest,
+        result: ReadResult,
+    ) {
         let Some(entry) = self.entries.get_mut(&digest) else {
             return;
         };
         entry.is_reading = false;
-        for (peer, urgency) in std::mem::take(&mut entry.waiting_peers) {
-            send_blob(context, peer, digest, urgency, data.clone());
-        }
-        match data {
-            Some(data) if entry.load_priority.take().is_some() => {
-                self.events.push_back(Event::Loaded(digest, data));
-            }
-            Some(_) => {}
-            // The write that follows this read replaces the copy.
-            None if entry.unwritten_data.is_some() => entry.is_durable = false,
-            None => {
+        entry.file = match result {
+            Ok(_) => FileState::Durable,
+            Err(ReadError::Failed(_)) => FileState::Unreadable,
+            Err(ReadError::Missing | ReadError::Corrupted) => FileState::Absent,
+        };
+        let requests = std::mem::take(&mut entry.peer_requests);
+        let Ok(data) = result else {
+            if entry.file == FileState::Absent {
                 tracing::warn!(%digest, "a stored blob is missing or corrupted");
-                entry.is_durable = false;
-                let name = BlobName::Content(digest);
-                context.outbox.push_action(Action::DeleteBlob(name));
+            }
+            // A write that follows this read replaces the copy.
+            if entry.unwritten_data.is_none() {
                 self.fetch_blob(context, digest, Duration::ZERO);
             }
+            for request in requests {
+                self.serve_blob(context, digest, request);
+            }
+            return;
+        };
+        self.fetcher.remove_blob(context, digest);
+        for request in requests {
+            if request.send_chunks(context, digest, &data) {
+                self.cache.insert_blob(context.now, digest, data.clone());
+            }
+        }
+        if entry.load_priority.take().is_some() {
+            self.events.push_back(Event::Loaded(digest, data));
         }
     }
 
     /// Retries fetches and scrubs.
     pub fn handle_tick(&mut self, context: &mut Context) {
+        self.cache.expire_blobs(context.now);
+        self.fetcher
+            .set_paused_urgency(self.get_paused_urgency(context.now));
         self.fetcher.handle_tick(context);
         if context.now < self.next_scrub_at {
             return;
@@ -289,7 +400,7 @@ impl Content {
         let position = std::mem::take(&mut self.scrub_position);
         let range = (Bound::Excluded(position), Bound::Unbounded);
         let mut remaining = self.entries.range_mut(range);
-        if let Some((digest, entry)) = remaining.find(|(_, entry)| entry.is_durable) {
+        if let Some((digest, entry)) = remaining.find(|(_, entry)| entry.is_durable()) {
             self.scrub_position = *digest;
             entry.start_read(context, *digest);
         }
@@ -304,50 +415,52 @@ impl Content {
         let entry = self.entries.get(&digest);
         if let Some(entry) = entry.filter(|entry| entry.reference_count > 0) {
             let size_bytes = entry.size_bytes;
-            let urgency = entry.load_priority.map_or(Urgency::Repair, Urgency::Needed);
+            let urgency = entry.load_priority.map_or(Urgency::LOWEST, Urgency::Needed);
             let id = ContentId { digest, size_bytes };
             self.fetcher.add_blob(id, urgency, context.now + delay);
             self.fetcher.send_requests(context);
         }
     }
 
-    fn serve_blob(
-        &mut self,
-        context: &mut Context,
-        peer: PartyId,
-        digest: Digest,
-        urgency: Urgency,
-    ) {
-        match self.entries.get_mut(&digest) {
-            Some(entry) if entry.is_durable => {
-                entry.waiting_peers.insert(peer, urgency);
+    fn serve_blob(&mut self, context: &mut Context, digest: Digest, request: PeerRequest) {
+        let entry = self.entries.get_mut(&digest);
+        let data = (self.volatile_blobs.get(&digest).cloned())
+            .or_else(|| entry.as_ref()?.unwritten_data.clone())
+            .or_else(|| self.cache.get_blob(context.now, digest));
+        let entry = entry.filter(|entry| entry.file != FileState::Absent);
+        let has_link = context.now >= self.link_reserved_until
+            || matches!(request.urgency, Urgency::Needed(_));
+        match (data, entry) {
+            (None, None) => {
+                (context.outbox).send_control(request.peer, Message::Missing(digest).into())
+            }
+            (Some(data), _) if has_link => {
+                request.send_chunks(context, digest, &data);
+            }
+            (_, Some(entry)) if has_link && entry.is_durable() => {
+                if !entry.peer_requests.contains(&request) {
+                    entry.peer_requests.push(request);
+                }
                 entry.start_read(context, digest);
             }
-            entry => {
-                let data = entry.and_then(|entry| entry.unwritten_data.clone());
-                send_blob(context, peer, digest, urgency, data);
-            }
+            _ => (context.outbox).send_control(request.peer, Message::Unavailable(digest).into()),
         }
-    }
-
-    fn verify_blob(&mut self, context: &mut Context, peer: PartyId, digest: Digest, data: Bytes) {
-        let entry = self.entries.get_mut(&digest);
-        let Some(entry) = entry.filter(|entry| !entry.is_hashing) else {
-            return;
-        };
-        if !self.fetcher.handle_received(context, peer, digest) {
-            return;
-        }
-        entry.is_hashing = true;
-        let priority = entry.load_priority.unwrap_or(u64::MAX);
-        context.outbox.spawn_task(priority, move || {
-            let data = (Digest::from_bytes(&data) == digest).then_some(data);
-            action::TaskOutput::Directory(directory::TaskOutput::from(TaskOutput { digest, data }))
-        });
     }
 }
 
+fn verify_blob(context: &mut Context, digest: Digest, urgency: Urgency, chunks: Vec<Bytes>) {
+    context.outbox.spawn_task(urgency.to_priority(), move || {
+        let data = Bytes::from(chunks.concat());
+        let data = (Digest::from_bytes(&data) == digest).then_some(data);
+        action::TaskOutput::Directory(directory::TaskOutput::from(TaskOutput { digest, data }))
+    });
+}
+
 impl Entry {
+    fn is_durable(&self) -> bool {
+        self.file == FileState::Durable
+    }
+
     fn start_read(&mut self, context: &mut Context, digest: Digest) {
         if !std::mem::replace(&mut self.is_reading, true) {
             let name = BlobName::Content(digest);

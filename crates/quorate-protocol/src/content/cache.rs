@@ -1,0 +1,44 @@
+//! The blobs that peers are fetching in several requests, so that each is read from disk once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::ids::Digest;
+use crate::time::Timestamp;
+
+const LIFETIME: Duration = Duration::from_secs(3);
+/// A single blob may exceed this.
+const MAX_SIZE_BYTES: usize = 64 << 20;
+
+#[derive(Default)]
+pub(crate) struct BlobCache {
+    /// Each blob with the time of its last use.
+    blobs: BTreeMap<Digest, (Timestamp, Bytes)>,
+}
+
+impl BlobCache {
+    pub(crate) fn get_blob(&mut self, now: Timestamp, digest: Digest) -> Option<Bytes> {
+        let (used_at, data) = self.blobs.get_mut(&digest)?;
+        *used_at = now;
+        Some(data.clone())
+    }
+
+    /// Adds a blob, and evicts the least recently used ones that no longer fit.
+    pub(crate) fn insert_blob(&mut self, now: Timestamp, digest: Digest, data: Bytes) {
+        let sizes = self.blobs.values().map(|(_, data)| data.len());
+        let mut size_bytes = data.len() + sizes.sum::<usize>();
+        while size_bytes > MAX_SIZE_BYTES
+            && let Some((&oldest, _)) = self.blobs.iter().min_by_key(|(_, (time, _))| *time)
+        {
+            size_bytes -= self.blobs.remove(&oldest).map_or(0, |(_, data)| data.len());
+        }
+        self.blobs.insert(digest, (now, data));
+    }
+
+    pub(crate) fn expire_blobs(&mut self, now: Timestamp) {
+        self.blobs
+            .retain(|_, (used_at, _)| now - *used_at < LIFETIME);
+    }
+}

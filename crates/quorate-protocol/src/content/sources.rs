@@ -1,0 +1,88 @@
+//! Which peers may still deliver one missing blob.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::ids::{PartyId, PartySet};
+
+/// The delay after a round in which every peer was asked in vain. It doubles with each round.
+const BASE_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_BACKOFF_EXPONENT: u8 = 4;
+/// One round is no proof of a loss: a copy may move to a peer that has already answered.
+const LOSS_ROUND_COUNT: u8 = 3;
+
+#[derive(Default)]
+pub(super) struct Sources {
+    /// The only peers that hold the blob, if the owner knows them.
+    holders: Option<PartySet>,
+    /// The peers that have failed in this round.
+    excluded: PartySet,
+    /// Those of them that have answered that they do not hold the blob.
+    lacking: PartySet,
+    /// The peers that were asked for a part of the current copy, or have sent one.
+    contributors: PartySet,
+    /// After a wrong hash, each copy comes from one peer, which identifies the faulty one.
+    had_wrong_hash: bool,
+    round_count: u8,
+    /// The number of consecutive rounds in which all parties were `lacking`.
+    lacking_round_count: u8,
+}
+
+impl Sources {
+    /// Returns whether `holders` adds a peer.
+    pub(super) fn set_holders(&mut self, holders: PartySet) -> bool {
+        !(holders - self.holders.replace(holders).unwrap_or_default()).is_empty()
+    }
+
+    pub(super) fn get_candidates(&self, responsive_peers: PartySet) -> PartySet {
+        let candidates =
+            (responsive_peers & self.holders.unwrap_or(responsive_peers)) - self.excluded;
+        let contributors = candidates & self.contributors;
+        if self.had_wrong_hash && !contributors.is_empty() {
+            contributors
+        } else {
+            candidates
+        }
+    }
+
+    /// Returns whether every other party has repeatedly answered that it has no copy.
+    pub(super) fn is_lost(&self) -> bool {
+        self.lacking_round_count >= LOSS_ROUND_COUNT
+    }
+
+    pub(super) fn record_request(&mut self, peer: PartyId) {
+        self.contributors.insert(peer);
+    }
+
+    pub(super) fn record_chunk(&mut self, peer: PartyId) {
+        self.contributors.insert(peer);
+        self.lacking_round_count = 0;
+    }
+
+    pub(super) fn record_failure(&mut self, peer: PartyId, is_lacking: bool) {
+        self.excluded.insert(peer);
+        if is_lacking {
+            self.lacking.insert(peer);
+        }
+    }
+
+    pub(super) fn record_wrong_hash(&mut self) {
+        let contributors = std::mem::take(&mut self.contributors);
+        if contributors.len() == 1 || self.had_wrong_hash {
+            self.excluded = self.excluded | contributors;
+        }
+        self.had_wrong_hash = true;
+    }
+
+    /// Makes all peers candidates again, and returns the delay before the next round.
+    pub(super) fn finish_round(&mut self, context: &Context) -> Duration {
+        self.lacking_round_count = match std::mem::take(&mut self.lacking) == context.peers {
+            true => self.lacking_round_count.saturating_add(1),
+            false => 0,
+        };
+        self.excluded = PartySet::default();
+        let delay = BASE_RETRY_DELAY * (1 << self.round_count);
+        self.round_count = (self.round_count + 1).min(MAX_BACKOFF_EXPONENT);
+        delay
+    }
+}
