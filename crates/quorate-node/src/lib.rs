@@ -19,4 +19,4 @@ pub mod storage;
 pub use config::{NodeConfig, validate_committee_size};
 pub use error::NodeError;
 pub use process::disable_core_dumps;
-pub use startup::run_party;
+pub use startup::{declare_storage_intact, run_party};

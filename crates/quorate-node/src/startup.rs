@@ -7,10 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::ids::Digest;
+use quorate_protocol::ids::{Digest, PartyId};
 use quorate_protocol::party::{Party, PartyConfig};
+use quorate_protocol::storage::DiskCondition;
 use quorate_transport::PartyEndpoint;
-use quorate_transport::membership::ConfigError;
+use quorate_transport::membership::{ConfigError, Membership};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -20,7 +21,7 @@ use crate::event::{Event, EventSender};
 use crate::event_loop::EventLoop;
 use crate::memory_reserve::MemoryReserve;
 use crate::pool::PriorityPool;
-use crate::storage::Storage;
+use crate::storage::{IntactReason, Storage};
 use crate::{NodeConfig, NodeError, monitoring, process};
 
 /// A killed process may release its locks before its sockets.
@@ -34,13 +35,8 @@ const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
 /// It takes over the process: it installs signal handlers, and a panic on any thread aborts.
 pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     let (config, membership) = NodeConfig::load_file(config_path)?;
+    let (party, owner) = identify_party(config_path, &membership)?;
     let roster = membership.roster;
-    let party = roster.get_party(membership.member).ok_or_else(|| {
-        ConfigError::new(
-            config_path,
-            "identity_file holds the key of a member that is not a bank",
-        )
-    })?;
     process::configure_process()?;
     let _pid_lock = config
         .pid_file
@@ -55,10 +51,6 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     let sender = EventSender(sender);
     forward_shutdown_signals(&sender)?;
 
-    let owner = Digest::from_value(
-        "quorate v1 storage owner",
-        &(roster.get_fingerprint(), party),
-    );
     let storage_sender = sender.clone();
     let (storage, stored) = Storage::open_directory(&config.storage, owner, move |event| {
         storage_sender.send_event(Event::Storage(event));
@@ -74,6 +66,11 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         blob_count = stored.blobs.len(),
         "starting"
     );
+    if stored.condition == DiskCondition::Damaged {
+        tracing::warn!(
+            "the data is missing or damaged, and is recovered from the peers; the parties of a new cluster need `quorate party bootstrap` before their first start"
+        );
+    }
 
     let transport_sender = sender.clone();
     let endpoint = PartyEndpoint::start_listening(
@@ -120,6 +117,33 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     drop(event_loop);
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Declares the records of the stopped party that the file at `config_path` configures complete,
+/// so that its peers may recover from them.
+pub fn declare_storage_intact(config_path: &Path, reason: IntactReason) -> Result<(), NodeError> {
+    let (config, membership) = NodeConfig::load_file(config_path)?;
+    let (_, owner) = identify_party(config_path, &membership)?;
+    Ok(Storage::declare_intact(&config.storage, owner, reason)?)
+}
+
+/// Returns the party, and the digest that names it and its cluster in its files.
+fn identify_party(
+    config_path: &Path,
+    membership: &Membership,
+) -> Result<(PartyId, Digest), ConfigError> {
+    let roster = &membership.roster;
+    let party = roster.get_party(membership.member).ok_or_else(|| {
+        ConfigError::new(
+            config_path,
+            "identity_file holds the key of a member that is not a bank",
+        )
+    })?;
+    let content = (roster.get_fingerprint(), party);
+    Ok((
+        party,
+        Digest::from_value("quorate v1 storage owner", &content),
+    ))
 }
 
 /// With an `io_thread_count` of 1, the connections run on the thread of the event loop, so a message

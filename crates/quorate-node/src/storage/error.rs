@@ -35,6 +35,12 @@ pub enum StorageError {
     /// A restored backup would include the state file and could not be detected.
     #[error("state_file {} must be outside data_directory", .0.display())]
     StateInsideData(PathBuf),
+    /// Only the storage of a party that has never run can be bootstrapped.
+    #[error(
+        "a party has already run on {}. In an existing cluster it needs no bootstrap. If the cluster has never been ready, delete data_directory and state_file, and repeat the command",
+        .0.display()
+    )]
+    AlreadyUsed(PathBuf),
 }
 
 /// Attaches a path to an I/O error.

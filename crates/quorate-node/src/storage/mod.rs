@@ -13,7 +13,7 @@ mod state_file;
 mod tests;
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -59,6 +59,15 @@ impl Default for StorageConfig {
             quota_bytes: None,
         }
     }
+}
+
+/// Why an operator declares the records of a stopped party complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IntactReason {
+    /// The cluster is new, so the party has never voted.
+    NewCluster,
+    /// Too few disks are intact for a recovery, and the loss of what they lack is accepted.
+    AcceptedDataLoss,
 }
 
 /// The completion of a storage operation.
@@ -113,10 +122,7 @@ impl Storage {
         handle_event: impl Fn(StorageEvent) + Send + Sync + 'static,
     ) -> Result<(Self, StoredState), StorageError> {
         let directory = &config.data_directory;
-        files::create_directory(directory).with_path(directory)?;
-        let directory_lock = File::open(directory).with_path(directory)?;
-        lock_file(&directory_lock, directory)?;
-
+        let directory_lock = lock_directory(directory)?;
         let sink: EventSink = Arc::new(handle_event);
         let statistics = Arc::<StorageStatistics>::default();
         let (record_store, mut stored) =
@@ -131,6 +137,21 @@ impl Storage {
             _directory_lock: directory_lock,
         };
         Ok((storage, stored))
+    }
+
+    /// Ends the damaged condition of a storage that is not open, and creates it if it is missing.
+    pub fn declare_intact(
+        config: &StorageConfig,
+        owner: Digest,
+        reason: IntactReason,
+    ) -> Result<(), StorageError> {
+        let directory = &config.data_directory;
+        let _directory_lock = lock_directory(directory)?;
+        let (mut store, _) = RecordStore::open_directory(config, owner, Arc::default())?;
+        if reason == IntactReason::NewCluster && store.is_used() {
+            return Err(StorageError::AlreadyUsed(directory.clone()));
+        }
+        store.mark_intact().with_path(directory)
     }
 
     /// Atomically applies `changes` after all earlier ones; `None` deletes a record.
@@ -164,4 +185,11 @@ impl Storage {
     pub fn get_statistics(&self) -> Arc<StorageStatistics> {
         Arc::clone(&self.statistics)
     }
+}
+
+fn lock_directory(directory: &Path) -> Result<File, StorageError> {
+    files::create_directory(directory).with_path(directory)?;
+    let lock = File::open(directory).with_path(directory)?;
+    lock_file(&lock, directory)?;
+    Ok(lock)
 }

@@ -2,7 +2,7 @@
 //!
 //! A commit goes to the log first and to the write counter second, and is acknowledged after both.
 //! A crash in between leaves the log ahead of the counter, which is harmless. A log behind the
-//! counter was lost, restored or corrupted.
+//! counter was lost, restored or corrupted. Without a counter nothing is known, which is damage too.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use quorate_protocol::storage::{DiskCondition, StoredState, WriteId};
 
 use super::error::{StorageError, WithPath, to_write_error};
 use super::record_log::{LogPosition, RecordLog};
-use super::state_file::{LoadedState, PartyState, SLOT_SIZE_BYTES, StateFile};
+use super::state_file::{PartyState, SLOT_SIZE_BYTES, StateFile};
 use super::{EventSink, RecordChanges, StorageConfig, StorageEvent, StorageStatistics};
 use crate::clock::read_wall_time;
 
@@ -35,6 +35,8 @@ pub(super) struct RecordStore {
     state_file: StateFile,
     state: PartyState,
     sequence: u64,
+    /// Whether neither file had any content when the store was opened.
+    is_new: bool,
     /// Whether a write has failed since the last `MarkIntact`.
     has_failed_write: bool,
     statistics: Arc<StorageStatistics>,
@@ -79,6 +81,7 @@ impl RecordStore {
             ..StoredState::default()
         };
         let store = Self {
+            is_new: loaded.is_none() && log.get_position() == LogPosition::default(),
             log,
             state_file,
             state,
@@ -87,6 +90,16 @@ impl RecordStore {
             statistics,
         };
         Ok((store, stored))
+    }
+
+    /// Returns whether a party has run on this store.
+    pub(super) fn is_used(&self) -> bool {
+        !self.is_new && (self.state.is_damaged || !self.log.get_records().is_empty())
+    }
+
+    /// Durably declares the records complete.
+    pub(super) fn mark_intact(&mut self) -> io::Result<()> {
+        self.commit_changes(Vec::new(), true)
     }
 
     fn run_commands(mut self, commands: &Receiver<RecordCommand>, sink: &EventSink) {
@@ -145,21 +158,14 @@ impl RecordStore {
     }
 }
 
-fn derive_start_state(loaded: LoadedState, log_position: LogPosition) -> PartyState {
-    let (previous, is_counter_lost) = match loaded {
-        LoadedState::Valid(state) => (state, false),
-        LoadedState::Empty => (
-            PartyState::default(),
-            log_position != LogPosition::default(),
-        ),
-        LoadedState::Corrupted => (PartyState::default(), true),
-    };
+fn derive_start_state(loaded: Option<PartyState>, log_position: LogPosition) -> PartyState {
+    let previous = loaded.unwrap_or_default();
     // The clock keeps incarnations increasing when the state file is lost together with the data.
     let clock_ms = read_wall_time().as_millis();
     PartyState {
         incarnation: (previous.incarnation.max(log_position.incarnation) + 1).max(clock_ms as u64),
         position: previous.position.max(log_position),
-        is_damaged: previous.is_damaged || is_counter_lost || log_position < previous.position,
+        is_damaged: previous.is_damaged || loaded.is_none() || log_position < previous.position,
     }
 }
 

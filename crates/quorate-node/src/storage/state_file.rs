@@ -29,16 +29,6 @@ pub(super) struct PartyState {
     pub is_damaged: bool,
 }
 
-/// What the state file held when it was opened.
-pub(super) enum LoadedState {
-    /// Nothing was ever written.
-    Empty,
-    /// No slot is valid.
-    Corrupted,
-    /// The content of the latest valid slot.
-    Valid(PartyState),
-}
-
 /// The open and locked state file.
 pub(super) struct StateFile {
     file: File,
@@ -47,11 +37,11 @@ pub(super) struct StateFile {
 }
 
 impl StateFile {
-    /// Opens or creates the file at `path`.
+    /// Opens or creates the file at `path`, and returns the content of its latest valid slot.
     pub(super) fn open_file(
         path: &Path,
         owner: Digest,
-    ) -> Result<(Self, LoadedState), StorageError> {
+    ) -> Result<(Self, Option<PartyState>), StorageError> {
         let mut file = files::open_private_file(path).with_path(path)?;
         files::lock_file(&file, path)?;
         files::sync_parent(path).with_path(path)?;
@@ -66,11 +56,8 @@ impl StateFile {
                 ));
             }
         }
-        let (write_count, loaded) = match slots.into_iter().max_by_key(|slot| slot.0) {
-            Some((write_count, state)) => (write_count, LoadedState::Valid(state)),
-            None if content.is_empty() => (0, LoadedState::Empty),
-            None => (0, LoadedState::Corrupted),
-        };
+        let (write_count, loaded) = slots.into_iter().max_by_key(|slot| slot.0).unzip();
+        let write_count = write_count.unwrap_or(0);
         Ok((
             Self {
                 file,

@@ -5,8 +5,8 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 
 use quorate_client::{ClientConfig, Policy};
-use quorate_node::NodeConfig;
-use quorate_node::storage::StorageConfig;
+use quorate_node::storage::{IntactReason, StorageConfig};
+use quorate_node::{NodeConfig, declare_storage_intact};
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::engine::EngineConfig;
 use quorate_protocol::roster::Roster;
@@ -100,10 +100,9 @@ impl LocalCluster {
                     },
                     directory: DirectoryConfig::default(),
                 };
-                create_toml_file(
-                    &member_directory.join(PARTY_CONFIG_FILE_NAME),
-                    &party_config,
-                )?;
+                let config_path = member_directory.join(PARTY_CONFIG_FILE_NAME);
+                create_toml_file(&config_path, &party_config)?;
+                declare_storage_intact(&config_path, IntactReason::NewCluster)?;
             }
         }
         // Written last, because it marks the directory as a complete cluster.

@@ -17,6 +17,9 @@ pub enum ClusterError {
     /// A configuration file cannot be read or written.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// The storage of a party cannot be created.
+    #[error(transparent)]
+    Bootstrap(#[from] quorate_node::NodeError),
     /// The link conditions cannot be read or written.
     #[error(transparent)]
     Links(#[from] LinksError),

@@ -1,9 +1,13 @@
 //! `quorate party`.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use quorate_math::allocator::Allocator;
+use quorate_node::declare_storage_intact;
+use quorate_node::storage::IntactReason;
+
+use super::output::print_progress;
 
 /// A command of the `party` group.
 #[derive(clap::Subcommand)]
@@ -17,15 +21,43 @@ pub enum PartyCommand {
         #[arg(long)]
         exit_on_stdin_close: bool,
     },
+    /// Create the storage of a party of a new cluster; never use it to restore a lost host
+    Bootstrap {
+        /// The party's party.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Let the peers recover from this stopped party's damaged data, if too few disks are intact
+    AcceptDataLoss {
+        /// The party's party.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 impl PartyCommand {
     /// Runs the command.
     pub fn run_command(self) -> anyhow::Result<()> {
-        let Self::Run {
-            config,
-            exit_on_stdin_close,
-        } = self;
+        match self {
+            Self::Run {
+                config,
+                exit_on_stdin_close,
+            } => return Self::run_party(&config, exit_on_stdin_close),
+            Self::Bootstrap { config } => {
+                declare_storage_intact(&config, IntactReason::NewCluster)?;
+                print_progress(format_args!(
+                    "Created the storage of a party of a new cluster"
+                ));
+            }
+            Self::AcceptDataLoss { config } => {
+                declare_storage_intact(&config, IntactReason::AcceptedDataLoss)?;
+                print_progress(format_args!("The party's data now counts as complete"));
+            }
+        }
+        Ok(())
+    }
+
+    fn run_party(config_path: &Path, exit_on_stdin_close: bool) -> anyhow::Result<()> {
         Allocator::start_retention()?;
         if exit_on_stdin_close {
             std::thread::Builder::new()
@@ -35,6 +67,6 @@ impl PartyCommand {
                     std::process::exit(0)
                 })?;
         }
-        Ok(quorate_node::run_party(&config)?)
+        Ok(quorate_node::run_party(config_path)?)
     }
 }

@@ -35,12 +35,19 @@ impl Consortium {
             address.set_ip(Ipv4Addr::new(127, 0, 0, number).into());
         }
         let mut consortium = Self {
-            addresses: addresses.clone(),
+            addresses,
             fingerprint: String::new(),
             parties: BTreeMap::new(),
             directory: TempDir::with_prefix("quorate-test-").unwrap(),
             _permit: permit,
         };
+        consortium.create_files();
+        consortium
+    }
+
+    /// Follows the steps from the key generation to the bootstrap.
+    pub fn create_files(&mut self) {
+        let addresses = self.addresses.clone();
         let roles = addresses
             .iter()
             .map(|address| format!("--address {address}"));
@@ -49,25 +56,25 @@ impl Consortium {
             .zip(roles)
             .chain([(DESK, "--no-party".into())])
         {
-            (consortium.run_quorate(&format!("key generate {name} {role} --directory {name}")))
+            (self.run_quorate(&format!("key generate {name} {role} --directory {name}")))
                 .expect_success();
         }
         let mut members = [&BANKS[..], &[DESK]].concat();
-        consortium.fingerprint = consortium.create_roster(&members, ".");
+        self.fingerprint = self.create_roster(&members, ".");
         let (last_bank, listen_address) = (BANKS[3], addresses[4]);
         for name in members.clone() {
             members.rotate_left(1);
-            assert_eq!(
-                consortium.create_roster(&members, name),
-                consortium.fingerprint
-            );
+            assert_eq!(self.create_roster(&members, name), self.fingerprint);
             let mut options = format!("--address-override {last_bank}={listen_address}");
             if name == last_bank {
                 options += &format!(" --listen-address {listen_address} --state-directory state");
             }
-            (consortium.create_config(name, &consortium.fingerprint, &options)).expect_success();
+            (self.create_config(name, &self.fingerprint, &options)).expect_success();
+            if name != DESK {
+                (self.run_quorate(&format!("party bootstrap --config {name}/party.toml")))
+                    .expect_success();
+            }
         }
-        consortium
     }
 
     /// Assembles the member files in `member_directories`, and returns the fingerprint.

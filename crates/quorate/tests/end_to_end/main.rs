@@ -8,6 +8,7 @@ mod commands;
 mod consortium;
 mod dealt;
 mod deployment;
+mod disaster_recovery;
 mod disks;
 mod faults;
 mod harness;

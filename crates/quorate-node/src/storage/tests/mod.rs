@@ -33,6 +33,7 @@ impl Disk {
             reserve_bytes: 0,
             quota_bytes: None,
         };
+        Storage::declare_intact(&config, OWNER, IntactReason::NewCluster).unwrap();
         Self { root, config }
     }
 

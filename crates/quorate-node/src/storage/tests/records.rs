@@ -184,6 +184,23 @@ fn data_without_its_state_file_is_damaged() {
 }
 
 #[test]
+fn a_lost_volume_is_damaged_until_the_loss_is_accepted() {
+    let disk = Disk::new();
+    let declare_intact = |reason| Storage::declare_intact(&disk.config, OWNER, reason);
+    declare_intact(IntactReason::NewCluster).unwrap();
+    fs::remove_dir_all(&disk.config.data_directory).unwrap();
+    fs::remove_file(&disk.config.state_file).unwrap();
+    assert_eq!(disk.open_storage().stored.condition, Damaged);
+    assert!(matches!(
+        declare_intact(IntactReason::NewCluster),
+        Err(StorageError::AlreadyUsed(_))
+    ));
+    assert_eq!(disk.open_storage().stored.condition, Damaged);
+    declare_intact(IntactReason::AcceptedDataLoss).unwrap();
+    assert_eq!(disk.open_storage().stored.condition, Intact);
+}
+
+#[test]
 fn a_failed_write_is_not_applied_and_cancels_marking_the_disk_intact() {
     let disk = Disk::new();
     disk.open_storage().write_record("vote", "a");
@@ -287,6 +304,7 @@ fn the_log_and_state_formats_match_their_snapshots() {
         vec![(b"k".into(), Some("v".into())), (b"d".into(), None)],
     )
     .unwrap();
+    fs::remove_file(&disk.config.state_file).unwrap();
     let (mut state_file, _) = StateFile::open_file(&disk.config.state_file, OWNER).unwrap();
     state_file
         .write_state(PartyState {
