@@ -44,12 +44,16 @@ pub const STREAM: Target = Target {
 pub const MESSAGE: Target = Target {
     name: "message",
     run_input: |input| {
-        let encode_again = |frame: &[u8]| {
-            let message = Message::from_frame(Bytes::copy_from_slice(frame)).ok()?;
-            Some(message.to_frame().concat())
-        };
-        if let Some(frame) = input.get(1..).and_then(encode_again) {
-            assert_eq!(encode_again(&frame), Some(frame));
+        let frame = input.get(1..).unwrap_or_default();
+        // Mutations rarely keep the checksum valid, so the encoding is also decoded without it.
+        let message = (Message::from_frame(Bytes::copy_from_slice(frame)).ok())
+            .or_else(|| postcard::from_bytes(frame.get(1..)?).ok());
+        if let Some(frame) = message.map(|message| message.to_frame().concat()) {
+            let decoded = Message::from_frame(frame.clone().into()).ok();
+            assert_eq!(
+                decoded.map(|message| message.to_frame().concat()),
+                Some(frame)
+            );
         }
     },
     build_seeds: || RECORDING.messages.clone(),

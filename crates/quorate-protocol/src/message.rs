@@ -51,19 +51,23 @@ pub enum FrameError {
     /// The encoding is invalid.
     #[error("the frame is malformed: {0}")]
     Malformed(#[from] postcard::Error),
+    /// The encoding was corrupted in the memory of its source, a relay or this party.
+    #[error("the frame does not match its checksum")]
+    WrongChecksum,
 }
 
 impl Message {
-    /// Returns the pieces of the frame: the format version and the postcard encoding, then the bulk
-    /// data, which is not copied.
+    /// Returns the pieces of the frame: the format version, the postcard encoding and the CRC-32 of
+    /// both, then the bulk data, which is not copied.
     pub fn to_frame(&self) -> Vec<Bytes> {
-        let head = encode_value(&(FORMAT_VERSION, self)).into();
+        let mut head = encode_value(&(FORMAT_VERSION, self));
+        head.extend(crc32fast::hash(&head).to_le_bytes());
         let payload = match self {
             Self::Engine(engine::Message::Job { payload, .. })
             | Self::Forward(Forward { frame: payload, .. }) => payload.clone(),
             _ => Bytes::new(),
         };
-        [head, payload]
+        [head.into(), payload]
             .into_iter()
             .filter(|piece| !piece.is_empty())
             .collect()
@@ -75,6 +79,8 @@ impl Message {
             .strip_prefix(&[FORMAT_VERSION])
             .ok_or(FrameError::UnknownVersion)?;
         let (mut message, rest) = postcard::take_from_bytes(content)?;
+        let checksum = crc32fast::hash(&frame[..frame.len() - rest.len()]).to_le_bytes();
+        let rest = (rest.strip_prefix(&checksum)).ok_or(FrameError::WrongChecksum)?;
         if let Self::Engine(engine::Message::Job { payload, .. })
         | Self::Forward(Forward { frame: payload, .. }) = &mut message
         {
@@ -98,7 +104,14 @@ mod tests {
             payload: Bytes::from_static(b"data"),
         });
         let frame = Bytes::from(message.to_frame().concat());
-        assert_eq!(frame, [&[1, 1, 1][..], &[7; 32], &[2, 3], b"data"].concat());
+        let head = [&[1, 1, 1][..], &[7; 32], &[2, 3]].concat();
+        let checksum = crc32fast::hash(&head).to_le_bytes();
+        assert_eq!(frame, [&head[..], &checksum, b"data"].concat());
+        for bit in 0..8 * (head.len() + checksum.len()) {
+            let mut corrupted = frame.to_vec();
+            corrupted[bit / 8] ^= 1 << (bit % 8);
+            assert!(Message::from_frame(corrupted.into()).is_err(), "bit {bit}");
+        }
         assert_eq!(
             Message::from_frame(frame.clone())
                 .unwrap()

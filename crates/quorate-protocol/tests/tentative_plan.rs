@@ -234,7 +234,9 @@ impl Cluster {
                     });
                 }
             }
-            EngineEvent::ReleaseReady { .. } | EngineEvent::Ended { .. } => {}
+            EngineEvent::ReleaseReady { .. }
+            | EngineEvent::OutcomeProposal { .. }
+            | EngineEvent::Ended { .. } => {}
         }
     }
 

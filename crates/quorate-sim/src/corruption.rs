@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_protocol::action::{Task, TaskOutput};
 use quorate_protocol::directory::{self, Response, ResponseBody, ResultShare};
 use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::PartyId;
+use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::Message;
 use quorate_protocol::sealing::Sealed;
 use quorate_protocol::storage::ReadResult;
@@ -15,10 +15,39 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 const PIECE_PROBABILITY: f64 = 0.03;
+const HEADER_PROBABILITY: f64 = 0.03;
 const BLOB_PROBABILITY: f64 = 0.3;
 
+/// Changes a message of the given sender before it is encoded.
+pub type MessageFilter = Box<dyn FnMut(PartyId, &mut Message)>;
+
+/// Returns the frame of `message`, with bits flipped before and after its checksum is computed.
+pub fn encode_corrupted_frame(mut message: Message, random: &mut ChaCha8Rng) -> Bytes {
+    corrupt_payload(&mut message, random);
+    if matches!(message, Message::Engine(_) | Message::Heartbeat(_)) {
+        corrupt_header(&mut message, random);
+    }
+    let mut pieces = message.to_frame();
+    flip_bit(&mut pieces[0], HEADER_PROBABILITY, random);
+    pieces.concat().into()
+}
+
+/// Flips a bit in any field of `message`, unless the result does not decode.
+fn corrupt_header(message: &mut Message, random: &mut ChaCha8Rng) {
+    let mut encoded = Bytes::from(encode_value(message));
+    flip_bit(&mut encoded, HEADER_PROBABILITY, random);
+    if let Ok((corrupted, [])) = postcard::take_from_bytes(&encoded)
+        && let Message::Engine(engine::Message::Job {
+            payload: original, ..
+        }) = std::mem::replace(message, corrupted)
+        && let Message::Engine(engine::Message::Job { payload, .. }) = message
+    {
+        *payload = original;
+    }
+}
+
 /// Corrupts shares, opened values, checkpoints and bundles on their way to other parties.
-pub fn corrupt_message(message: &mut Message, random: &mut ChaCha8Rng) {
+fn corrupt_payload(message: &mut Message, random: &mut ChaCha8Rng) {
     match message {
         Message::Engine(engine::Message::Job {
             body: engine::Body::Snapshot,

@@ -13,7 +13,9 @@ use quorate_protocol::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use rand::Rng;
 
-use crate::corruption::{corrupt_message, corrupt_read, corrupt_response, run_corrupted_task};
+use crate::corruption::{
+    corrupt_read, corrupt_response, encode_corrupted_frame, run_corrupted_task,
+};
 use crate::disk::{Disk, DiskImage, DiskOperation};
 use crate::event::{Event, START_TIMESTAMP};
 use crate::history::DealingFault;
@@ -158,13 +160,16 @@ impl Simulation {
                     "{party} sends a message to itself"
                 );
                 self.observe_message(party, receivers, &message);
-                if is_corrupting {
-                    corrupt_message(&mut message, &mut self.random);
+                if let Some(filter) = &mut self.message_filter {
+                    filter(party, &mut message);
                 }
                 if !matches!(message, Message::Heartbeat(_)) {
                     tracing::trace!("to {receivers:?}: {:.400}", format!("{message:?}"));
                 }
-                let frame = Bytes::from(message.to_frame().concat());
+                let frame = match is_corrupting {
+                    true => encode_corrupted_frame(message, &mut self.random),
+                    false => Bytes::from(message.to_frame().concat()),
+                };
                 self.search_cleartext("message", &frame);
                 for receiver in receivers.iter().map(Endpoint::Party) {
                     self.network.send_frame(
@@ -249,11 +254,9 @@ impl Simulation {
 fn deliver_signal(party: &mut Party, now: Timestamp, peer: Endpoint, signal: Signal) {
     match (peer, signal) {
         (Endpoint::Party(peer), Signal::Frame(frame)) => {
-            party.handle_message(
-                now,
-                peer,
-                Message::from_frame(frame).expect("a party sent the frame"),
-            );
+            if let Ok(message) = Message::from_frame(frame) {
+                party.handle_message(now, peer, message);
+            }
         }
         (Endpoint::Party(peer), signal) => {
             party.handle_connection_change(now, peer, matches!(signal, Signal::Connected));

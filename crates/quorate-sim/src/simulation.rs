@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorate_protocol::action::{Delivery, TrafficClass};
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{PartyId, encode_value};
+use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyStatistics;
 use quorate_protocol::roster::Roster;
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::checker::{RESUME_TIMEOUT, Violation, check_history};
 use crate::client_runtime::{ClientRuntime, Command};
 use crate::config::{ClusterConfig, PlantedBug};
+use crate::corruption::MessageFilter;
 use crate::disk::Disk;
 use crate::event::{Event, EventQueue};
 use crate::fault::Fault;
@@ -47,6 +49,7 @@ pub struct Simulation {
     pub(crate) clients: ClientRuntime,
     pub(crate) faults: Vec<Fault>,
     pub(crate) observer: Observer,
+    pub(crate) message_filter: Option<MessageFilter>,
     oracle: JobOracle,
 }
 
@@ -83,6 +86,7 @@ impl Simulation {
             queue: EventQueue::default(),
             faults: Vec::new(),
             observer: Observer::default(),
+            message_filter: None,
             oracle: JobOracle::default(),
             config,
             random,
@@ -119,6 +123,12 @@ impl Simulation {
     /// Returns the number of results that clients have received so far.
     pub fn count_results(&self) -> usize {
         self.count_events(|kind| matches!(kind, EventKind::ResultReceived { .. }))
+    }
+
+    /// Lets `filter` change every later message between parties. It also gets the sender.
+    pub fn set_message_filter(&mut self, filter: impl FnMut(PartyId, &mut Message) + 'static) {
+        self.observer.has_corrupted_memory = true;
+        self.message_filter = Some(Box::new(filter));
     }
 
     /// Starts the clients of a job.

@@ -15,6 +15,7 @@ mod keys;
 mod lifecycle;
 pub mod limits;
 mod opener;
+mod outcome;
 mod pending;
 mod plan;
 mod preparation;
@@ -400,6 +401,7 @@ impl Directory {
             EngineEvent::Proposal { job, index, value } => {
                 self.propose_for_engine(job, index, value)
             }
+            EngineEvent::OutcomeProposal { plan, outcome } => self.propose_outcome(plan, &outcome),
             EngineEvent::Ended { plan } => self.end_job(context, engine, plan),
         }
         self.process_events(context, engine);

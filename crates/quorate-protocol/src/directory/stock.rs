@@ -5,6 +5,7 @@ use quorate_circuit::ProgramContext;
 
 use super::Directory;
 use super::job_id::{FIRST_ENGINE_INDEX, JobId};
+use super::outcome::OUTCOME_INDEX;
 use crate::context::Context;
 use crate::engine::{Engine, OpenJob};
 use crate::ids::Digest;
@@ -58,7 +59,11 @@ impl Directory {
         if key.index >= FIRST_ENGINE_INDEX
             && let Some(job) = JobId::from_group(&key.group).and_then(|id| self.jobs.get(&id))
         {
-            engine.handle_decision(context, job.digest, value);
+            if key.index != OUTCOME_INDEX {
+                engine.handle_decision(context, job.digest, value);
+            } else if let Some(plan) = &job.plan {
+                engine.handle_outcome(context, plan.digest, value);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use quorate_math::Field;
 use quorate_math::PrssKeys;
 use serde::{Deserialize, Serialize};
 
+use super::Outcome;
 use crate::dealing::PairwiseKeys;
 use crate::evaluation::JobRandomness;
 use crate::ids::{Digest, PartySet};
@@ -127,6 +128,13 @@ pub enum EngineEvent {
         /// The value.
         value: Bytes,
     },
+    /// Proposes a value for the job's outcome register. `Engine::handle_outcome` takes the decision.
+    OutcomeProposal {
+        /// The job.
+        plan: Digest,
+        /// The value.
+        outcome: Outcome,
+    },
     /// The result is durable at this party, or the job has failed. The event repeats if the party
     /// adopts the result of an earlier attempt.
     Ended {
@@ -144,7 +152,7 @@ pub enum RunState {
     Paused,
     /// The result is durable at this party.
     Finished,
-    /// Every attempt has failed, for the given cause.
+    /// The parties have agreed that every attempt has failed, for the given cause. This is final.
     Failed(String),
 }
 

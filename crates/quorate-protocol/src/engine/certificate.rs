@@ -54,6 +54,20 @@ impl CheckVote {
             signature,
         }
     }
+
+    /// Returns whether `voter` has signed this vote for `claim`.
+    pub fn is_signed(
+        &self,
+        roster: &Roster,
+        voter: PartyId,
+        (plan, attempt): (Digest, u32),
+        claim: CheckClaim,
+    ) -> bool {
+        let value = (plan, attempt, claim, &self.share, self.state_share);
+        let signer = MemberId(voter.0.into());
+        roster.get_parties().contains(voter)
+            && (roster.verify_value(signer, SIGNATURE_CONTEXT, &value, &self.signature)).is_ok()
+    }
 }
 
 /// The votes for one claim. It proves the claim once it has 2t+1 votes that pass the check.
@@ -108,12 +122,7 @@ impl Certificate {
     /// Verifies a certificate that was assembled elsewhere.
     pub fn is_valid(&self, plan: Digest, attempt: u32, roster: &Roster) -> bool {
         let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
-            let value = (plan, attempt, self.claim, &vote.share, vote.state_share);
-            let signer = MemberId(party.0.into());
-            roster.get_parties().contains(party)
-                && roster
-                    .verify_value(signer, SIGNATURE_CONTEXT, &value, &vote.signature)
-                    .is_ok()
+            vote.is_signed(roster, party, (plan, attempt), self.claim)
         };
         self.votes.len() == roster.get_parameters().get_quorum_size()
             && self.votes.iter().all(is_signed)

@@ -1,13 +1,11 @@
 //! Passes messages, storage outcomes and task outputs to the jobs that they concern.
 
-use bytes::Bytes;
-
 use super::progress::Progress;
-use super::task::{Output, SnapshotSource};
+use super::task::Output;
 use super::{Body, Engine, Message, TaskOutput, list_snapshot_names};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
-use crate::storage::{ReadError, ReadResult, WriteError, WriteId};
+use crate::storage::{ReadResult, WriteError, WriteId};
 use crate::time::Timestamp;
 
 impl Engine {
@@ -58,22 +56,17 @@ impl Engine {
             return false;
         };
         self.update_job(context, plan, |job, context, shared| {
-            job.handle_written(context, shared, outcome)
+            job.handle_written(context, shared, id, outcome)
         });
         true
     }
 
     /// Applies the result of reading a checkpoint blob.
     pub fn handle_read(&mut self, context: &mut Context, name: Digest, result: ReadResult) {
-        let data = match result {
-            Ok(data) => data,
-            Err(ReadError::Missing | ReadError::Corrupted) => Bytes::new(),
-            Err(ReadError::Failed(_)) => return,
-        };
         let slot = usize::from(!self.jobs.contains_key(&name));
         let plan = list_snapshot_names(name)[slot];
         self.update_job(context, plan, |job, context, shared| {
-            job.verify_snapshot(context, shared, SnapshotSource::Disk(slot), data);
+            job.handle_read(context, shared, slot, result)
         });
     }
 

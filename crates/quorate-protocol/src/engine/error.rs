@@ -27,7 +27,7 @@ pub enum AttemptError {
     /// Fewer than 2t+1 responsive parties can get the dealt randomness of the attempt.
     #[error("too few parties have the dealt randomness")]
     RandomnessLost,
-    /// A peer has started a later attempt.
+    /// Enough peers have started a later attempt.
     #[error("another party detected corrupted shares")]
     StoppedByPeer,
 }

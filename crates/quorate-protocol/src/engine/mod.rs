@@ -7,6 +7,7 @@ mod api;
 mod catch_up;
 mod certificate;
 mod config;
+mod corroboration;
 mod dispatch;
 mod early;
 mod error;
@@ -15,6 +16,7 @@ mod job;
 mod latency;
 mod message;
 mod opening;
+mod outcome;
 mod preparation;
 mod progress;
 mod round;
@@ -42,6 +44,8 @@ pub use self::job::{DealtBody, list_snapshot_names};
 use self::job::{Job, Summary, get_summary_key};
 use self::latency::LatencyMatrix;
 pub use self::message::{Body, LayerHeader, Message, PieceKind};
+pub use self::outcome::Outcome;
+use self::outcome::{OutcomeAgreement, get_abandonment_key, list_abandoned_plans};
 use self::shared::Shared;
 use self::stock::OpenJobs;
 pub use self::stock::StockBody;
@@ -66,6 +70,8 @@ pub struct Engine {
     active_jobs: BTreeSet<Digest>,
     /// The snapshots found at start whose jobs have not been assigned yet.
     stored_jobs: BTreeMap<Digest, Option<Summary>>,
+    /// The plans that this party abandoned before it started.
+    abandoned_plans: BTreeSet<Digest>,
     open_jobs: OpenJobs,
     early_messages: EarlyMessages,
     announced_suspects: PartySet,
@@ -121,6 +127,7 @@ impl Engine {
             jobs: BTreeMap::new(),
             active_jobs: BTreeSet::new(),
             stored_jobs: stored_jobs.collect(),
+            abandoned_plans: list_abandoned_plans(stored).collect(),
             open_jobs: OpenJobs::default(),
             early_messages: EarlyMessages::default(),
             announced_suspects: PartySet::default(),
@@ -140,6 +147,9 @@ impl Engine {
         }
         self.shared.preparation_count += usize::from(assignment.is_preparation());
         let mut job = Job::new(context, &mut self.shared, assignment);
+        if self.abandoned_plans.contains(&plan) {
+            job.outcome = OutcomeAgreement::from_record();
+        }
         let [first, second] = list_snapshot_names(plan).map(|name| self.stored_jobs.remove(&name));
         match first.or(second) {
             Some(Some(summary)) => job.restore_summary(summary),
@@ -167,13 +177,22 @@ impl Engine {
         let slot_count = 1 + usize::from(self.shared.parameters.is_dealt);
         for name in list_snapshot_names(plan).into_iter().take(slot_count) {
             self.stored_jobs.remove(&name);
-            context
-                .outbox
-                .write_records(vec![(get_summary_key(name), None)]);
+            let keys = [get_summary_key(name), get_abandonment_key(name)];
+            (context.outbox).write_records(keys.map(|key| (key, None)).into());
             context
                 .outbox
                 .push_action(Action::DeleteBlob(BlobName::Checkpoint(name)));
         }
+    }
+
+    /// Applies the `value` of the outcome register of the decided `plan`, after [`Self::start_job`].
+    pub fn handle_outcome(&mut self, context: &mut Context, plan: Digest, value: &[u8]) {
+        let Ok(outcome) = postcard::from_bytes(value) else {
+            return tracing::error!(?plan, "the value of the outcome register does not decode");
+        };
+        self.update_job(context, plan, |job, context, shared| {
+            job.apply_outcome(context, shared, outcome)
+        });
     }
 
     /// Answers an [`EngineEvent::InputNeeded`].

@@ -164,6 +164,11 @@ impl Opening {
         (self.senders[hop], self.majority_times[hop])
     }
 
+    /// Returns the parties whose shares have arrived.
+    pub fn get_share_senders(&self) -> PartySet {
+        self.senders[0]
+    }
+
     /// Adds a piece of `sender`, which may be this party.
     pub fn add_piece(
         &mut self,

@@ -42,6 +42,8 @@ impl PartialOrd for Mark {
 pub struct Progress {
     /// The party's current attempt.
     pub attempt: u32,
+    /// Whether `attempt` was the last and has failed.
+    pub has_failed: bool,
     /// The party can serve the opened values from its certified snapshot up to this layer.
     pub layer: u32,
     /// The certified snapshot that the party can serve.

@@ -133,7 +133,12 @@ impl Engine {
                     Progress { layer, ..announced } == progress
                 });
                 if is_full || !is_known {
-                    job.announced = Some(progress);
+                    // Peers follow a single party to another attempt only after a second report.
+                    let is_new_attempt = job.announced.is_some_and(|announced| {
+                        (announced.attempt, announced.has_failed)
+                            != (progress.attempt, progress.has_failed)
+                    });
+                    job.announced = (!is_new_attempt).then_some(progress);
                 }
                 is_full || !is_known
             })

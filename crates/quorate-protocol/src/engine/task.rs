@@ -51,7 +51,8 @@ pub enum JobOutput {
     /// The snapshot with this party's masks, or `None` if they do not match its certificate.
     Completed(Mark, Option<CertifiedSnapshot>),
     Release {
-        token: u64,
+        /// The view and the token.
+        request: (usize, u64),
         attempt: u32,
         shares: Result<(Field, Vec<u8>), AttemptError>,
     },

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use super::{Checks, EPOCHS_PER_RETRY, Execution, Job, Layers, Recovery, Run};
 use crate::context::Context;
-use crate::engine::EngineEvent;
+use crate::engine::corroboration::Corroboration;
 use crate::engine::error::AttemptError;
+use crate::engine::progress::{Progress, Readiness};
 use crate::engine::shared::Shared;
 use crate::engine::snapshot::Snapshot;
 
@@ -46,6 +47,47 @@ impl Job {
         }));
     }
 
+    /// Returns whether `peer` reports that the last attempt has failed.
+    pub(super) fn is_exhausted(&self, peer: &Progress) -> bool {
+        peer.has_failed && self.count_retries(peer.attempt) == self.get_max_attempt_count() - 1
+    }
+
+    /// Returns the attempt that `peer` asks the others to follow it to, which is the one after the
+    /// last if that has failed. A number out of range counts as 0.
+    pub(super) fn get_reported_attempt(&self, peer: &Progress) -> u32 {
+        let end_attempt = self.get_max_attempt_count() * self.get_attempts_per_retry();
+        match peer.attempt {
+            _ if self.is_exhausted(peer) => end_attempt,
+            attempt if attempt < end_attempt => attempt,
+            _ => 0,
+        }
+    }
+
+    /// Returns the latest attempt that t+1 peers report, or that the quorum can only be formed in.
+    pub(super) fn find_corroborated_attempt(&self, context: &Context) -> u32 {
+        let is_later = |&(_, attempt): &(_, u32)| attempt > self.attempt;
+        let reports = (self.iterate_peers(context.peers))
+            .map(|(peer, progress)| (peer, self.get_reported_attempt(&progress)));
+        let repeated_reports = (context.responsive_peers.iter())
+            .map(|peer| (peer, self.repeated_attempts[peer.to_index()]));
+        let blocked = self.find_parties(context, |party| party.readiness == Readiness::Blocked);
+        let rule = Corroboration::new(self.parameters);
+        let required_attempt = (rule.with_workers(self.get_available_parties(context), blocked))
+            .find_greatest(repeated_reports.filter(is_later));
+        let reported_attempt = rule.find_greatest(reports.filter(is_later));
+        reported_attempt
+            .max(required_attempt)
+            .unwrap_or(self.attempt)
+    }
+
+    /// Follows the peers to a later attempt, if their reports justify it.
+    pub(super) fn follow_peers(&mut self, context: &mut Context, shared: &mut Shared) {
+        if self.run.is_some() {
+            self.follow_attempt(context, shared, self.find_corroborated_attempt(context));
+        }
+    }
+
+    /// Moves to `attempt` if it is later. The report of one peer does not justify this call.
     pub(super) fn follow_attempt(
         &mut self,
         context: &mut Context,
@@ -113,9 +155,9 @@ impl Job {
         if self.count_retries(attempt) < self.get_max_attempt_count() {
             self.start_run(shared, Arc::new(Snapshot::with_no_layers(attempt)));
         } else {
-            self.attempt = self.get_max_attempt_count() * self.get_attempts_per_retry();
+            let last_retry = (self.get_max_attempt_count() - 1) * self.get_attempts_per_retry();
+            self.attempt = self.attempt.max(last_retry);
             self.failure = Some(cause);
-            shared.events.push_back(EngineEvent::Ended { plan });
         }
     }
 }

@@ -22,7 +22,7 @@ pub struct Checks {
     /// The latest certificate. It vouches for all earlier stages too.
     certificate: Option<Certificate>,
     /// The votes for later stages.
-    tallies: BTreeMap<u32, Certificate>,
+    tallies: BTreeMap<u32, BTreeMap<PartyId, (CheckClaim, CheckVote)>>,
     /// The stages that this party has run, and whose snapshots lack a certificate.
     own_stages: BTreeMap<u32, OwnStage>,
 }
@@ -114,8 +114,11 @@ impl Job {
         }
     }
 
+    /// Adds a vote. Fails if its claim has 2t+1 votes that do not pass the check, or if t+1 parties
+    /// contradict this party's claim.
     pub(super) fn add_vote(
         &mut self,
+        context: &Context,
         shared: &Shared,
         sender: PartyId,
         claim: CheckClaim,
@@ -126,17 +129,26 @@ impl Job {
         else {
             return Ok(());
         };
-        let tally = checks.tallies.entry(claim.layer).or_insert(Certificate {
-            claim,
-            votes: BTreeMap::new(),
-        });
-        if tally.claim != claim {
+        let run_id = (self.assignment.plan, self.attempt);
+        if !vote.is_signed(&shared.roster, sender, run_id, claim) {
+            tracing::warn!(plan = ?run_id.0, %sender, "a vote has an invalid signature");
+            return Ok(());
+        }
+        let tally = checks.tallies.entry(claim.layer).or_default();
+        tally.insert(sender, (claim, vote));
+        let select_votes = |claim| tally.iter().filter(move |(_, (other, _))| *other == claim);
+        if let Some(&(own_claim, _)) = tally.get(&context.party)
+            && tally.len() - select_votes(own_claim).count() > shared.parameters.threshold
+        {
             return Err(AttemptError::TranscriptMismatch { layer: claim.layer });
         }
-        tally.votes.insert(sender, vote);
-        if tally.votes.len() == shared.parameters.get_quorum_size() {
-            tally.run_check(shared.parameters)?;
-            let certificate = tally.clone();
+        if select_votes(claim).count() == shared.parameters.get_quorum_size() {
+            let votes = select_votes(claim).map(|(&voter, (_, vote))| (voter, vote.clone()));
+            let certificate = Certificate {
+                claim,
+                votes: votes.collect(),
+            };
+            certificate.run_check(shared.parameters)?;
             checks.set_certificate(certificate);
         }
         Ok(())
@@ -164,9 +176,9 @@ impl Job {
         {
             self.send_control(context, receivers, Body::Certificate(certificate.clone()));
         } else if let Some(tally) = checks.tallies.get(&layer)
-            && let Some(vote) = tally.votes.get(&context.party)
+            && let Some((claim, vote)) = tally.get(&context.party)
         {
-            self.send_control(context, receivers, Body::Check(tally.claim, vote.clone()));
+            self.send_control(context, receivers, Body::Check(*claim, vote.clone()));
         }
     }
 
@@ -179,7 +191,7 @@ impl Job {
     ) -> Result<(), AttemptError> {
         while let Some((claim, vote)) = self.take_sendable_vote() {
             self.send_control(context, context.peers, Body::Check(claim, vote.clone()));
-            self.add_vote(shared, context.party, claim, vote)?;
+            self.add_vote(context, shared, context.party, claim, vote)?;
         }
         if let Some(run) = &mut self.run
             && let Some(stage) = run

@@ -151,9 +151,7 @@ impl Job {
     ) {
         let has_peer_result = match self.dealt {
             Some(_) => self.get_handoff_target().is_some_and(|mark| mark.is_result),
-            None => !(self
-                .find_peers(context.responsive_peers, |peer| peer.get_result().is_some()))
-            .is_empty(),
+            None => (self.find_corroborated_mark(context, |mark| mark.is_result)).is_some(),
         };
         if self.run.is_none() || has_peer_result || context.now < self.committee.listen_until {
             return;
@@ -168,7 +166,8 @@ impl Job {
             .committee
             .get_members(now, shared.health.get_timeout(1200, 6));
         let lagging_members = self.find_peers(established_members, |peer| {
-            peer.layer + MAX_LAG_LAYER_COUNT < front_layer
+            peer.attempt > self.attempt
+                || peer.layer < front_layer.saturating_sub(MAX_LAG_LAYER_COUNT)
         });
         // A member that has just joined is not late, however long the layer has waited.
         let settled_members = (self.committee).get_members(now, shared.health.get_timeout(300, 3));

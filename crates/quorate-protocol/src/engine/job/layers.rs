@@ -1,9 +1,10 @@
 //! Collects and retains the openings of a job's layers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use quorate_math::SharingParameters;
 
 use super::Job;
 use crate::context::Context;
@@ -19,6 +20,8 @@ use crate::time::Timestamp;
 /// The openings since the last certified snapshot.
 pub struct Layers {
     openings: BTreeMap<u32, Opening>,
+    /// Openings whose header differs from the one in `openings`, because either is corrupted.
+    conflicting_openings: VecDeque<Opening>,
     first_layer: u32,
     /// The first layer whose value is unknown.
     opened_count: u32,
@@ -32,6 +35,7 @@ impl Layers {
     pub fn new(first_layer: u32) -> Self {
         Self {
             openings: BTreeMap::new(),
+            conflicting_openings: VecDeque::new(),
             first_layer,
             opened_count: first_layer,
             last_sent: None,
@@ -66,9 +70,61 @@ impl Layers {
     /// Drops the layers that a snapshot at `layer` supersedes.
     pub fn discard_before(&mut self, layer: u32) {
         self.openings = self.openings.split_off(&layer);
+        (self.conflicting_openings).retain(|opening| opening.header.layer >= layer);
         self.first_layer = self.first_layer.max(layer);
         self.opened_count = self.opened_count.max(layer);
         self.update_opened_count();
+    }
+
+    /// Removes the opening with `header`, or creates it.
+    fn take_opening(&mut self, header: LayerHeader, parameters: SharingParameters) -> Opening {
+        let has_header = |opening: &Opening| opening.header == header;
+        let opening = match self.conflicting_openings.iter().position(has_header) {
+            Some(index) => self.conflicting_openings.remove(index),
+            None if self.get_opening(header.layer).is_some_and(has_header) => {
+                self.openings.remove(&header.layer)
+            }
+            None => None,
+        };
+        opening.unwrap_or_else(|| Opening::new(header, parameters))
+    }
+
+    /// Inserts `opening`. Among those of its layer, the one with a value is used, or else the one
+    /// with the shares of `party`, which is this party.
+    fn insert_opening(
+        &mut self,
+        mut opening: Opening,
+        party: PartyId,
+        parameters: SharingParameters,
+    ) {
+        let layer = opening.header.layer;
+        let Some(preferred) = self.openings.get_mut(&layer) else {
+            self.openings.insert(layer, opening);
+            return;
+        };
+        let get_rank = |opening: &Opening| {
+            let senders = opening.get_share_senders();
+            (
+                opening.get_value().is_some(),
+                senders.contains(party),
+                senders.len(),
+            )
+        };
+        if get_rank(&opening) > get_rank(preferred) {
+            std::mem::swap(preferred, &mut opening);
+        }
+        self.conflicting_openings.push_front(opening);
+        self.conflicting_openings.truncate(parameters.party_count);
+    }
+
+    /// Returns whether more than `threshold` parties sent `layer` with another header than `party`.
+    fn is_contradicted(&self, layer: u32, party: PartyId, threshold: usize) -> bool {
+        let other_senders: PartySet = (self.conflicting_openings.iter())
+            .filter(|opening| opening.header.layer == layer)
+            .flat_map(|opening| opening.get_share_senders().iter())
+            .collect();
+        other_senders.len() > threshold
+            && (self.get_opening(layer)).is_some_and(|own| own.get_share_senders().contains(party))
     }
 
     fn update_opened_count(&mut self) {
@@ -119,17 +175,29 @@ impl Job {
         if header.layer < layers.first_layer {
             return Ok(());
         }
-        let opening = layers
-            .openings
-            .entry(header.layer)
-            .or_insert_with(|| Opening::new(header, shared.parameters));
-        if kind == PieceKind::Value && opening.get_value().is_none() {
-            shared.statistics.opened_bytes += payload.len() as u64;
+        let mut opening = layers.take_opening(header, shared.parameters);
+        let is_new_value = kind == PieceKind::Value && opening.get_value().is_none();
+        if let Err(error) = opening.add_piece(context.now, sender, &header, kind, payload) {
+            // A peer's malformed piece counts as lost.
+            layers.insert_opening(opening, context.party, shared.parameters);
+            return if sender == context.party {
+                Err(error)
+            } else {
+                Ok(())
+            };
+        }
+        if is_new_value {
+            shared.statistics.opened_bytes += header.size_bytes as u64;
             shared.statistics.hop_count += opening.get_hop_count();
         }
-        opening.add_piece(context.now, sender, &header, kind, payload)?;
         let majority_time = opening.get_first_majority_time();
         let works: Vec<_> = std::iter::from_fn(|| opening.poll_work(context.party)).collect();
+        layers.insert_opening(opening, context.party, shared.parameters);
+        if layers.is_contradicted(header.layer, context.party, shared.parameters.threshold) {
+            return Err(AttemptError::TranscriptMismatch {
+                layer: header.layer,
+            });
+        }
         if kind == PieceKind::Value {
             tracing::debug!(plan = ?self.assignment.plan, layer = header.layer, source = %sender, "layer opened");
             if let Some(((_, sent_at), majority_time)) = layers

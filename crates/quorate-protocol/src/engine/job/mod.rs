@@ -6,6 +6,7 @@ mod commit;
 mod committee;
 mod dealt;
 mod execution;
+mod failure;
 mod layers;
 mod pieces;
 mod preparation;
@@ -16,8 +17,8 @@ mod senders;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_math::SharingParameters;
 
-use self::attempts::MAX_ATTEMPT_COUNT;
 use self::checks::Checks;
 use self::commit::Commit;
 pub use self::commit::{Summary, get_summary_key};
@@ -28,9 +29,11 @@ use self::execution::Execution;
 use self::layers::Layers;
 pub use self::preparation::PreparationNeed;
 use self::recovery::Recovery;
+use super::corroboration::Corroboration;
 use super::error::AttemptError;
 use super::message::{Body, Message};
-use super::progress::Progress;
+use super::outcome::OutcomeAgreement;
+use super::progress::{Mark, Progress};
 use super::shared::Shared;
 use super::task::{JobOutput, Output, SnapshotSource, TaskOutput};
 use super::{Assignment, RandomnessSource, RunState, RunStatus};
@@ -51,17 +54,24 @@ pub struct Job {
     pub announced: Option<Progress>,
     /// For a preparation, the due job that waits for it.
     pub dependent: Option<Digest>,
+    pub outcome: OutcomeAgreement,
     /// For a finished preparation, the masks that its due job need not derive again.
     prepared_masks: Option<Arc<PreparedMasks>>,
+    parameters: SharingParameters,
     layer_rank_us: u64,
     attempt: u32,
     /// The volatile state of `attempt`, until the job has a result or has failed.
     run: Option<Box<Run>>,
+    /// Why the last attempt failed at this party. Only `outcome` makes that final.
     failure: Option<AttemptError>,
     commit: Commit,
     committee: Committee,
     /// The last progress of each peer.
     peers: Vec<Option<Progress>>,
+    /// For each peer, the earlier of the attempts in its last two reports.
+    repeated_attempts: Vec<u32>,
+    /// The responsive peers that were not healthy at the last tick.
+    unhealthy_peers: PartySet,
     dealt: Option<Box<Dealt>>,
 }
 
@@ -91,7 +101,9 @@ impl Job {
             is_admitted: false,
             announced: None,
             dependent: None,
+            outcome: OutcomeAgreement::default(),
             prepared_masks: None,
+            parameters: shared.parameters,
             layer_rank_us: u64::from(layer_rank_ms) * 1000,
             attempt: 0,
             run: None,
@@ -99,6 +111,8 @@ impl Job {
             commit: Commit::new(dealt.is_some()),
             committee: Committee::new(context, shared, &assignment),
             peers: vec![None; shared.parameters.party_count],
+            repeated_attempts: vec![0; shared.parameters.party_count],
+            unhealthy_peers: PartySet::default(),
             dealt,
             assignment,
         };
@@ -133,6 +147,7 @@ impl Job {
         let certified = self.commit.get_certified();
         Progress {
             attempt: self.attempt,
+            has_failed: self.is_failure_reported(),
             layer: match &self.run {
                 Some(run) => run.layers.get_opened_count(),
                 None => certified.map_or(0, |mark| mark.layer),
@@ -150,11 +165,9 @@ impl Job {
     /// Returns this party's view of the job.
     pub fn get_status(&self, context: &Context, shared: &Shared) -> RunStatus {
         let finished_at = self.commit.get_finished_at();
-        let state = match &self.failure {
-            _ if finished_at.is_some() => RunState::Finished,
-            Some(cause) => RunState::Failed(format!(
-                "{MAX_ATTEMPT_COUNT} attempts failed; the last because {cause}"
-            )),
+        let state = match self.outcome.get_failure() {
+            Some(cause) => RunState::Failed(cause.to_owned()),
+            None if finished_at.is_some() => RunState::Finished,
             None if context.responsive_peers.len() + 1 < shared.parameters.get_quorum_size() => {
                 RunState::Paused
             }
@@ -174,10 +187,11 @@ impl Job {
 
     /// Returns whether the job needs neither ticks nor periodic announcements.
     pub fn is_idle(&self, context: &Context) -> bool {
-        let has_failed = self.failure.is_some() && !self.commit.has_pending_write();
+        if self.outcome.get_failure().is_some() {
+            return !self.commit.has_pending_write();
+        }
         let is_prepared = self.assignment.is_preparation() && !self.is_running();
-        (has_failed || is_prepared || self.commit.is_settled())
-            && !self.is_acquiring_snapshot(context)
+        (is_prepared || self.commit.is_settled()) && !self.is_acquiring_snapshot(context)
     }
 
     /// Applies the progress of `sender`. Returns whether the sender needs this party's progress,
@@ -192,7 +206,15 @@ impl Job {
         let previous = self.peers[sender.to_index()].replace(progress);
         self.committee
             .record_progress(context.now, sender, &progress);
-        self.follow_attempt(context, shared, progress.attempt);
+        let attempt = self.get_reported_attempt(&progress);
+        let previous_attempt = previous.map_or(0, |previous| self.get_reported_attempt(&previous));
+        self.repeated_attempts[sender.to_index()] = attempt.min(previous_attempt);
+        if attempt > self.attempt {
+            self.follow_peers(context, shared);
+        } else if attempt == self.attempt && previous_attempt < attempt {
+            // The sender has dropped what arrived before it started this attempt.
+            self.repeat_messages(context, shared, sender);
+        }
         self.cancel_delivered_pieces(context, sender, previous, progress);
         if previous.is_some_and(|previous| previous.certified < progress.certified) {
             // The sender has dropped its answer, if it was still queued.
@@ -203,9 +225,10 @@ impl Job {
             self.update_committed_layer(context, shared);
         }
         let is_unsettled = !progress.is_result_committed
-            && self.count_retries(progress.attempt) < self.get_max_attempt_count()
+            && !progress.has_failed
             && !(self.assignment.is_preparation() && progress.get_result().is_some());
-        self.is_idle(context) && (is_unsettled || progress.certified < self.commit.get_certified())
+        let is_behind = progress.certified < self.commit.get_certified() && self.failure.is_none();
+        self.is_idle(context) && (is_unsettled || is_behind)
     }
 
     /// Applies a message about this job.
@@ -218,7 +241,6 @@ impl Job {
         body: Body,
         payload: Bytes,
     ) {
-        self.follow_attempt(context, shared, attempt);
         let outcome = match body {
             Body::Snapshot => {
                 return self.verify_snapshot(
@@ -240,7 +262,7 @@ impl Job {
             Body::Piece(header, kind) => {
                 self.add_piece(context, shared, sender, header, kind, payload)
             }
-            Body::Check(claim, vote) => self.add_vote(shared, sender, claim, vote),
+            Body::Check(claim, vote) => self.add_vote(context, shared, sender, claim, vote),
             Body::Certificate(certificate) => return self.add_certificate(shared, certificate),
             Body::RequestPieces(layer) => return self.serve_pieces(context, shared, sender, layer),
             Body::RequestValue(layer) => return self.serve_value(context, shared, sender, layer),
@@ -260,6 +282,7 @@ impl Job {
         output: JobOutput,
     ) {
         let outcome = match output {
+            _ if self.outcome.get_failure().is_some() => return,
             JobOutput::Completed(mark, snapshot) => {
                 return self.handle_completion(context, shared, mark, snapshot);
             }
@@ -270,10 +293,10 @@ impl Job {
                 return self.handle_snapshot(context, shared, source, snapshot);
             }
             JobOutput::Release {
-                token,
+                request,
                 attempt,
                 shares,
-            } => return self.handle_release(shared, token, attempt, shares),
+            } => return self.handle_release(context, shared, request, attempt, shares),
             _ if attempt != self.attempt => return,
             JobOutput::Piece {
                 header,
@@ -291,11 +314,15 @@ impl Job {
 
     /// Starts everything that the last event has made possible.
     pub fn advance_state(&mut self, context: &mut Context, shared: &mut Shared) {
+        if self.outcome.get_failure().is_some() {
+            return;
+        }
         let outcome = self
             .advance_checks(context, shared)
             .and_then(|()| self.advance_dealt(context, shared))
             .and_then(|()| self.advance_execution(context, shared));
         self.handle_outcome(context, shared, outcome);
+        self.advance_outcome(context, shared);
         self.advance_commit(context, shared);
     }
 
@@ -307,6 +334,11 @@ impl Job {
         healthy_parties: PartySet,
         is_first: bool,
     ) {
+        if self.outcome.get_failure().is_some() {
+            return;
+        }
+        self.unhealthy_peers = context.responsive_peers - healthy_parties;
+        self.follow_peers(context, shared);
         self.update_committee(context, shared, healthy_parties, is_first);
         self.update_relayed_receivers(context, shared, healthy_parties);
         self.detect_slow_disk(context, shared);
@@ -328,6 +360,28 @@ impl Job {
         layers
             .map(|(_, progress)| progress.layer)
             .fold(self.get_progress().layer, u32::max)
+    }
+
+    /// Returns this party and the healthy peers, or all responsive peers if those are no quorum.
+    fn get_available_parties(&self, context: &Context) -> PartySet {
+        let responsive_parties = context.responsive_peers | PartySet::from_iter([context.party]);
+        Some(responsive_parties - self.unhealthy_peers)
+            .filter(|parties| parties.len() >= self.parameters.get_quorum_size())
+            .unwrap_or(responsive_parties)
+    }
+
+    /// Returns the latest of the peers' snapshots with `predicate` that this party may wait for
+    /// instead of computing.
+    fn find_corroborated_mark(
+        &self,
+        context: &Context,
+        predicate: impl Fn(&Mark) -> bool,
+    ) -> Option<Mark> {
+        let reports = (self.iterate_peers(context.responsive_peers))
+            .filter_map(|(peer, progress)| Some((peer, progress.certified.filter(&predicate)?)));
+        Corroboration::new(self.parameters)
+            .with_workers(self.get_available_parties(context), PartySet::default())
+            .find_greatest(reports)
     }
 
     fn iterate_peers(&self, peers: PartySet) -> impl Iterator<Item = (PartyId, Progress)> {

@@ -30,7 +30,7 @@ pub struct Recovery {
     reset_until: Timestamp,
     /// Runs while a peer has the value that this party needs next.
     lag: Wait,
-    /// Runs while no peer has it.
+    /// Runs while at most t peers report that they have it.
     pieces: Wait,
     certificate: Wait,
 }
@@ -92,7 +92,12 @@ impl Job {
         self.request_lost_corrections(context, peer);
         let Some(run) = &mut self.run else { return };
         run.recovery.record_link_reset(context.now, peer);
-        if let Some(layer) = run.checks.get_pending_layer() {
+        self.repeat_messages(context, shared, peer);
+    }
+
+    /// Sends `peer` this party's pending vote and its pieces of the unopened layers.
+    pub(super) fn repeat_messages(&self, context: &mut Context, shared: &Shared, peer: PartyId) {
+        if let Some(layer) = (self.run.as_ref()).and_then(|run| run.checks.get_pending_layer()) {
             self.serve_certificate(context, peer, layer);
         }
         self.handle_peer_returned(context, shared, peer);
@@ -110,26 +115,29 @@ impl Job {
 
     /// Returns whether the party continues from a snapshot that it does not hold yet.
     pub(super) fn is_acquiring_snapshot(&self, context: &Context) -> bool {
-        self.get_handoff_target().is_some() || !self.find_snapshot_sources(context).is_empty()
+        self.get_handoff_target().is_some() || self.find_awaited_mark(context).is_some()
     }
 
-    /// Returns the peers whose snapshot is the fastest way forward.
+    /// With PRSS, returns the peers' snapshot that replaces this party's own work.
+    fn find_awaited_mark(&self, context: &Context) -> Option<Mark> {
+        let own_mark = self.commit.get_certified();
+        self.find_corroborated_mark(context, |&mark| {
+            self.dealt.is_none() && Some(mark) > own_mark
+        })
+        .filter(|&mark| self.is_snapshot_needed(mark))
+    }
+
+    /// Returns the peers whose snapshot is the fastest way forward. If too few peers report one, it
+    /// is fetched while this party computes.
     fn find_snapshot_sources(&self, context: &Context) -> PartySet {
         if self.dealt.is_some() {
             return self.find_target_sources(context);
         }
-        let marks = self
-            .iterate_peers(context.responsive_peers)
-            .filter_map(|(_, peer)| peer.certified);
-        let Some(mark) = marks
-            .max()
-            .filter(|&mark| Some(mark) > self.commit.get_certified())
-        else {
-            return PartySet::default();
-        };
-        let is_needed = self.is_snapshot_needed(mark);
+        let awaited_mark = self.find_awaited_mark(context);
         self.find_peers(context.responsive_peers, |peer| {
-            is_needed && peer.certified == Some(mark)
+            peer.certified > self.commit.get_certified()
+                && peer.certified >= awaited_mark
+                && (peer.certified).is_some_and(|mark| self.is_snapshot_needed(mark))
         })
     }
 
@@ -165,8 +173,11 @@ impl Job {
         // responsive. The reports of the others show that it is not.
         let preferred_sources = healthy_parties - shared.relaying.late_peers;
         let sources = self.find_snapshot_sources(context);
-        let mut first_layer = (self.get_handoff_target())
-            .map_or(0, |mark| if mark.is_result { u32::MAX } else { mark.layer });
+        // The values after the snapshot are fetched at the same time.
+        let first_layer = (self
+            .get_handoff_target()
+            .or(self.find_awaited_mark(context)))
+        .map_or(0, |mark| if mark.is_result { u32::MAX } else { mark.layer });
         if sources.is_empty() {
             shared
                 .catch_up
@@ -180,14 +191,6 @@ impl Job {
                 sources,
                 preferred_sources,
             );
-            // The values after the snapshot are fetched at the same time.
-            let marks = self
-                .iterate_peers(sources)
-                .filter_map(|(_, peer)| peer.certified);
-            first_layer = marks
-                .map(|mark| if mark.is_result { u32::MAX } else { mark.layer })
-                .max()
-                .unwrap_or(0);
         }
         if self.committee.is_member() && !self.lacks_base() {
             self.request_values(context, shared, first_layer, preferred_sources);
@@ -209,6 +212,10 @@ impl Job {
             .unwrap_or_default();
         // After a reconnect, a peer repeats its pieces of only the layers that it has not opened.
         let lost_layer = self.get_front_layer(reset_peers & context.responsive_peers);
+        let own_layer = self.get_progress().layer;
+        let advanced_peers = self.find_peers(context.responsive_peers, |peer| {
+            peer.attempt == self.attempt && peer.layer > own_layer
+        });
         let Some(run) = &mut self.run else { return };
         if context.now < run.recovery.gap_until || shared.health.is_thawing(context.now) {
             run.recovery.missed_layer_count = front_layer;
@@ -220,7 +227,8 @@ impl Job {
             .recovery
             .lag
             .measure_duration(context.now, (lag_count > 0).then_some(next_layer));
-        let is_blocked = lag_count == 0 && run.layers.get_opening(next_layer).is_some();
+        let is_blocked = advanced_peers.len() <= shared.parameters.threshold
+            && run.layers.get_opening(next_layer).is_some();
         let timeout = shared.health.get_timeout(1000, 6);
         if let Some(layer) =
             run.recovery

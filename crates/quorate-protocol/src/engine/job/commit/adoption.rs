@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::get_summary_key;
+use super::{MAX_FAILED_READ_COUNT, get_summary_key};
 use crate::action::Action;
 use crate::context::Context;
 use crate::engine::catch_up::CatchUpItem;
@@ -14,12 +14,14 @@ use crate::engine::progress::Mark;
 use crate::engine::shared::Shared;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::{JobOutput, SnapshotSource};
-use crate::storage::BlobName;
+use crate::storage::{BlobName, ReadError, ReadResult};
 
 impl Job {
     /// Returns whether the first read of the disk after a start is in progress.
     pub fn is_restoring(&self) -> bool {
-        self.commit.is_reading && self.commit.stored.is_none()
+        (self.commit.is_reading || self.commit.has_unreadable_snapshot())
+            && self.commit.stored.is_none()
+            && self.failure.is_none()
     }
 
     /// Reads the snapshot on this party's disk.
@@ -34,6 +36,29 @@ impl Job {
             context
                 .outbox
                 .push_action(Action::ReadBlob(BlobName::Checkpoint(name)));
+        }
+    }
+
+    /// Applies the result of reading `slot`. A failed read is followed by further results.
+    pub fn handle_read(
+        &mut self,
+        context: &mut Context,
+        shared: &Shared,
+        slot: usize,
+        result: ReadResult,
+    ) {
+        let failure_count = &mut self.commit.failed_read_counts[slot];
+        *failure_count = match result {
+            Err(ReadError::Failed(_)) => failure_count.saturating_add(1),
+            _ => 0,
+        };
+        if matches!(*failure_count, 0 | MAX_FAILED_READ_COUNT) {
+            self.verify_snapshot(
+                context,
+                shared,
+                SnapshotSource::Disk(slot),
+                result.unwrap_or_default(),
+            );
         }
     }
 
@@ -170,13 +195,18 @@ impl Job {
     }
 
     /// Runs the job again, from the peers' copies if there are any, after its result was lost.
+    /// A result that is only unreadable keeps its summary.
     fn discard_stored_result(&mut self, context: &mut Context, shared: &mut Shared) {
         if self.commit.stored.take_if(|mark| mark.is_result).is_some() {
-            tracing::warn!(plan = ?self.assignment.plan, "the stored result is missing or corrupted");
-            self.commit.finished_at = None;
-            context
-                .outbox
-                .write_records(vec![(get_summary_key(self.assignment.plan), None)]);
+            let plan = self.assignment.plan;
+            tracing::warn!(
+                ?plan,
+                "the stored result is missing, corrupted or unreadable"
+            );
+            if !self.commit.has_unreadable_snapshot() {
+                self.commit.finished_at = None;
+                (context.outbox).write_records(vec![(get_summary_key(plan), None)]);
+            }
             self.start_empty_run(shared);
         }
     }

@@ -15,6 +15,9 @@ use crate::ids::PartyId;
 use crate::storage::WriteId;
 use crate::time::Timestamp;
 
+/// After this many failures of one read, the job continues as if the snapshot were missing.
+const MAX_FAILED_READ_COUNT: u32 = 5;
+
 /// The certified snapshot of a job, in memory and on disk.
 #[derive(Default)]
 pub struct Commit {
@@ -25,6 +28,8 @@ pub struct Commit {
     write: Option<(WriteId, Mark, Timestamp)>,
     next_write_at: Timestamp,
     is_reading: bool,
+    /// For each slot, how often its current read has failed. The party repeats it.
+    failed_read_counts: [u32; 2],
     /// The greatest mark that 2t+1 parties have reported as stored.
     committed: Option<Mark>,
     finished_at: Option<Timestamp>,
@@ -32,6 +37,7 @@ pub struct Commit {
     waiting_peers: BTreeMap<PartyId, bool>,
     /// The view and the token of each requested release.
     waiting_releases: Vec<(usize, u64)>,
+    next_release_at: Timestamp,
     /// Present with dealt randomness. Then `stored` is the snapshot that was last in use, and a
     /// greater mark does not stand in for a smaller one.
     pub(super) slots: Option<Slots>,
@@ -94,6 +100,11 @@ impl Commit {
 
     pub fn is_reading(&self) -> bool {
         self.is_reading
+    }
+
+    /// Returns whether the disk may hold an intact snapshot that cannot be read now.
+    fn has_unreadable_snapshot(&self) -> bool {
+        (self.failed_read_counts.iter()).any(|&count| count >= MAX_FAILED_READ_COUNT)
     }
 
     /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.

@@ -6,6 +6,7 @@ use quorate_math::Field;
 
 use crate::context::Context;
 use crate::engine::EngineEvent;
+use crate::engine::corroboration::Corroboration;
 use crate::engine::error::AttemptError;
 use crate::engine::job::Job;
 use crate::engine::message::Body;
@@ -16,7 +17,8 @@ use crate::engine::task::JobOutput;
 use crate::ids::{PartyId, PartySet};
 use crate::storage::{BlobName, WriteError, WriteId};
 
-const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The delay before a failed write or release is repeated.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A write that takes longer marks this party as slow, so that a standby joins its committees.
 const SLOW_WRITE_DURATION: Duration = Duration::from_millis(1500);
 /// A committed result stays in memory for this long after its last use.
@@ -30,18 +32,22 @@ impl Job {
         self.announced = None;
     }
 
-    /// Returns whether `id` is the write of this job's snapshot.
+    /// Returns whether `id` is the write of this job's snapshot or of its abandonment.
     pub fn is_writing(&self, id: WriteId) -> bool {
-        self.commit.write.is_some_and(|(own_id, ..)| own_id == id)
+        self.commit.write.is_some_and(|(own_id, ..)| own_id == id) || self.outcome.is_writing(id)
     }
 
-    /// Applies the outcome of the write of this job's snapshot.
+    /// Applies the outcome of the write `id`.
     pub fn handle_written(
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
+        id: WriteId,
         outcome: &Result<(), WriteError>,
     ) {
+        if self.outcome.is_writing(id) {
+            return self.outcome.handle_written(context.now, outcome.is_ok());
+        }
         let Some((_, mark, _)) = self.commit.write.take() else {
             return;
         };
@@ -54,7 +60,7 @@ impl Job {
             }
             Err(error) => {
                 tracing::warn!(plan = ?self.assignment.plan, %error, "checkpoint not written");
-                self.commit.next_write_at = context.now + WRITE_RETRY_DELAY;
+                self.commit.next_write_at = context.now + RETRY_DELAY;
             }
         }
     }
@@ -69,10 +75,12 @@ impl Job {
         }
     }
 
+    /// Passes on the shares of a release. After an error, repeats it with the result from the disk.
     pub(in crate::engine::job) fn handle_release(
-        &self,
+        &mut self,
+        context: &Context,
         shared: &mut Shared,
-        token: u64,
+        (view, token): (usize, u64),
         attempt: u32,
         shares: Result<(Field, Vec<u8>), AttemptError>,
     ) {
@@ -85,7 +93,14 @@ impl Job {
                 field,
                 shares,
             }),
-            Err(error) => tracing::error!(?plan, %error, "result not released"),
+            Err(error) => {
+                tracing::error!(?plan, %error, "the release failed and will be repeated");
+                self.commit.cache.take_if(|cache| {
+                    Some(cache.snapshot.mark) == self.commit.stored && self.run.is_none()
+                });
+                self.commit.waiting_releases.push((view, token));
+                self.commit.next_release_at = context.now + RETRY_DELAY;
+            }
         }
     }
 
@@ -107,7 +122,9 @@ impl Job {
         let mark = certified.snapshot.mark;
         let (plan, is_stored) = (self.assignment.plan, commit.is_on_disk(mark));
         let is_disk_free = commit.write.is_none() && !(commit.is_reading && commit.slots.is_some());
+        let is_withheld = mark.is_result && !self.outcome.may_release();
         if !is_stored
+            && !is_withheld
             && !self.assignment.is_preparation()
             && is_disk_free
             && context.now >= commit.next_write_at
@@ -132,13 +149,14 @@ impl Job {
                 certified.encode_for_peer(has_preparation),
             );
         }
-        if mark.is_result && is_stored {
+        if mark.is_result && is_stored && !is_withheld && context.now >= self.commit.next_release_at
+        {
             for (view, token) in std::mem::take(&mut self.commit.waiting_releases) {
                 let (assignment, snapshot) = (self.assignment.clone(), certified.snapshot.clone());
                 self.spawn_task(context, move || {
                     let shares = compute_result_shares(&assignment, &snapshot, view);
                     JobOutput::Release {
-                        token,
+                        request: (view, token),
                         attempt: mark.attempt,
                         shares,
                     }
@@ -164,11 +182,12 @@ impl Job {
         marks.sort_unstable_by(|left, right| right.cmp(left));
         let was_committed = self.commit.is_result_committed();
         let quorum_mark = marks.get(shared.parameters.get_quorum_size() - 1).copied();
-        // If a peer reports the result as committed, this party needs no count of its own.
+        // If t+1 peers report the result as committed, this party needs no count of its own.
         let reported = self
             .iterate_peers(context.peers)
             .filter(|(_, progress)| progress.is_result_committed);
-        let reported_mark = reported.filter_map(|(_, progress)| progress.stored).max();
+        let reported_mark = Corroboration::new(shared.parameters)
+            .find_greatest(reported.filter_map(|(peer, progress)| Some((peer, progress.stored?))));
         self.commit.committed = match self.commit.slots {
             Some(_) => self.find_committed_slot(context, shared, quorum_mark),
             None => self.commit.committed.max(quorum_mark).max(reported_mark),
@@ -194,7 +213,7 @@ impl Job {
             self.commit.committed == Some(mark)
                 || holders.len() + usize::from(self.commit.is_on_disk(mark))
                     >= shared.parameters.get_quorum_size()
-                || !self.find_peers(holders, is_reported).is_empty()
+                || self.find_peers(holders, is_reported).len() > shared.parameters.threshold
         };
         let own_mark = self.commit.stored.filter(is_committed);
         let greatest_mark = own_mark

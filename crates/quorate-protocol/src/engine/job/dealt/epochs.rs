@@ -1,7 +1,8 @@
 //! Moving a job to fresh segments when fewer than 2t+1 responsive parties can use the current ones.
 //!
-//! Any party may start the next epoch, and all follow it. A register decides the snapshot that the
-//! epoch continues from, so each of its segments masks one computation.
+//! Any party may start the next epoch, and the others follow if they are no quorum. A register
+//! decides the snapshot that the epoch continues from, so each of its segments masks one
+//! computation.
 
 use std::time::Duration;
 
@@ -104,12 +105,7 @@ impl Job {
             return;
         }
         self.propose_base(context, shared);
-        let running_peers = self
-            .iterate_peers(context.responsive_peers)
-            .filter(|(_, peer)| peer.get_result().is_none());
-        let latest_attempt = running_peers
-            .map(|(_, peer)| peer.attempt)
-            .fold(self.attempt, u32::max);
+        let latest_attempt = self.find_corroborated_attempt(context);
         let attempt = latest_attempt + u32::from(self.detect_stall(context, shared, is_first));
         if attempt > self.attempt {
             if self.run.is_none() {

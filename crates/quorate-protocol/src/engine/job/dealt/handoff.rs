@@ -242,7 +242,7 @@ impl Job {
     }
 
     /// Returns the responsive parties, this one included, whose progress satisfies `predicate`.
-    pub(super) fn find_parties(
+    pub(in crate::engine::job) fn find_parties(
         &self,
         context: &Context,
         predicate: impl Fn(&Progress) -> bool,
@@ -322,12 +322,8 @@ impl Job {
         let own_marks = own_marks.filter(|mark| {
             mark.attempt == self.attempt && mark.layer > run.execution.get_base_layer()
         });
-        let peer_marks = self
-            .iterate_peers(context.responsive_peers)
-            .filter_map(|(_, peer)| peer.certified);
-        let latest = peer_marks
-            .filter(|mark| mark.attempt == self.attempt)
-            .max()
+        let latest = self
+            .find_corroborated_mark(context, |mark| mark.attempt == self.attempt)
             .filter(is_needed);
         let base = dealt
             .bases
