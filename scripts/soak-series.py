@@ -14,7 +14,6 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
 from functools import partial
 from pathlib import Path
 
@@ -141,11 +140,12 @@ def run_series(
         int(1000 * generator.paretovariate(1.1)) - 1500 for _ in range(2 * options.counterparties)
     ]
     period = options.period_seconds
+    opened_at = int(time.time()) + 2
+    start_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(opened_at))
     consortium.run_command(
-        f"job create soak --counterparties list.csv --every {period}s", RISK_DESK
+        f"job create soak --counterparties list.csv --every {period}s --start-at {start_at}",
+        RISK_DESK,
     )
-    status = json.loads(consortium.run_command("job status soak@1 --json", RISK_DESK))
-    opened_at = datetime.fromisoformat(status["opened_at"].replace("Z", "+00:00")).timestamp()
     duration = options.periods * period
     schedule = (opened_at + duration / 4, duration / 4 / options.parties)
     restarts = (

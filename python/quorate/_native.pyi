@@ -51,11 +51,15 @@ class Client:
     ) -> None: ...
     def create_program_job(self, id: str, program: Program, options: str, timeout: str) -> None: ...
     def submit_exposures(
-        self, id: str, table: ExposureTable, is_replacement: bool, timeout: str
+        self,
+        selector: tuple[str, str | None],
+        table: ExposureTable,
+        is_replacement: bool,
+        timeout: str,
     ) -> str: ...
     def submit_arrays(
         self,
-        id: str,
+        selector: tuple[str, str | None],
         program: tuple[Program, bool],
         table: File | dict[str, bytes],
         is_replacement: bool,

@@ -96,6 +96,7 @@ class Client:
         exposures: Exposures,
         *,
         replace: bool = False,
+        as_of: datetime | str | None = None,
         timeout: Duration | None = None,
     ) -> AuditDocument:
         """Saves this bank's input to a report, and returns the signed receipt.
@@ -103,9 +104,14 @@ class Client:
         `exposures` is the path or the content of a file, a data frame with the columns of that
         file, a mapping or pairs from IDs to amounts, or a NumPy vector in the order of the job's
         counterparty list. An amount with more than 2 decimal places is refused, never rounded.
+
+        `as_of` is the time that the amounts refer to. It selects the occurrence of a series.
         """
         receipt = self._get_client().submit_exposures(
-            job_id, convert_exposures(exposures), replace, self._format_timeout(timeout)
+            (job_id, _format_time("as_of", as_of)),
+            convert_exposures(exposures),
+            replace,
+            self._format_timeout(timeout),
         )
         return cast("AuditDocument", json.loads(receipt))
 
@@ -116,6 +122,7 @@ class Client:
         *,
         approved_program: Program | None = None,
         replace: bool = False,
+        as_of: datetime | str | None = None,
         timeout: Duration | None = None,
     ) -> AuditDocument:
         """Saves this bank's input to a program, and returns the signed receipt.
@@ -134,7 +141,7 @@ class Client:
         else:
             table = program._encode_input(client.get_name(), arrays)
         receipt = client.submit_arrays(
-            job_id,
+            (job_id, _format_time("as_of", as_of)),
             (program._program, approved_program is not None),
             table,
             replace,
@@ -201,6 +208,14 @@ def _format_duration(duration: Duration) -> str:
     return f"{seconds * 1e6:.0f}us"
 
 
+def _format_time(name: str, time: datetime | str | None) -> str | None:
+    if not isinstance(time, datetime):
+        return time
+    if time.utcoffset() is None:
+        raise InvalidInputError(f"{name} needs a time zone")
+    return time.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
 def _encode_options(options: JobOptions) -> str:
     """Spells each option as the command line does."""
     encoded: dict[str, Any] = dict(options)
@@ -214,7 +229,5 @@ def _encode_options(options: JobOptions) -> str:
         elif name == "round_to":
             encoded[name] = format(Decimal(str(value)), "f")
         elif isinstance(value, datetime):
-            if value.utcoffset() is None:
-                raise InvalidInputError(f"{name} needs a time zone")
-            encoded[name] = value.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+            encoded[name] = _format_time(name, value)
     return json.dumps({name: value for name, value in encoded.items() if value is not None})

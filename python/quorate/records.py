@@ -20,6 +20,7 @@ class JobOptions(TypedDict, total=False):
 
     deadline: Duration
     every: Duration
+    start_at: datetime | str
     max_input_age: Duration
     min_banks: int
     recipients: list[str]

@@ -20,6 +20,8 @@ use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
 
 /// The rank, the ID, the name and the total.
 type ReportRow = (usize, String, String, Option<String>);
+/// The job ID, and the time that the amounts refer to.
+type JobSelector = (String, Option<String>);
 
 /// One organization's connections. Dropping it closes them.
 #[pyclass(frozen, module = "quorate._native")]
@@ -129,7 +131,7 @@ impl Client {
     fn submit_exposures(
         &self,
         python: Python<'_>,
-        id: &str,
+        selector: JobSelector,
         table: ExposureTable,
         is_replacement: bool,
         timeout: &str,
@@ -137,7 +139,7 @@ impl Client {
         let parse_table = || table.parse_exposures();
         self.submit_values(
             python,
-            id,
+            selector,
             is_replacement,
             timeout,
             parse_table,
@@ -154,7 +156,7 @@ impl Client {
     fn submit_arrays(
         &self,
         python: Python<'_>,
-        id: &str,
+        selector: JobSelector,
         program: (PyRef<'_, Program>, bool),
         table: ArrayTable,
         is_replacement: bool,
@@ -163,7 +165,7 @@ impl Client {
         let (client, is_approved, program) = (self.client.clone(), program.1, program.0.0.clone());
         self.submit_values(
             python,
-            id,
+            selector,
             is_replacement,
             timeout,
             || Ok(table),
@@ -268,16 +270,18 @@ impl Client {
     fn submit_values<T: Send + 'static>(
         &self,
         python: Python<'_>,
-        id: &str,
+        (id, as_of): JobSelector,
         is_replacement: bool,
         timeout: &str,
         parse_table: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
         compute_values: impl FnOnce(T, Job) -> PyResult<(Vec<i64>, Job)> + Send + 'static,
     ) -> PyResult<String> {
-        let id = parse_job_id(id)?;
+        let id = parse_job_id(&id)?;
         let receipt = self.run_operation(python, timeout, async move |client, deadline| {
-            let (table, job) =
-                tokio::try_join!(run_blocking(parse_table), client.get_job(&id, deadline))?;
+            let (table, job) = tokio::try_join!(
+                run_blocking(parse_table),
+                client.get_job_as_of(&id, as_of.as_deref(), deadline)
+            )?;
             match run_blocking(move || compute_values(table, job)).await {
                 Ok((values, job)) => client
                     .submit_input(&job, values, is_replacement, deadline)

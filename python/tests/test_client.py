@@ -195,3 +195,17 @@ def test_the_interpreter_exits_cleanly_while_a_client_connects(cluster):
         subprocess.run(
             [sys.executable, "-P", "-c", script, cluster.get_config_path(RISK_DESK)], check=True
         )
+
+
+def test_an_as_of_time_selects_the_occurrence_of_a_series(clients):
+    desk, bank = clients[:2]
+    hour = timedelta(hours=1)
+    start_at = datetime.now(timezone(hour)).replace(microsecond=0)
+    as_of = start_at - 24 * hour
+    desk.create_report("aligned", ["A"], every=hour, start_at=start_at, as_of=as_of)
+    receipt = bank.submit_exposures("aligned", {"A": 1}, as_of=as_of)
+    assert receipt["job"]["id"] == "aligned@1"
+    with pytest.raises(RefusedError, match="aligned@2 has not opened"):
+        bank.submit_exposures("aligned", {"A": 1}, as_of=as_of + hour)
+    with pytest.raises(quorate.InvalidInputError, match="no job as of"):
+        bank.submit_exposures("aligned", {"A": 1}, as_of=as_of + hour / 2)

@@ -76,6 +76,19 @@ pub struct PlanSummary {
     pub absent_banks: Vec<String>,
 }
 
+/// What a certificate proves about the input of a receipt for the same job ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputUsage<'a> {
+    /// The result includes the input.
+    Included,
+    /// The result has this input of the bank, whose receipt has a higher revision.
+    Replaced(&'a InputSummary),
+    /// The result has this fresh input of the bank, and no receipt shows its revision.
+    OtherInput(&'a InputSummary),
+    /// The documents contradict each other for this reason, so the cluster broke a promise.
+    Contradiction(&'static str),
+}
+
 /// Why an [`AuditDocument`] proves nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum AuditError {
@@ -168,6 +181,49 @@ impl AuditDocument {
         (*self == expected)
             .then_some(())
             .ok_or(AuditError::AlteredFields)
+    }
+
+    /// Compares this receipt with the certificate of its job among the verified `documents`.
+    /// Returns `None` if there is none, or if this document is no receipt.
+    pub fn find_input_usage<'a>(&self, documents: &'a [Self]) -> Option<InputUsage<'a>> {
+        let (revision, input) = self.revision.zip(self.inputs.first())?;
+        let related = || documents.iter().filter(|other| other.job.id == self.job.id);
+        let (certificate, plan) =
+            related().find_map(|other| Some((other, other.plan.as_ref()?)))?;
+        if related().any(|other| other.job != self.job) {
+            return Some(InputUsage::Contradiction(
+                "the job ID has two specifications",
+            ));
+        }
+        if related()
+            .flat_map(|other| &other.plan)
+            .any(|other| other != plan)
+        {
+            return Some(InputUsage::Contradiction("the job has two certified plans"));
+        }
+        let Some(used) = certificate
+            .inputs
+            .iter()
+            .find(|used| used.bank == input.bank)
+        else {
+            return Some(InputUsage::Contradiction(
+                "the certified result names this bank as absent",
+            ));
+        };
+        let used_revision = related()
+            .filter(|other| other.inputs.contains(used))
+            .find_map(|other| other.revision);
+        Some(match used_revision {
+            _ if used == input => InputUsage::Included,
+            _ if plan.stale_banks.contains(&input.bank) => {
+                InputUsage::Contradiction("the certified result names this bank as stale")
+            }
+            None => InputUsage::OtherInput(used),
+            Some(used_revision) if used_revision > revision => InputUsage::Replaced(used),
+            Some(_) => InputUsage::Contradiction(
+                "the certified result has another input of this bank that is no later revision",
+            ),
+        })
     }
 }
 

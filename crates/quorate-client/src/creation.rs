@@ -70,16 +70,13 @@ impl JobParameters {
         }
     }
 
-    /// Makes the job recur, and shortens its deadline to `period` if it is longer. The default
-    /// `max_input_age` is a day or three periods, whichever is longer.
+    /// Makes the job recur at the multiples of `period` in Unix time, and shortens a longer deadline to
+    /// `period`. The default `max_input_age` is a day or three periods, whichever is longer.
     pub fn set_period(&mut self, period: Duration, max_input_age: Option<Duration>) {
         let default_age = (period.saturating_mul(DEFAULT_INPUT_AGE_PERIOD_COUNT))
             .clamp(DEFAULT_INPUT_AGE, MAX_DURATION);
         self.deadline = self.deadline.min(period);
-        self.series = Some(Series {
-            period,
-            max_input_age: max_input_age.unwrap_or(default_age),
-        });
+        self.series = Some(Series::new(period, max_input_age.unwrap_or(default_age)));
     }
 
     /// Returns the validated specification, its program, and the blobs that it names.
@@ -181,6 +178,7 @@ impl<E: Environment> Client<E> {
             specification: specification.clone(),
             created_at: self.environment.get_time(),
         };
+        definition.validate_fields(&self.roster)?;
         let request =
             RequestBody::CreateJob(Box::new(Signed::new(&self.identity, creator, definition)));
         // After a quorum has learned the decision, every later quorum contains a party that knows it.
@@ -196,7 +194,8 @@ impl<E: Environment> Client<E> {
             .await?;
         let instance = (answers.pop().map(|(_, decided)| decided))
             .filter(|decided| {
-                decided.signer == creator && decided.value.specification == specification
+                decided.signer == creator
+                    && decided.value.specification.is_repeated_by(&specification)
             })
             .and_then(|decided| {
                 JobInstance::resolve_id(decided, &parameters.id, self.environment.get_time())

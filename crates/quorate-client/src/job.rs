@@ -15,6 +15,8 @@ use crate::client::Client;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::{Exchange, estimate_transfer_time};
+use crate::options::parse_time;
+use crate::status::format_time;
 
 /// A download is also requested from the next party after this time plus its transfer time.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -57,9 +59,28 @@ impl Job {
 }
 
 impl<E: Environment> Client<E> {
-    /// Reads the job `id`. The ID of a series names its occurrence that opened last.
+    /// Reads the job `id`. The ID of a series names the occurrence that opened last, or the next one
+    /// within [`crate::Series::get_timer_tolerance`] of its opening.
     pub async fn get_job(&self, id: &JobId, deadline: Timestamp) -> Result<Job, ClientError> {
-        let (party, instance) = self.read_instance(id, deadline).await?;
+        self.get_job_as_of(id, None, deadline).await
+    }
+
+    /// Like [`Self::get_job`], for amounts that refer to the RFC 3339 time `as_of`. That time selects
+    /// the occurrence of a series, and must fit any other job.
+    pub async fn get_job_as_of(
+        &self,
+        id: &JobId,
+        as_of: Option<&str>,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        let as_of = parse_time("as_of", as_of)?;
+        let (party, mut instance) = self.read_instance(id, true, deadline).await?;
+        if let Some(as_of) = as_of {
+            let is_named =
+                |found: &JobInstance| id.get_occurrence().is_none() || found.get_id() == *id;
+            instance = (instance.find_by_as_of_time(as_of).filter(is_named))
+                .ok_or_else(|| build_as_of_error(&instance, as_of))?;
+        }
         self.download_job(party, instance, deadline).await
     }
 
@@ -118,12 +139,15 @@ impl<E: Environment> Client<E> {
         Ok(list)
     }
 
-    /// A decided definition is final and signed, so the first answer suffices.
+    /// A decided definition is final and signed, so the first answer suffices. The ID of a series is
+    /// resolved for the time of the call, plus the timer tolerance if `allows_early_timer`.
     pub(crate) async fn read_instance(
         &self,
         id: &JobId,
+        allows_early_timer: bool,
         deadline: Timestamp,
     ) -> Result<(PartyId, JobInstance), ClientError> {
+        let mut time = self.environment.get_time();
         let request = RequestBody::GetDefinition(id.clone());
         let mut exchange = Exchange::start_request(self, "reading the job", request, deadline);
         loop {
@@ -131,8 +155,10 @@ impl<E: Environment> Client<E> {
                 && definition.value.specification.id == id.with_occurrence(None)
                 && definition.verify_signature(&self.roster).is_ok()
             {
-                let instance =
-                    JobInstance::resolve_id(*definition, id, self.environment.get_time());
+                if allows_early_timer {
+                    time = time + definition.value.get_timer_tolerance();
+                }
+                let instance = JobInstance::resolve_id(*definition, id, time);
                 return Ok((
                     party,
                     instance.ok_or_else(|| Refusal::UnknownJob(id.clone()))?,
@@ -172,4 +198,15 @@ impl<E: Environment> Client<E> {
             }
         }
     }
+}
+
+fn build_as_of_error(instance: &JobInstance, as_of: Timestamp) -> ClientError {
+    let actual = match (instance.get_as_of_time(), instance.occurrence) {
+        (Some(time), _) => format!("is as of {}", format_time(time)),
+        (None, Some(_)) => format!("opens at {}", format_time(instance.get_opening_time())),
+        (None, None) => "has no as-of time".to_owned(),
+    };
+    let (id, as_of) = (instance.get_id(), format_time(as_of));
+    let cause = format!("the ID names no job as of {as_of}; job {id} {actual}");
+    ClientError::InvalidOption("as_of", cause)
 }

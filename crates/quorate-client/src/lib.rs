@@ -28,7 +28,8 @@ mod submission;
 mod summary;
 
 pub use audit::{
-    AuditDocument, AuditError, AuditFormat, InputSummary, MAX_AUDIT_DOCUMENT_BYTES, PlanSummary,
+    AuditDocument, AuditError, AuditFormat, InputSummary, InputUsage, MAX_AUDIT_DOCUMENT_BYTES,
+    PlanSummary,
 };
 pub use client::Client;
 pub use cluster::{ClusterStatus, PartyHealth};

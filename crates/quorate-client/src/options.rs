@@ -26,6 +26,9 @@ pub struct JobOptions {
     #[serde(with = "humantime_serde")]
     #[param(value_type = Option<String>)]
     pub every: Option<Duration>,
+    /// A UTC time at which a period of the series starts. No occurrence opens before it. By default,
+    /// periods start at the multiples of `every`, and the first occurrence opens at once.
+    pub start_at: Option<String>,
     /// How long a series carries a late bank's input forward: a day, or 3 periods if longer.
     #[serde(with = "humantime_serde")]
     #[param(value_type = Option<String>)]
@@ -98,13 +101,18 @@ impl JobOptions {
             recipients: self.recipients,
             min_bank_count: self.min_banks,
             currency: self.currency.map(|code| code.to_ascii_uppercase()),
-            as_of: self.as_of.as_deref().map(parse_time).transpose()?,
+            as_of: parse_time("as_of", self.as_of.as_deref())?,
             ..parameters
         };
         match (self.every, self.max_input_age) {
             (Some(period), max_input_age) => parameters.set_period(period, max_input_age),
             (None, Some(_)) => return Err(build_error("max_input_age", "it requires every")),
             (None, None) => {}
+        }
+        if let Some(start_at) = parse_time("start_at", self.start_at.as_deref())? {
+            let series = (parameters.series.as_mut())
+                .ok_or_else(|| build_error("start_at", "it requires every"))?;
+            *series = series.with_start_time(start_at);
         }
         parameters.deadline = self.deadline.unwrap_or(parameters.deadline);
         Ok(parameters)
@@ -127,11 +135,15 @@ fn parse_rounding_unit(text: &str) -> Result<u64, ClientError> {
         .ok_or_else(|| build_error("round_to", "expected an amount of at least 0.01"))
 }
 
-/// A time without `Z` is refused, because it may be meant as local time.
-fn parse_time(text: &str) -> Result<Timestamp, ClientError> {
+/// Parses the option `name`. A time without `Z` is refused, because it may be meant as local time.
+pub(crate) fn parse_time(
+    name: &'static str,
+    text: Option<&str>,
+) -> Result<Option<Timestamp>, ClientError> {
+    let Some(text) = text else { return Ok(None) };
     let cause = "expected a UTC time in RFC 3339, such as 2027-01-06T17:00:00Z";
     (humantime::parse_rfc3339(text).ok())
         .and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok())
-        .map(|elapsed| Timestamp::default() + elapsed)
-        .ok_or_else(|| build_error("as_of", cause))
+        .map(|elapsed| Some(Timestamp::default() + elapsed))
+        .ok_or_else(|| build_error(name, cause))
 }

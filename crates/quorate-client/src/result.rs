@@ -78,14 +78,15 @@ struct ReconstructedView {
 
 impl<E: Environment> Client<E> {
     /// Combines [`Self::get_job`] and [`Self::get_result`], and collects the shares during the
-    /// download of the job's content.
+    /// download of the job's content. Without `should_wait`, the ID of a series never names an
+    /// occurrence that has not opened.
     pub async fn get_result_by_id(
         &self,
         id: &JobId,
         should_wait: bool,
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
-        let (party, instance) = self.read_instance(id, deadline).await?;
+        let (party, instance) = self.read_instance(id, should_wait, deadline).await?;
         let (view, job) = tokio::try_join!(
             self.reconstruct_view(&instance, should_wait, deadline),
             self.download_job(party, instance.clone(), deadline)

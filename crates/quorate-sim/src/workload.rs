@@ -285,10 +285,9 @@ fn build_parameters(script: &JobScript) -> JobParameters {
     };
     let id = parse_id(&script.id);
     JobParameters {
-        series: id.get_occurrence().map(|_| Series {
-            period: script.deadline,
-            max_input_age: 2 * script.deadline,
-        }),
+        series: id
+            .get_occurrence()
+            .map(|_| Series::new(script.deadline, 2 * script.deadline).with_start_at_creation()),
         counterparties,
         deadline: script.deadline,
         min_bank_count: Some(0),

@@ -235,3 +235,53 @@ async fn each_result_has_the_names_of_its_own_list() {
         "the list was downloaded twice"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_names_why_a_saved_input_is_not_in_the_result() {
+    use quorate_client::{AuditDocument, InputUsage};
+
+    let cluster = Cluster::start_default().await;
+    let parameters = build_parameters("daily");
+    let job = cluster.create_job(&parameters).await.unwrap();
+    let mut documents = Vec::new();
+    for amount in [1, 2] {
+        let receipt = cluster.replace_input(&job, 0, amount).await.unwrap();
+        documents.push(AuditDocument::from_receipt(&cluster.roster, &receipt));
+    }
+    cluster.submit_inputs(&job, 1..4, 1).await;
+    let certificate = cluster.wait_for_result(&job).await.unwrap().certificate;
+    documents.push(AuditDocument::from_certificate(
+        &cluster.roster,
+        &certificate,
+    ));
+    let (first, second) = (&documents[0], &documents[1]);
+    let used = &second.inputs[0];
+    assert_eq!(first.find_input_usage(&documents[..2]), None);
+    assert_eq!(
+        second.find_input_usage(&documents),
+        Some(InputUsage::Included)
+    );
+    assert_eq!(
+        first.find_input_usage(&documents),
+        Some(InputUsage::Replaced(used))
+    );
+    assert_eq!(
+        first.find_input_usage(&documents[2..]),
+        Some(InputUsage::OtherInput(used))
+    );
+    for expected in ["no later revision", "stale", "absent"] {
+        let mut documents = documents.clone();
+        let certificate = &mut documents[2];
+        certificate.inputs[0] = first.inputs[0].clone();
+        match expected {
+            "stale" => certificate.plan.as_mut().unwrap().stale_banks = vec![used.bank.clone()],
+            "absent" => drop(certificate.inputs.remove(0)),
+            _ => {}
+        }
+        let usage = second.find_input_usage(&documents);
+        assert!(
+            matches!(usage, Some(InputUsage::Contradiction(cause)) if cause.contains(expected)),
+            "{usage:?}"
+        );
+    }
+}

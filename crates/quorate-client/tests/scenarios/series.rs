@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use quorate_client::{ClientError, Job, JobState, Series};
+use quorate_client::{ClientError, Job, JobParameters, JobState, Series, format_time};
 use quorate_protocol::directory::{Closing, DirectoryConfig, JobFailure, Refusal};
+use quorate_protocol::time::Timestamp;
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, get_total, sleep_seconds};
 
@@ -13,10 +14,7 @@ async fn create_series(cluster: &Cluster, max_input_age: Duration) -> Job {
     let mut parameters = build_parameters("hourly");
     parameters.deadline = PERIOD / 2;
     parameters.min_bank_count = Some(3);
-    parameters.series = Some(Series {
-        period: PERIOD,
-        max_input_age,
-    });
+    parameters.series = Some(Series::new(PERIOD, max_input_age).with_start_at_creation());
     cluster.create_job(&parameters).await.unwrap()
 }
 
@@ -205,4 +203,107 @@ async fn cancelling_an_occurrence_skips_it_and_cancelling_the_series_ends_it() {
             .unwrap(),
         []
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn inputs_of_cancelled_occurrences_are_not_carried_forward() {
+    let config = DirectoryConfig {
+        retention: PERIOD / 2,
+        ..DirectoryConfig::default()
+    };
+    let cluster = Cluster::start_with(4, 1, config).await;
+    let series = create_series(&cluster, 3 * PERIOD).await;
+    cluster.submit_inputs(&series, 0..4, 100).await;
+    for (cancelled, reported, expected_total) in [(2..4, 4, 103), (5..6, 6, 3)] {
+        for occurrence in cancelled {
+            let job = wait_for_occurrence(&cluster, &series, occurrence).await;
+            cluster.submit_input(&job, 3, 5000).await.unwrap();
+            let (id, deadline) = (job.get_id(), cluster.get_deadline());
+            cluster.desk.cancel_job(&id, deadline).await.unwrap();
+        }
+        let job = wait_for_occurrence(&cluster, &series, reported).await;
+        cluster.submit_inputs(&job, 0..3, 1).await;
+        assert_eq!(cluster.wait_for_total(&job).await, expected_total);
+    }
+}
+
+fn build_aligned_parameters(period: Duration) -> JobParameters {
+    let mut parameters = build_parameters("hourly");
+    parameters.set_period(period, None);
+    parameters
+}
+
+async fn sleep_until(cluster: &Cluster, time: Timestamp) {
+    let now = cluster.lock_world().now;
+    tokio::time::sleep(time - now).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn timers_at_or_shortly_before_a_boundary_reach_the_occurrence_that_opens_there() {
+    let cluster = Cluster::start_default().await;
+    let period_us = 20_000_000;
+    let parameters = build_aligned_parameters(Duration::from_micros(period_us));
+    let start_us = cluster.lock_world().now.0.next_multiple_of(period_us);
+    sleep_until(&cluster, Timestamp(start_us + 700_000)).await;
+    let first = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&first, 0..4, 1).await;
+    for (occurrence, lead_us) in [(2_u32, 0), (3, 300_000), (4, 4_950_000)] {
+        let boundary_us = start_us + u64::from(occurrence - 1) * period_us;
+        sleep_until(&cluster, Timestamp(boundary_us - lead_us)).await;
+        let (id, deadline) = (&parameters.id, cluster.get_deadline());
+        let submit_inputs = async {
+            let job = cluster.banks[0].get_job(id, deadline).await.unwrap();
+            assert_eq!(job.instance.get_opening_time(), Timestamp(boundary_us));
+            cluster.submit_inputs(&job, 0..4, occurrence.into()).await;
+        };
+        let (result, ()) = tokio::join!(
+            cluster.desk.get_result_by_id(id, true, deadline),
+            submit_inputs
+        );
+        let result = result.unwrap();
+        assert_eq!(result.job.instance.occurrence, Some(occurrence));
+        assert_eq!(get_total(&result), 4 * i128::from(occurrence));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_opens_at_its_start_time_and_an_as_of_time_selects_the_occurrence() {
+    let cluster = Cluster::start_default().await;
+    let start_at = Timestamp(cluster.lock_world().now.0.next_multiple_of(1_000_000)) + 3 * PERIOD;
+    let mut parameters = build_aligned_parameters(PERIOD);
+    parameters.series = parameters
+        .series
+        .map(|series| series.with_start_time(start_at));
+    let first = cluster.create_job(&parameters).await.unwrap();
+    let refusal = get_refusal(cluster.submit_input(&first, 0, 1).await);
+    assert_eq!(refusal, Refusal::NotOpen(first.get_id()));
+    sleep_until(&cluster, start_at).await;
+    cluster.submit_inputs(&first, 0..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&first).await, 4);
+    for (id, as_of, expected) in [
+        ("hourly", start_at, Ok(1)),
+        ("hourly", start_at + 2 * PERIOD, Ok(3)),
+        ("hourly@3", start_at + 2 * PERIOD, Ok(3)),
+        ("hourly@2", start_at, Err(2)),
+        ("hourly", Timestamp(0), Err(2)),
+    ] {
+        let (id, as_of) = (id.parse().unwrap(), format_time(as_of));
+        let job = cluster.banks[0].get_job_as_of(&id, Some(&as_of), cluster.get_deadline());
+        let occurrence = job.await.map(|job| job.instance.occurrence.unwrap());
+        assert_eq!(
+            occurrence.map_err(|error| error.get_exit_status()),
+            expected
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creating_an_unaligned_series_again_with_default_options_keeps_its_schedule() {
+    let cluster = Cluster::start_default().await;
+    let parameters = build_aligned_parameters(PERIOD);
+    let mut unaligned = parameters.clone();
+    unaligned.series = parameters.series.map(Series::with_start_at_creation);
+    let stored = cluster.create_job(&unaligned).await.unwrap();
+    let repeated = cluster.create_job(&parameters).await.unwrap();
+    assert_eq!(repeated.instance, stored.instance);
 }

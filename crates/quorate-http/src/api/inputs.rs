@@ -22,6 +22,16 @@ pub(super) struct SubmitQuery {
     /// Replaces an earlier input with other amounts, if the job has not closed.
     #[serde(default)]
     pub replace: bool,
+    /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job.
+    pub as_of: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct CheckQuery {
+    /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job.
+    as_of: Option<String>,
 }
 
 /// An input that is saved and in the job's plan.
@@ -77,7 +87,8 @@ async fn submit_input(
     parameters: Parameters<SubmitQuery>,
     request: Request,
 ) -> Result<Json<SavedInput>, ApiError> {
-    let input = read_input(&state, &id, &parameters, request).await?;
+    let as_of = parameters.query.as_of.as_deref();
+    let input = read_input(&state, &id, as_of, &parameters, request).await?;
     let Parameters {
         query, deadline, ..
     } = parameters;
@@ -91,17 +102,18 @@ async fn submit_input(
 
 /// Validate an input against the job and the bank's policy, without sending it
 #[utoipa::path(post, path = "/v1/jobs/{id}/input/check", tag = "inputs",
-    params(JobPath, TimeoutQuery),
+    params(JobPath, CheckQuery, TimeoutQuery),
     request_body(content(
         (TableFile = "application/octet-stream"), (Vec<ExposureRow> = "application/json"))),
     responses((status = 200, description = "The input is valid.", body = CheckedInput), ErrorResponses))]
 async fn check_input(
     State(state): State<ApiState>,
     JobPath(id): JobPath,
-    parameters: Parameters,
+    parameters: Parameters<CheckQuery>,
     request: Request,
 ) -> Result<Json<CheckedInput>, ApiError> {
-    let input = read_input(&state, &id, &parameters, request).await?;
+    let as_of = parameters.query.as_of.as_deref();
+    let input = read_input(&state, &id, as_of, &parameters, request).await?;
     state.client.check_policy(&input.job)?;
     Ok(Json(CheckedInput {
         job_id: input.job.get_id().to_string(),
@@ -114,6 +126,7 @@ async fn check_input(
 async fn read_input<T>(
     state: &ApiState,
     id: &JobId,
+    as_of: Option<&str>,
     parameters: &Parameters<T>,
     request: Request,
 ) -> Result<ValidInput, ApiError> {
@@ -124,7 +137,12 @@ async fn read_input<T>(
             .await?;
         (state.run_blocking(move || Ok((upload.parse_exposures()?, upload.into_permit())))).await
     };
-    let read_job = async { Ok(state.client.get_job(id, parameters.deadline).await?) };
+    let read_job = async {
+        Ok(state
+            .client
+            .get_job_as_of(id, as_of, parameters.deadline)
+            .await?)
+    };
     let ((exposures, permit), job) = tokio::try_join!(read_exposures, read_job)?;
     let validate_input = move || {
         Ok(ValidInput {

@@ -93,7 +93,8 @@ async fn submit_arrays(
     request: Request,
 ) -> Result<Json<SavedArrays>, ApiError> {
     let client = &state.client;
-    let read_job = async { Ok(client.get_job(&id, deadline).await?) };
+    let as_of = query.as_of.as_deref();
+    let read_job = async { Ok(client.get_job_as_of(&id, as_of, deadline).await?) };
     let (upload, job) = tokio::try_join!(state.uploads.read_upload(request, timeout), read_job)?;
     let owned_client = client.clone();
     let parse_values = move || {

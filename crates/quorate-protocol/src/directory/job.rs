@@ -7,7 +7,7 @@ use std::time::Duration;
 use quorate_circuit::Program;
 
 use super::job_id::JobRegister;
-use super::plan::{Closing, InputRecord, JobFailure, Plan, SlotValue};
+use super::plan::{Closing, JobFailure, Plan, SlotValue};
 use super::slot::{Candidate, Certainty, Slot};
 use super::specification::JobInstance;
 use crate::content::{Content, ContentId};
@@ -27,6 +27,8 @@ pub(super) struct Job {
     pub(super) is_closing: bool,
     /// The registers for which this party has proposed the closing default.
     pub(super) defaulted_registers: BTreeSet<JobRegister>,
+    /// Whether the registers refused a closing default, for lack of capacity.
+    pub(super) has_refused_default: bool,
     /// The decided plan.
     pub(super) plan: Option<HashedPlan>,
     /// The plan that the engine has, which is tentative until it equals `plan`.
@@ -77,6 +79,7 @@ impl Job {
             closing: None,
             is_closing: false,
             defaulted_registers: BTreeSet::new(),
+            has_refused_default: false,
             plan: None,
             started_plan: None,
             is_started_final: false,
@@ -183,17 +186,6 @@ impl Job {
         self.is_closing = true;
         self.defaulted_registers.clear();
         self.uploaded_headers.clear();
-    }
-
-    /// Returns the input of `bank` that the next occurrence, `successor`, may carry forward.
-    pub(super) fn find_carried_input(
-        &self,
-        successor: &JobInstance,
-        bank: usize,
-    ) -> Option<&InputRecord> {
-        let record = self.plan.as_ref()?.value.inputs.get(bank)?.as_ref()?;
-        let max_age = successor.get_specification().series?.max_input_age;
-        (successor.get_offset_from(record.occurrence?) <= max_age).then_some(record)
     }
 
     /// Returns the referenced blobs of input bundles.

@@ -69,7 +69,9 @@ impl Directory {
     }
 
     pub(super) fn detect_deadlines(&mut self, now: Timestamp) {
-        let is_late = |job: &Job| !job.is_closing && now >= job.instance.get_deadline();
+        let is_late = |job: &Job| {
+            job.has_refused_default || (!job.is_closing && now >= job.instance.get_deadline())
+        };
         let open_jobs = self.open_jobs.iter();
         let late_jobs = open_jobs.filter(|id| self.jobs.get(id).is_some_and(is_late));
         self.changed_jobs.extend(late_jobs.cloned());
@@ -84,6 +86,7 @@ impl Directory {
             return;
         };
         if job.plan.is_none() {
+            job.has_refused_default = false;
             job.is_closing |= job.should_close(context.now);
             if job.get_decided_closing().is_some() {
                 self.changed_jobs.extend(id.get_successor());
@@ -140,6 +143,10 @@ impl Directory {
             ProposalKind::Default => self.registers.propose_default(key.clone(), value.clone()),
         };
         if let Err(error) = outcome {
+            // The next tick proposes a refused default again.
+            if let Some(job) = self.jobs.get_mut(id) {
+                job.has_refused_default |= job.defaulted_registers.remove(&register);
+            }
             return tracing::warn!(job = %id, ?register, %error, "a proposal was refused");
         }
         let probable = self.registers.get_probable(&key).cloned().unwrap_or(value);
@@ -201,13 +208,15 @@ impl Directory {
         let Some(predecessor) = id.get_predecessor() else {
             return true;
         };
-        let closing = match self.jobs.get(&predecessor) {
+        (self.find_closing(&predecessor)).is_some_and(|closing| !closing.is_end_of_series())
+    }
+
+    /// Returns the decided closing of a job, also after its deletion.
+    fn find_closing(&self, id: &JobId) -> Option<Closing> {
+        match self.jobs.get(id) {
             Some(job) => job.get_decided_closing(),
-            None => self
-                .get_tombstone(&predecessor)
-                .map(|Tombstone(closing)| closing),
-        };
-        closing.is_some_and(|closing| !closing.is_end_of_series())
+            None => self.get_tombstone(id).map(|Tombstone(closing)| closing),
+        }
     }
 
     /// Proposes the value that ends each open register of the job.
@@ -237,13 +246,44 @@ impl Directory {
         if end.is_at_limit() {
             return None;
         }
-        let predecessor = id.get_predecessor().and_then(|id| self.jobs.get(&id));
-        let Some(predecessor) = predecessor.filter(|_| end.position == 0) else {
-            return Some((end.position, SlotValue::Closed));
-        };
-        predecessor.plan.as_ref()?;
-        let carried = predecessor.find_carried_input(&job.instance, bank).cloned();
-        Some((0, carried.map_or(SlotValue::Closed, SlotValue::Carried)))
+        match end.position {
+            0 => Some((0, self.find_carried_value(&job.instance, bank)?)),
+            position => Some((position, SlotValue::Closed)),
+        }
+    }
+
+    /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input to an
+    /// occurrence that was not cancelled, or else absence. Returns `None` until that is decided.
+    fn find_carried_value(&self, instance: &JobInstance, bank: usize) -> Option<SlotValue> {
+        let id = instance.get_id();
+        let predecessors = std::iter::successors(id.get_predecessor(), JobId::get_predecessor);
+        for predecessor in predecessors.map_while(|id| self.jobs.get(&id)) {
+            let Some(Some(record)) = predecessor.plan.as_ref()?.value.inputs.get(bank) else {
+                break;
+            };
+            if !instance.can_carry_from(record.occurrence) {
+                break;
+            }
+            let closing = self.find_closing(&id.with_occurrence(record.occurrence));
+            if !matches!(closing, Some(Closing::Cancelled { .. })) {
+                return Some(SlotValue::Carried(record.clone()));
+            }
+        }
+        Some(SlotValue::Closed)
+    }
+
+    /// Returns whether an undecided occurrence may still take carried inputs from the plan of `id`.
+    pub(super) fn is_carry_source(&self, id: &JobId) -> bool {
+        for successor in std::iter::successors(id.get_successor(), JobId::get_successor) {
+            let Some(job) = self.jobs.get(&successor) else {
+                return self.get_tombstone(&successor).is_none();
+            };
+            match job.plan.as_ref().map(|plan| plan.value.closing) {
+                Some(Closing::Cancelled { ends_series: false }) => {}
+                closing => return closing.is_none(),
+            }
+        }
+        false
     }
 
     fn propose_default(

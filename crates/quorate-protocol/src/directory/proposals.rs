@@ -39,7 +39,7 @@ impl Directory {
         if definition.signer != member || definition.verify_signature(&self.roster).is_err() {
             return Err(Refusal::NotCreator(id.clone()));
         }
-        specification.validate_fields(&self.roster)?;
+        definition.value.validate_fields(&self.roster)?;
         let created_at = definition.value.created_at;
         if (created_at - context.now).max(context.now - created_at) > MAX_CLOCK_SKEW {
             return Err(Refusal::ClockSkew);

@@ -170,12 +170,7 @@ impl Directory {
                 }
                 continue;
             }
-            // The successor takes its carried inputs from this job's plan.
-            let has_plan = |id: JobId| match self.jobs.get(&id) {
-                Some(successor) => successor.plan.is_some(),
-                None => self.get_tombstone(&id).is_some(),
-            };
-            if id.get_successor().is_none_or(has_plan) {
+            if !self.is_carry_source(id) {
                 deletions.push((id.to_group(), tombstone));
             }
         }

@@ -19,7 +19,7 @@ use crate::engine::Engine;
 use crate::ids::{Digest, MemberId, PartyId};
 use crate::time::Timestamp;
 
-/// How long before its opening time an occurrence accepts inputs, to allow for clock differences.
+/// How much earlier than its timer tolerance an occurrence accepts inputs, for clock differences.
 const OPENING_TOLERANCE: Duration = Duration::from_secs(5);
 
 /// A response, or `None` if the request has to wait for a change of its job.
@@ -123,11 +123,14 @@ impl Directory {
         id: &JobId,
     ) -> Result<Option<&Job>, Refusal> {
         let job = self.find_job(id)?;
-        let instance = (self
-            .get_definition(id)
-            .filter(|_| id.get_occurrence() > Some(1)))
-        .and_then(|definition| JobInstance::resolve_id(definition, id, now));
-        if instance.is_some_and(|instance| instance.get_opening_time() > now + OPENING_TOLERANCE) {
+        let instance = (self.get_definition(id))
+            .and_then(|definition| JobInstance::resolve_id(definition, id, now));
+        let is_early = |instance: JobInstance| {
+            let definition = &instance.definition.value;
+            let latest_opening = now + definition.get_timer_tolerance() + OPENING_TOLERANCE;
+            instance.get_opening_time() > latest_opening.max(definition.created_at)
+        };
+        if instance.is_some_and(is_early) {
             return Err(Refusal::NotOpen(id.clone()));
         }
         Ok(job.filter(|_| self.registers.is_synced()))

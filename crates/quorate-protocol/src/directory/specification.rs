@@ -1,5 +1,7 @@
 //! What a job computes, for whom and when.
 
+mod series;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -8,6 +10,8 @@ use quorate_circuit::custom::CustomProgram;
 use quorate_circuit::report::ReportView;
 use serde::{Deserialize, Serialize};
 
+pub use self::series::Series;
+use self::series::{Alignment, deserialize_series, serialize_series};
 use super::job_id::JobId;
 use super::limits::{
     MAX_COUNTERPARTY_LIST_BYTES, MAX_DURATION, MAX_PROGRAM_BYTES, MAX_RECIPIENT_COUNT, MIN_PERIOD,
@@ -37,9 +41,14 @@ pub struct Specification {
     pub min_bank_count: usize,
     /// The ISO 4217 code of all amounts.
     pub currency: Option<String>,
-    /// The time that the amounts refer to. It advances by one period per occurrence.
+    /// The time that the amounts refer to. In a series it advances by one period per period, from the
+    /// one that begins at its start time, or else from the first.
     pub as_of: Option<Timestamp>,
     /// Makes the job recur.
+    #[serde(
+        serialize_with = "serialize_series",
+        deserialize_with = "deserialize_series"
+    )]
     pub series: Option<Series>,
 }
 
@@ -52,21 +61,12 @@ pub struct Recipient {
     pub view: usize,
 }
 
-/// How a job recurs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Series {
-    /// The time between the openings of two occurrences.
-    pub period: Duration,
-    /// An input is carried into occurrences that open at most this long after its own.
-    pub max_input_age: Duration,
-}
-
 /// A specification with its creation time. The creator signs it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definition {
     /// The parameters.
     pub specification: Specification,
-    /// When the job, or the first occurrence, opens.
+    /// When the job, or the first occurrence, opens, unless the series starts later.
     pub created_at: Timestamp,
 }
 
@@ -123,6 +123,9 @@ pub enum SpecificationError {
     /// The program does not decode or validate.
     #[error("the program is refused: {0}")]
     Program(String),
+    /// The first occurrence would open too late.
+    #[error("a series must start within 366 days")]
+    StartTooLate,
 }
 
 impl Specification {
@@ -141,6 +144,18 @@ impl Specification {
     /// there are fewer.
     pub fn get_min_fresh_count(&self, threshold: usize) -> usize {
         self.suppliers.len().min(threshold + 2)
+    }
+
+    /// Returns whether `requested` has the options that this specification was created with.
+    pub fn is_repeated_by(&self, requested: &Self) -> bool {
+        let mut upgraded = self.clone();
+        // The default alignment of release 0.1.0 stands for the current default.
+        if let Some(series) = &mut upgraded.series
+            && series.alignment == Alignment::Creation
+        {
+            series.alignment = Alignment::Clock;
+        }
+        [self, &upgraded].contains(&requested)
     }
 
     /// Checks everything that does not need the program's content.
@@ -260,6 +275,28 @@ fn check_size(name: &str, id: ContentId, limit_bytes: u64) -> Result<(), Specifi
     })
 }
 
+impl Definition {
+    /// Checks the specification, and its start time against the creation time.
+    pub fn validate_fields(&self, roster: &Roster) -> Result<(), SpecificationError> {
+        self.specification.validate_fields(roster)?;
+        if self.get_period_start(1) > self.created_at + MAX_DURATION {
+            return Err(SpecificationError::StartTooLate);
+        }
+        Ok(())
+    }
+
+    /// Returns [`Series::get_timer_tolerance`], or zero for a single job.
+    pub fn get_timer_tolerance(&self) -> Duration {
+        (self.specification.series).map_or(Duration::ZERO, Series::get_timer_tolerance)
+    }
+
+    fn get_period_start(&self, occurrence: u32) -> Timestamp {
+        self.specification.series.map_or(self.created_at, |series| {
+            series.get_period_start(self.created_at, occurrence)
+        })
+    }
+}
+
 impl JobInstance {
     /// Returns the job that `id` names at time `now`: for a series ID, the occurrence that opened
     /// last. Returns `None` if `id` names an occurrence and `definition` is no series.
@@ -267,9 +304,7 @@ impl JobInstance {
         let occurrence = match (definition.value.specification.series, id.get_occurrence()) {
             (None, Some(_)) => return None,
             (Some(series), None) => {
-                let elapsed = now - definition.value.created_at;
-                let index = elapsed.as_micros() / series.period.as_micros().max(1);
-                Some(u32::try_from(index + 1).ok()?)
+                Some(series.find_occurrence(now - definition.value.get_period_start(1))?)
             }
             (_, occurrence) => occurrence,
         };
@@ -301,24 +336,53 @@ impl JobInstance {
 
     /// Returns when the job starts to accept inputs.
     pub fn get_opening_time(&self) -> Timestamp {
-        self.definition.value.created_at + self.get_offset_from(1)
+        self.get_period_start()
+            .max(self.definition.value.created_at)
     }
 
     /// Returns when the job becomes due without the remaining inputs.
     pub fn get_deadline(&self) -> Timestamp {
-        self.get_opening_time() + self.get_specification().deadline
+        let specification = self.get_specification();
+        let deadline = self.get_opening_time() + specification.deadline;
+        specification.series.map_or(deadline, |series| {
+            deadline.min(self.get_period_start() + series.period)
+        })
     }
 
     /// Returns the time that the amounts of this job refer to.
     pub fn get_as_of_time(&self) -> Option<Timestamp> {
-        Some(self.get_specification().as_of? + self.get_offset_from(1))
+        let specification = self.get_specification();
+        let origin = match specification.series.map(|series| series.alignment) {
+            Some(Alignment::StartAt(start_at)) => start_at,
+            _ => self.definition.value.get_period_start(1),
+        };
+        Some(specification.as_of? + (self.get_period_start() - origin))
     }
 
-    /// Returns the time from the opening of an earlier `occurrence` to that of this one.
-    pub(super) fn get_offset_from(&self, occurrence: u32) -> Duration {
-        let period_count = self.occurrence.unwrap_or(0).saturating_sub(occurrence);
-        (self.get_specification().series).map_or(Duration::ZERO, |series| {
-            series.period.saturating_mul(period_count)
+    /// Returns the job of this definition whose amounts refer to `as_of`. In a series without an
+    /// as-of time, that is the occurrence whose period contains `as_of`.
+    pub fn find_by_as_of_time(&self, as_of: Timestamp) -> Option<Self> {
+        let mut instance = self.clone();
+        let Some(series) = self.get_specification().series else {
+            return (self.get_as_of_time() == Some(as_of)).then_some(instance);
+        };
+        instance.occurrence = Some(1);
+        let first = (instance.get_as_of_time()).unwrap_or(instance.get_period_start());
+        instance.occurrence = Some(series.find_occurrence(as_of - first)?);
+        let is_match = as_of >= first && instance.get_as_of_time().is_none_or(|time| time == as_of);
+        is_match.then_some(instance)
+    }
+
+    fn get_period_start(&self) -> Timestamp {
+        (self.definition.value).get_period_start(self.occurrence.unwrap_or(1))
+    }
+
+    /// Returns whether an input to the earlier `occurrence` is within the maximum input age.
+    pub(super) fn can_carry_from(&self, occurrence: Option<u32>) -> bool {
+        let period_count =
+            (self.occurrence.zip(occurrence)).map(|(own, other)| own.saturating_sub(other));
+        (self.get_specification().series.zip(period_count)).is_some_and(|(series, count)| {
+            series.period.saturating_mul(count) <= series.max_input_age
         })
     }
 }

@@ -9,6 +9,10 @@ use crate::ids::{MemberId, PartySet, encode_value};
 use crate::signed::Signed;
 use crate::time::Timestamp;
 
+fn build_series() -> Series {
+    Series::new(Duration::from_secs(3600), Duration::from_secs(7200))
+}
+
 fn build_plan() -> Plan {
     let content = ContentId::from_bytes(b"content");
     let specification = Specification {
@@ -24,10 +28,7 @@ fn build_plan() -> Plan {
         min_bank_count: 3,
         currency: Some("EUR".to_owned()),
         as_of: Some(Timestamp(5)),
-        series: Some(Series {
-            period: Duration::from_secs(3600),
-            max_input_age: Duration::from_secs(7200),
-        }),
+        series: Some(build_series().with_start_at_creation()),
     };
     let definition = Definition {
         specification,
@@ -236,4 +237,42 @@ fn a_party_accepts_a_program_only_with_its_own_recipients_and_suppliers() {
     }
     assert!(!is_accepted(banks, 0, 3, 1));
     assert!(!is_accepted(["bank-02", "bank-01", "bank-03"], 1, 3, 1));
+}
+
+/// Returns the opening time, deadline and as-of time in minutes, for an hourly series with a
+/// deadline of 10 minutes and an as-of time of minute 55.
+fn get_schedule_minutes(series: Series, created_minute: u64, occurrence: u32) -> [u64; 3] {
+    let mut job = build_plan().job;
+    job.occurrence = Some(occurrence);
+    let definition = &mut job.definition.value;
+    definition.created_at = Timestamp(created_minute * MINUTE_US);
+    definition.specification.as_of = Some(Timestamp(55 * MINUTE_US));
+    definition.specification.series = Some(series);
+    assert_eq!(postcard::from_bytes(&encode_value(&job)).as_ref(), Ok(&job));
+    let as_of = job.get_as_of_time().unwrap();
+    assert_eq!(job.find_by_as_of_time(as_of).as_ref(), Some(&job));
+    assert_eq!(job.find_by_as_of_time(Timestamp(as_of.0 + 1)), None);
+    [job.get_opening_time(), job.get_deadline(), as_of].map(|time| time.0 / MINUTE_US)
+}
+
+const MINUTE_US: u64 = 60_000_000;
+
+#[test]
+fn the_alignment_sets_the_schedule_of_a_series() {
+    let start_at = |minute| build_series().with_start_time(Timestamp(minute * MINUTE_US));
+    for (series, created_minute, first, second) in [
+        (
+            build_series().with_start_at_creation(),
+            75,
+            [75, 85, 55],
+            [135, 145, 115],
+        ),
+        (build_series(), 75, [75, 85, 55], [120, 130, 115]),
+        (build_series(), 117, [117, 120, 55], [120, 130, 115]),
+        (start_at(65), 0, [65, 75, 55], [125, 135, 115]),
+        (start_at(65), 190, [190, 200, 175], [245, 255, 235]),
+    ] {
+        let schedule = [1, 2].map(|number| get_schedule_minutes(series, created_minute, number));
+        assert_eq!(schedule, [first, second], "{series:?}");
+    }
 }

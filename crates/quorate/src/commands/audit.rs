@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, ensure};
-use quorate_client::{AuditDocument, MAX_AUDIT_DOCUMENT_BYTES};
+use quorate_client::{AuditDocument, InputUsage, MAX_AUDIT_DOCUMENT_BYTES};
 use quorate_transport::membership::{ConfigError, ROSTER_FILE_NAME, RosterFile, read_toml_file};
 use tempfile::NamedTempFile;
 
@@ -31,7 +31,7 @@ impl AuditCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         let Self::Verify { files, roster } = self;
         let RosterFile { roster, .. } = read_toml_file(&roster)?;
-        let mut documents = Vec::new();
+        let (mut paths, mut documents) = (Vec::new(), Vec::new());
         for path in &files {
             let verify_file = || {
                 let document = read_document(path)?;
@@ -39,13 +39,18 @@ impl AuditCommand {
                 anyhow::Ok(document)
             };
             match verify_file() {
-                Ok(document) => documents.push((path, document)),
+                Ok(document) => {
+                    paths.push(path);
+                    documents.push(document);
+                }
                 Err(error) => print_progress(format_args!("{}: INVALID: {error}", path.display())),
             }
         }
-        for (path, document) in &documents {
-            let all_documents = documents.iter().map(|(_, document)| document);
-            let description = describe_document(document, all_documents);
+        let mut contradiction_count = 0;
+        for (path, document) in paths.iter().zip(&documents) {
+            let usage = document.find_input_usage(&documents);
+            contradiction_count += usize::from(matches!(usage, Some(InputUsage::Contradiction(_))));
+            let description = describe_document(document, usage);
             print_result(&format!("{}: valid {description}", path.display()))?;
         }
         let invalid_count = files.len() - documents.len();
@@ -53,6 +58,10 @@ impl AuditCommand {
             invalid_count == 0,
             "{invalid_count} of {} files are invalid",
             files.len()
+        );
+        ensure!(
+            contradiction_count == 0,
+            "{contradiction_count} receipts contradict a certificate"
         );
         Ok(())
     }
@@ -67,11 +76,7 @@ fn read_document(path: &Path) -> anyhow::Result<AuditDocument> {
     Ok(AuditDocument::parse_bytes(&bytes)?)
 }
 
-/// For a receipt, also says whether the certificate of its job among `documents` has the input.
-fn describe_document<'a>(
-    document: &AuditDocument,
-    mut documents: impl Iterator<Item = &'a AuditDocument>,
-) -> String {
+fn describe_document(document: &AuditDocument, usage: Option<InputUsage>) -> String {
     let id = &document.job.id;
     if let Some(plan) = &document.plan {
         return format!(
@@ -83,11 +88,19 @@ fn describe_document<'a>(
         );
     }
     let input = &document.inputs[0];
-    let certificate = documents.find(|other| other.plan.is_some() && other.job == document.job);
-    let usage = match certificate.map(|certificate| certificate.inputs.contains(input)) {
-        Some(true) => "; the certified result includes this input",
-        Some(false) => "; the certified result has a later input of this bank",
-        None => "",
+    let usage = match usage {
+        Some(InputUsage::Included) => "; the certified result includes this input".to_owned(),
+        Some(InputUsage::Replaced(used)) => format!(
+            "; this input is not in the certified result, which has its replacement, submitted at {}",
+            used.submitted_at
+        ),
+        Some(InputUsage::OtherInput(used)) => format!(
+            "; this input is not in the certified result, which has another input of this bank, \
+             submitted at {}; add that input's receipt to verify that it is a replacement",
+            used.submitted_at
+        ),
+        Some(InputUsage::Contradiction(cause)) => format!("; CONTRADICTION: {cause}"),
+        None => String::new(),
     };
     format!(
         "receipt of {} for job {id}, submitted at {}{usage}",

@@ -29,13 +29,16 @@ pub enum InputCommand {
 /// The arguments of `input submit`.
 #[derive(clap::Args)]
 pub struct SubmitCommand {
-    /// The job; the ID of a series names the occurrence that opened last
+    /// The job; the ID of a series names the occurrence that opened last or opens within 5 s
     id: JobId,
     /// The columns are counterparty_id and exposure for a report, and input and value for a program
     file: PathBuf,
     /// Replace an earlier input with other amounts, if the job has not closed
     #[arg(long)]
     replace: bool,
+    /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job
+    #[arg(long, value_name = "TIME")]
+    as_of: Option<String>,
     /// Save the signed receipt in this file or directory
     #[arg(long, value_name = "PATH")]
     receipt: Option<PathBuf>,
@@ -56,6 +59,9 @@ pub struct CheckCommand {
     /// Also check the IDs against this counterparty list
     #[arg(long, value_name = "FILE", conflicts_with = "id")]
     counterparties: Option<PathBuf>,
+    /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job
+    #[arg(long, value_name = "TIME", requires = "id")]
+    as_of: Option<String>,
     #[command(flatten)]
     approval: ApprovalOption,
     /// Print a JSON object
@@ -102,11 +108,12 @@ impl SubmitCommand {
             .transpose()?;
         run_with_input(
             &self.connection,
-            &self.id,
+            (&self.id, self.as_of.as_deref()),
             &self.file,
             async |client, job, file, deadline| {
                 let job = self.approval.apply_to(job);
                 let (values, summary) = read_values(client, &job, file)?;
+                let started_at = client.compute_deadline(Duration::ZERO);
                 let receipt = client
                     .submit_input(&job, values, self.replace, deadline)
                     .await?;
@@ -114,7 +121,15 @@ impl SubmitCommand {
                     FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
                     FileSummary::Arrays { element_count } => format!("{element_count} elements"),
                 };
-                print_progress(format_args!("Saved {content} for {}", describe_job(&job)));
+                let (job, saved_at) = (describe_job(&job), receipt.record.committed_at);
+                print_progress(if saved_at < started_at {
+                    let saved_at = format_time(saved_at);
+                    format!(
+                        "These {content} were already saved at {saved_at} for {job}; nothing changed"
+                    )
+                } else {
+                    format!("Saved {content} for {job}")
+                });
                 receipt_file.map_or(Ok(()), |file| {
                     file.save_document(&AuditDocument::from_receipt(client.get_roster(), &receipt))
                 })
@@ -130,7 +145,7 @@ impl CheckCommand {
             let connection = ConnectionOptions { config, timeout };
             run_with_input(
                 &connection,
-                &id,
+                (&id, self.as_of.as_deref()),
                 &self.file,
                 async |client, job, file, _| {
                     let job = self.approval.apply_to(job);
@@ -172,7 +187,7 @@ impl ApprovalOption {
 /// downloaded. An invalid file is reported at once, and takes precedence over the job's errors.
 fn run_with_input<T>(
     connection: &ConnectionOptions,
-    id: &JobId,
+    (id, as_of): (&JobId, Option<&str>),
     path: &Path,
     operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
@@ -180,7 +195,7 @@ fn run_with_input<T>(
     connection.run_with_client(async |client, deadline| {
         let parsing = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes));
         let (file, job) = tokio::try_join!(async { anyhow::Ok(parsing.await??) }, async {
-            Ok(client.get_job(id, deadline).await)
+            Ok(client.get_job_as_of(id, as_of, deadline).await)
         })?;
         operation(client, job?, file, deadline).await
     })

@@ -58,7 +58,7 @@ pub struct JobQuery {
 /// The arguments of `job result`.
 #[derive(clap::Args)]
 pub struct ResultCommand {
-    /// The job; the ID of a series names the occurrence that opened last
+    /// The job; the ID of a series names the occurrence that opened last or, with --wait, opens within 5 s
     id: JobId,
     /// Wait for an unfinished job, up to the timeout
     #[arg(long)]

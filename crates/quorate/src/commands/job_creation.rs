@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quorate_client::JobOptions;
+use quorate_client::{JobOptions, format_time};
 use quorate_files::CounterpartyList;
 use quorate_protocol::directory::JobId;
 
@@ -19,9 +19,12 @@ pub struct CreateCommand {
     /// Time after which the job runs without further inputs [default: 10m, or the period if shorter]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     deadline: Option<Duration>,
-    /// Make a series, whose occurrences ID@1, ID@2, ... open at this interval from now
+    /// Make a series, whose occurrences ID@1, ID@2, ... open now and then at the multiples of this period
     #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
     every: Option<Duration>,
+    /// Start the periods of the series at this UTC time; no occurrence opens before it
+    #[arg(long, value_name = "TIME", requires = "every")]
+    start_at: Option<String>,
     /// How long a late bank's last input is carried forward [default: a day, or 3 periods if longer]
     #[arg(long, value_name = "DURATION", requires = "every", value_parser = humantime::parse_duration)]
     max_input_age: Option<Duration>,
@@ -73,6 +76,7 @@ impl CreateCommand {
         let options = JobOptions {
             deadline: self.deadline,
             every: self.every,
+            start_at: self.start_at,
             max_input_age: self.max_input_age,
             min_banks: self.min_banks,
             recipients: self.recipients,
@@ -102,6 +106,18 @@ impl CreateCommand {
                 self.id,
                 job.instance.get_specification().min_bank_count
             ));
+            let numbers = job.instance.occurrence.into_iter();
+            let numbers = numbers.flat_map(|number| [number, number.saturating_add(1)]);
+            for job in numbers.filter_map(|number| job.with_occurrence(number)) {
+                let as_of = job.instance.get_as_of_time().map(format_time);
+                print_progress(format_args!(
+                    "{} accepts inputs from {} to {}{}",
+                    job.get_id(),
+                    format_time(job.instance.get_opening_time()),
+                    format_time(job.instance.get_deadline()),
+                    as_of.map_or(String::new(), |time| format!(", as of {time}"))
+                ));
+            }
             Ok(())
         })
     }

@@ -18,7 +18,7 @@ fn each_refusal_names_its_cause() {
     for query in [
         "daily?top=2",
         "open?recipients=risk-desk,bank-02",
-        "hourly?every=1h",
+        "hourly?every=365d&start_at=2020-02-02T02:02:02Z",
     ] {
         desk.call_api(&format!("PUT /v1/jobs/{query}"), COUNTERPARTIES)
             .expect_success();
@@ -107,6 +107,14 @@ fn each_refusal_names_its_cause() {
             409,
             "job_failed",
             "cancelled",
+        ),
+        (
+            &bank,
+            "PUT /v1/jobs/hourly/input?as_of=2020-01-01T00:00:00Z",
+            input,
+            422,
+            "invalid_input",
+            "no job as of",
         ),
         (&desk, "GET /v2/jobs", "", 404, "not_found", "unknown path"),
         (

@@ -179,7 +179,7 @@ fn receipts_and_certificates_verify_offline_and_alterations_do_not() {
             "audit verify {files} --roster cluster/roster.toml"
         ))
     };
-    for (revision, expected) in ["has a later input", "includes this input"]
+    for (revision, expected) in ["has another input", "includes this input"]
         .iter()
         .enumerate()
     {
@@ -187,6 +187,9 @@ fn receipts_and_certificates_verify_offline_and_alterations_do_not() {
         let output = verify_files(&files).expect_success().stdout;
         assert!(output.contains(expected), "{output}");
     }
+    let files = "daily.json audit/daily.bank-01.receipt-0.json audit/daily.bank-01.receipt-1.json";
+    let output = verify_files(files).expect_success().stdout;
+    assert!(output.contains("has its replacement"), "{output}");
     let text = std::fs::read_to_string(cluster.get_working_directory().join("daily.json")).unwrap();
     let certificate: Value = serde_json::from_str(&text).unwrap();
     assert_eq!(certificate["format"], "quorate-result-certificate-v1");
@@ -221,10 +224,13 @@ fn only_the_creator_cancels_and_the_list_shows_it() {
     run_job(&cluster, "due", "list.csv");
     (cluster.run_as(RISK_DESK, "job result due --wait")).expect_success();
     (cluster.run_as(RISK_DESK, "job cancel due")).expect_error(1, "already due");
+    let start_at = format_future_time(0);
     for _ in 0..2 {
         (cluster.run_as(
             RISK_DESK,
-            "job create hourly --counterparties list.csv --every 1h",
+            &format!(
+                "job create hourly --counterparties list.csv --every 1h --start-at {start_at}"
+            ),
         ))
         .expect_success();
     }
@@ -269,4 +275,51 @@ fn files_past_a_limit_are_refused() {
     );
     (cluster.run_as(RISK_DESK, "job create daily --counterparties list.csv"))
         .expect_error(2, "the number of counterparties");
+}
+
+fn format_future_time(delay_seconds: u64) -> String {
+    let time = std::time::SystemTime::now() + std::time::Duration::from_secs(delay_seconds);
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+#[test]
+fn a_series_is_aligned_with_the_clock_or_its_start_time() {
+    let cluster = start_cluster();
+    let create_series = |id: &str, options: &str| {
+        let arguments = format!("job create {id} --counterparties list.csv --every 1h {options}");
+        cluster.run_as(RISK_DESK, arguments.trim()).expect_success();
+    };
+    create_series("clock", "");
+    let second = cluster
+        .run_as(RISK_DESK, "job show clock@2 --json")
+        .parse_json();
+    assert!(second["opened_at"].as_str().unwrap().ends_with(":00:00Z"));
+
+    create_series(
+        "future",
+        &format!("--start-at {}", format_future_time(7200)),
+    );
+    (cluster.run_as("bank-01", "input submit future bank-01.csv"))
+        .expect_error(1, "has not opened");
+
+    let start_at = format_future_time(0);
+    create_series(
+        "dated",
+        &format!("--start-at {start_at} --as-of 2027-01-06T17:00:00Z"),
+    );
+    let submit_as_of = |time: &str| {
+        let arguments = format!("input submit dated bank-01.csv --as-of 2027-01-06T{time}:00Z");
+        cluster.run_as("bank-01", &arguments)
+    };
+    for expected in ["Saved", "already saved"] {
+        let message = submit_as_of("17:00").expect_success().stderr;
+        assert!(
+            message.contains(expected) && message.contains("dated@1"),
+            "{message}"
+        );
+    }
+    submit_as_of("18:00").expect_error(1, "dated@2 has not opened");
+    for time in ["16:00", "17:30"] {
+        submit_as_of(time).expect_error(2, "no job as of");
+    }
 }
