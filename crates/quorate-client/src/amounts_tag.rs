@@ -4,6 +4,8 @@ use std::fmt;
 
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::Digest;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
 /// A tag starts with a salt of this size. The rest is a hash of the salt and the fingerprint.
@@ -32,6 +34,13 @@ impl AmountsFingerprint {
         let hash = blake3::keyed_hash(&self.0, &salt.0[..SALT_BYTES]);
         tag.0[SALT_BYTES..].copy_from_slice(&hash.as_bytes()[SALT_BYTES..]);
         tag
+    }
+
+    /// Returns the generator of an input's masks. Even a repeated `seed` gives other masks for
+    /// another bank, job or amounts.
+    pub(crate) fn create_generator(&self, seed: &[u8; 32]) -> ChaCha20Rng {
+        let mut hasher = blake3::Hasher::new_derive_key("quorate v2 input masks");
+        ChaCha20Rng::from_seed(hasher.update(&*self.0).update(seed).finalize().into())
     }
 
     pub(crate) fn matches_tag(&self, tag: Digest) -> bool {

@@ -7,12 +7,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use quorate_protocol::directory::{Request, RequestBody, Response};
+use quorate_protocol::entropy::Entropy;
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::PartySet;
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
 use quorate_transport::membership::{MembershipConfig, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Traffic, TransportConfig};
+use rand::RngCore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -183,7 +185,9 @@ impl Environment for NetworkEnvironment {
     }
 
     fn generate_seed(&self) -> [u8; 32] {
-        rand::random()
+        let mut seed = [0; 32];
+        Entropy::System.fill_bytes(&mut seed);
+        seed
     }
 
     async fn run_blocking<T: Send + 'static>(

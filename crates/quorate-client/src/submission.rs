@@ -314,8 +314,9 @@ fn build_upload(
     values: &[i64],
     seed: &[u8; 32],
 ) -> Result<(Vec<RequestBody>, BundleId, AmountsFingerprint), ClientError> {
-    let mut random = ChaCha20Rng::from_seed(*seed);
     let digest = job.instance.compute_digest();
+    let fingerprint = AmountsFingerprint::new(identity, digest, values);
+    let mut random = fingerprint.create_generator(seed);
     let cleartext = match &*job.program {
         Program::Report(parameters) => parameters.encode_input(values, &mut random)?,
         Program::Custom(program) => program.encode_input(bank.to_index(), values)?,
@@ -357,9 +358,5 @@ fn build_upload(
         header: header.clone(),
         parts,
     });
-    Ok((
-        requests.collect(),
-        bundle_id,
-        AmountsFingerprint::new(identity, digest, values),
-    ))
+    Ok((requests.collect(), bundle_id, fingerprint))
 }

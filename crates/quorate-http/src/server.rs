@@ -80,7 +80,10 @@ impl Server {
         if !(address.ip().is_loopback() || config.allows_remote_plaintext) {
             return Err(ServerError::RemoteAddress(address));
         }
-        let token = Token::load_file(&config.token_file, &mut rand::rng())?;
+        let token = Token::load_file(
+            &config.token_file,
+            &mut rand::rand_core::UnwrapErr(rand::rngs::OsRng),
+        )?;
         let to_error = |error| ServerError::Bind(address, error);
         let listener = TcpListener::bind(address).await.map_err(to_error)?;
         let metrics = Arc::new(Metrics::new());

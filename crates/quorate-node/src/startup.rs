@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quorate_protocol::entropy::Entropy;
 use quorate_protocol::ids::{Digest, PartyId};
 use quorate_protocol::party::{Party, PartyConfig};
 use quorate_protocol::storage::DiskCondition;
@@ -96,7 +97,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         directory: config.directory,
     };
     let mut event_loop = EventLoop {
-        party: Party::new(party_config, stored, clock.read_time(), rand::random()),
+        party: Party::new(party_config, stored, clock.read_time(), Entropy::System),
         clock,
         endpoint,
         storage,

@@ -16,11 +16,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_math::{PrssError, PrssKeys, Subset, list_held_subsets};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
+use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet, encode_value};
 use crate::roster::{Roster, SignatureError};
@@ -111,7 +110,7 @@ pub struct KeySetup {
     party: PartyId,
     roster: Arc<Roster>,
     identity: Arc<Identity>,
-    random: ChaCha20Rng,
+    entropy: Entropy,
     collection: Option<Collection>,
     /// The newest epoch whose register is known to be decided.
     decided_epoch: Option<u64>,
@@ -120,21 +119,18 @@ pub struct KeySetup {
 }
 
 impl KeySetup {
-    /// Starts with no keys. `seed` must be secret and new at every start.
+    /// Starts with no keys.
     pub fn new(
         party: PartyId,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
-        seed: [u8; 32],
+        entropy: impl Into<Entropy>,
     ) -> Self {
         Self {
             party,
             roster,
             identity,
-            random: ChaCha20Rng::from_seed(blake3::derive_key(
-                "quorate v1 key setup random",
-                &seed,
-            )),
+            entropy: entropy.into(),
             collection: None,
             decided_epoch: None,
             keys: BTreeMap::new(),
@@ -226,7 +222,7 @@ impl KeySetup {
         let subsets = self.list_subsets(self.party);
         let context = self.compute_context(epoch, self.party);
         let (seeds, _) =
-            SealedSeeds::generate_seeds(&self.roster, &subsets, context, &mut self.random)?;
+            SealedSeeds::generate_seeds(&self.roster, &subsets, context, &mut self.entropy)?;
         let contribution = Signed::new(
             &self.identity,
             self.party.into(),

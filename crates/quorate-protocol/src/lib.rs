@@ -7,6 +7,7 @@ pub mod context;
 pub mod dealing;
 pub mod directory;
 pub mod engine;
+pub mod entropy;
 pub mod evaluation;
 pub mod identity;
 pub mod ids;

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::dealing::SegmentId;
 use crate::directory::{Directory, DirectoryConfig, Request};
 use crate::engine::{Engine, EngineConfig, EngineStatistics};
+use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::message::{Forward, Message};
@@ -72,8 +73,13 @@ pub struct Party {
 }
 
 impl Party {
-    /// Starts a party from what its disk holds. `seed` must be secret and new at every start.
-    pub fn new(config: PartyConfig, stored: StoredState, now: Timestamp, seed: [u8; 32]) -> Self {
+    /// Starts a party from what its disk holds. Outside tests, `entropy` is [`Entropy::System`].
+    pub fn new(
+        config: PartyConfig,
+        stored: StoredState,
+        now: Timestamp,
+        entropy: impl Into<Entropy>,
+    ) -> Self {
         let PartyConfig {
             party,
             roster,
@@ -95,7 +101,14 @@ impl Party {
             peers,
             router: Router::new(party, peers.len() + 1, now),
             engine: Engine::new(engine, roster.clone(), identity.clone(), &stored),
-            directory: Directory::new(&mut context, directory, roster, identity, &stored, seed),
+            directory: Directory::new(
+                &mut context,
+                directory,
+                roster,
+                identity,
+                &stored,
+                entropy.into(),
+            ),
             outbox,
             read_retries: ReadRetries::default(),
             forwarded_actions: VecDeque::new(),

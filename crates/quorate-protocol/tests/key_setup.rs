@@ -31,7 +31,8 @@ impl Cluster {
 
     fn start_party(&self, party: PartyId) -> KeySetup {
         let identity = Arc::clone(&self.identities[party.to_index()]);
-        KeySetup::new(party, Arc::clone(&self.roster), identity, [party.0; 32])
+        let seed = blake3::derive_key("quorate v1 key setup random", &[party.0; 32]);
+        KeySetup::new(party, Arc::clone(&self.roster), identity, seed)
     }
 
     /// Returns the proposals that the last 2t+1 parties make in their first tick.

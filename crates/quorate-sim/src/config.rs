@@ -60,6 +60,8 @@ pub enum PlantedBug {
     AcknowledgeBeforeFsync,
     /// The first party acknowledges blobs without storing them, so that a quorum has 2t copies.
     QuorumOfTwoT,
-    /// The clients' random generators all start from one seed.
+    /// Every seed of every client is the same, as if its memory were restored before each draw.
+    RepeatedSeed,
+    /// Every upload is observed with the masked values of the first, as equal masks would make it.
     ReusedMask,
 }

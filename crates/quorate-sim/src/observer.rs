@@ -11,6 +11,7 @@ use quorate_protocol::ids::{ClientId, Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
 
+use crate::config::PlantedBug;
 use crate::history::{DealingFault, Event, EventKind};
 use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
@@ -27,6 +28,7 @@ pub struct Observer {
     first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
     /// Each uploaded header and its job, until a party reports the input as saved.
     unsaved_headers: BTreeMap<Digest, (String, Bytes)>,
+    first_parts: Option<Vec<Bytes>>,
     /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
     required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
     reported_plans: BTreeSet<Digest>,
@@ -120,6 +122,12 @@ impl Simulation {
             self.observer
                 .unsaved_headers
                 .insert(digest, (job.to_string(), header.clone()));
+            let parts = match self.config.planted_bug {
+                Some(PlantedBug::ReusedMask) => {
+                    (self.observer.first_parts.get_or_insert(parts.clone())).clone()
+                }
+                _ => parts.clone(),
+            };
             for (index, part) in parts.iter().enumerate() {
                 // With dealt randomness each party gets another ciphertext.
                 let is_dealt = self.roster.get_parameters().is_dealt;

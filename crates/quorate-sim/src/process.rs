@@ -91,7 +91,12 @@ impl Simulation {
         };
         let stored = machine.disk.load_state(machine.incarnation);
         let now = machine.read_clock(self.queue.get_time());
-        machine.party = Some(Party::new(config, stored, now, self.random.random()));
+        machine.party = Some(Party::new(
+            config,
+            stored,
+            now,
+            self.random.random::<[u8; 32]>(),
+        ));
         self.network
             .add_endpoint(&mut self.queue, Endpoint::Party(party));
         self.handle_process_event(party, ProcessEvent::Tick);

@@ -76,7 +76,7 @@ impl Simulation {
                 random.random_range(Duration::ZERO..=config.max_clock_skew),
             )
         };
-        let is_reusing_seed = config.planted_bug == Some(PlantedBug::ReusedMask);
+        let is_reusing_seed = config.planted_bug == Some(PlantedBug::RepeatedSeed);
         let mut simulation = Self {
             machines: roster.get_parties().iter().map(build_machine).collect(),
             network: Network::new(&config, ChaCha8Rng::from_rng(&mut random)),

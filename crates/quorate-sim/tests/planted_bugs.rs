@@ -75,6 +75,11 @@ fn a_quorum_of_two_t_is_reported() {
 }
 
 #[test]
+fn clients_that_repeat_a_seed_reuse_no_mask() {
+    assert_eq!(run_jobs(Some(PlantedBug::RepeatedSeed)), []);
+}
+
+#[test]
 fn a_reused_mask_is_reported() {
     assert_eq!(
         run_jobs(Some(PlantedBug::ReusedMask)),

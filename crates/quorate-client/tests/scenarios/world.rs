@@ -72,7 +72,7 @@ impl World {
         let node = &mut self.nodes[index];
         node.stored.incarnation += 1;
         node.stored.blobs = node.blobs.keys().copied().collect();
-        let (id, seed) = (node.config.party, self.random.random());
+        let (id, seed) = (node.config.party, self.random.random::<[u8; 32]>());
         node.party = Some(Party::new(
             node.config.clone(),
             node.stored.clone(),

@@ -14,6 +14,7 @@ use super::Message;
 use super::plan::JobFailure;
 use crate::action::Delivery;
 use crate::context::Context;
+use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::PartyId;
 use crate::key_setup::{self, KeySetup, Output};
@@ -34,10 +35,10 @@ impl KeyEpochs {
         party: PartyId,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
-        seed: [u8; 32],
+        entropy: Entropy,
     ) -> Self {
         Self {
-            setup: KeySetup::new(party, roster, identity, seed),
+            setup: KeySetup::new(party, roster, identity, entropy),
             installed_at: BTreeMap::new(),
         }
     }

@@ -42,8 +42,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::dealt_inputs::DealtInputs;
@@ -76,6 +75,7 @@ use crate::content::{self, Content};
 use crate::context::Context;
 use crate::dealing::PairwiseKeys;
 use crate::engine::{Engine, EngineEvent};
+use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::key_setup;
@@ -126,7 +126,7 @@ pub struct Directory {
     config: DirectoryConfig,
     roster: Arc<Roster>,
     identity: Arc<Identity>,
-    random: ChaCha20Rng,
+    random: Entropy,
     registers: Registers,
     content: Content,
     keys: KeyEpochs,
@@ -164,9 +164,8 @@ impl Directory {
         roster: Arc<Roster>,
         identity: Arc<Identity>,
         stored: &StoredState,
-        seed: [u8; 32],
+        mut random: Entropy,
     ) -> Self {
-        let mut random = ChaCha20Rng::from_seed(seed);
         let threshold = roster.get_parameters().threshold;
         let mut directory = Self {
             registers: Registers::new(context, threshold, stored, random.random()),
@@ -175,7 +174,7 @@ impl Directory {
                 context.party,
                 roster.clone(),
                 identity.clone(),
-                random.random(),
+                random.fork_source(),
             ),
             jobs: BTreeMap::new(),
             open_jobs: BTreeSet::new(),

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 
 use quorate_math::Field;
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
 use super::Directory;
@@ -97,7 +95,7 @@ impl Directory {
             }
             let (identity, keys) = (self.identity.clone(), recipient.keys);
             let (share, decided) = (share.clone(), decided.value.clone());
-            let mut random = ChaCha20Rng::from_rng(&mut self.random);
+            let mut random = self.random.create_generator();
             spawn_task(context, CLIENT_PRIORITY, move || {
                 let body = match Sealed::seal_plaintext(&keys, sealing_context, &share, &mut random)
                 {

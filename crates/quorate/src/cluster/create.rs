@@ -9,6 +9,7 @@ use quorate_node::storage::{IntactReason, StorageConfig};
 use quorate_node::{NodeConfig, declare_storage_intact};
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::engine::EngineConfig;
+use quorate_protocol::entropy::Entropy;
 use quorate_protocol::roster::Roster;
 use quorate_transport::Links;
 use quorate_transport::membership::{
@@ -30,7 +31,7 @@ impl LocalCluster {
     ) -> Result<Self, ClusterError> {
         let (resolved, parameters) = options.resolve_defaults()?;
         let party_count = parameters.party_count;
-        let (roster, identities) = Roster::generate_local(parameters, &mut rand::rng());
+        let (roster, identities) = Roster::generate_local(parameters, &mut Entropy::System);
         let latency = options.latency_ms.unwrap_or_default();
         let links = options.has_emulation().then(|| {
             let seed = resolved.seed.unwrap_or_default();

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use quorate_protocol::entropy::Entropy;
 use quorate_protocol::identity::Identity;
 use quorate_protocol::roster::Member;
 use quorate_transport::membership::{
@@ -50,7 +51,7 @@ impl KeyCommand {
         let identity_path = directory.join(IDENTITY_FILE_NAME);
         let is_new = !identity_path.exists();
         let identity = if is_new {
-            Identity::generate_keys(&mut rand::rng())
+            Identity::generate_keys(&mut Entropy::System)
         } else {
             read_identity_file(&identity_path)?
         };
