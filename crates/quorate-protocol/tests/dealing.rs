@@ -12,6 +12,7 @@ use quorate_protocol::dealing::{
 };
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_protocol::register::ContinuityValue;
 use quorate_protocol::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -105,6 +106,7 @@ fn build_id(field: Field) -> SegmentId {
     };
     SegmentId {
         job: Digest([1; 32]),
+        continuity: ContinuityValue::from_bytes([1; 16]),
         generation: 0,
         stage_index: 0,
         demand,
@@ -168,6 +170,10 @@ fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
             ..id
         },
         SegmentId {
+            continuity: ContinuityValue::from_bytes([2; 16]),
+            ..id
+        },
+        SegmentId {
             generation: 1,
             ..id
         },
@@ -212,7 +218,7 @@ fn dealing_and_bundle_match_their_snapshots() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[09cb1365f74239dd, e33f022f54ce227c]"
+        "[b4a13fb40e05682b, e33f022f54ce227c]"
     );
 }
 

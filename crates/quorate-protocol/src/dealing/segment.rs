@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 
 use super::{PairwiseKeys, Section};
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::register::ContinuityValue;
 
 /// The sections of a segment. The index of a section is the stream of its keystreams.
 const SECTION_KINDS: [SharingKind; 3] =
@@ -71,6 +72,8 @@ impl Demand {
 pub struct SegmentId {
     /// The digest of the job.
     pub job: Digest,
+    /// Makes the segments after a rollback of the disks differ from those before it.
+    pub continuity: ContinuityValue,
     /// The zero-based index of the stage.
     pub stage_index: u32,
     /// Distinguishes the segments of one stage. Each attempt that runs the stage takes another.
@@ -221,7 +224,7 @@ impl SegmentId {
     }
 
     fn compute_label(&self, dealer: PartyId) -> Digest {
-        Digest::from_value("quorate v1 dealing", &(self, dealer))
+        Digest::from_value("quorate v2 dealing", &(self, dealer))
     }
 }
 

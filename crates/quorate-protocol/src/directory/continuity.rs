@@ -3,6 +3,8 @@
 use super::Directory;
 use super::job_id::{FIRST_ENGINE_INDEX, JobId};
 use super::slot::Certainty;
+use crate::context::Context;
+use crate::engine::Engine;
 use crate::register::ContinuityValue;
 
 impl Directory {
@@ -17,6 +19,26 @@ impl Directory {
     pub(super) fn bind_decided_plan(&mut self, id: &JobId) -> Option<ContinuityValue> {
         let plan = self.jobs.get(id)?.plan.as_ref()?.digest;
         self.registers.bind_decided_plan(&id.to_group(), plan)
+    }
+
+    /// Moves the stocks of dealt randomness to the current continuity value.
+    pub(super) fn update_stock_continuity(&mut self, engine: &mut Engine) {
+        if let Some(value) = self.get_continuity() {
+            let jobs = engine.set_continuity(value);
+            let ids = jobs.iter().filter_map(|job| self.stocked_jobs.get(job));
+            self.changed_jobs.extend(ids.cloned());
+        }
+    }
+
+    /// Lets the decided plan of the job consume its dealt randomness, once it is bound.
+    pub(super) fn bind_stock(&mut self, context: &mut Context, engine: &mut Engine, id: &JobId) {
+        if let Some(job) = self.jobs.get(id)
+            && let Some(plan) = job.plan.as_ref().map(|plan| plan.digest)
+            && engine.needs_binding(job.digest)
+            && let Some(value) = self.bind_decided_plan(id)
+        {
+            engine.record_binding(context, plan, value);
+        }
     }
 
     /// Returns whether this party votes on the plan of the job.

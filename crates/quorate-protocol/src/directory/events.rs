@@ -25,6 +25,7 @@ impl Directory {
                     if was_closing {
                         self.endorse_plan(&id);
                     }
+                    self.bind_stock(context, engine, &id);
                     self.serve_job_requests(context, engine, &id);
                 }
             }
@@ -54,7 +55,11 @@ impl Directory {
         event: RegisterEvent,
     ) {
         match event {
-            RegisterEvent::Synced | RegisterEvent::ContinuityChanged => self.mark_all_changed(),
+            RegisterEvent::Synced => self.mark_all_changed(),
+            RegisterEvent::ContinuityChanged => {
+                self.update_stock_continuity(engine);
+                self.mark_all_changed();
+            }
             RegisterEvent::Probable { key, .. } | RegisterEvent::Accepted { key }
                 if key.index >= FIRST_ENGINE_INDEX => {}
             RegisterEvent::Accepted { key } => {
@@ -63,6 +68,9 @@ impl Directory {
             RegisterEvent::Bound { group } => self.changed_jobs.extend(JobId::from_group(&group)),
             RegisterEvent::Decided { key, value } if key.index >= FIRST_ENGINE_INDEX => {
                 self.pass_decision(context, engine, &key, &value);
+                if let Some(id) = JobId::from_group(&key.group) {
+                    self.bind_stock(context, engine, &id);
+                }
             }
             RegisterEvent::Probable { key, value } => {
                 self.record_value(context, &key, &value, false)

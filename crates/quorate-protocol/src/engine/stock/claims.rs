@@ -12,6 +12,7 @@ use crate::engine::EngineEvent;
 use crate::engine::job::EPOCHS_PER_RETRY;
 use crate::engine::progress::Mark;
 use crate::ids::{Digest, PartySet, encode_value};
+use crate::register::ContinuityValue;
 
 /// Register `number * REGISTER_STRIDE` decides the base of attempt `number`. The registers after it
 /// decide the claims of generation `number`, by stage.
@@ -29,7 +30,8 @@ pub struct Claim {
     pub dealers: PartySet,
 }
 
-/// The value of one of a job's registers. The variant index is the format version.
+/// The value of one of a job's registers. The variant index is the format version. The
+/// proposer's continuity value follows its encoding, except in decisions of release 0.1.0.
 #[derive(Serialize, Deserialize)]
 pub enum Decision {
     /// The snapshot that an attempt starts from, or `None` for the inputs.
@@ -42,8 +44,23 @@ pub enum Decision {
 }
 
 impl Decision {
+    /// Decodes the value of a register.
+    pub(super) fn decode_value(value: &[u8]) -> postcard::Result<(Self, Option<ContinuityValue>)> {
+        match postcard::take_from_bytes(value)? {
+            (decision, []) => Ok((decision, None)),
+            (decision, rest) => Ok((decision, Some(postcard::from_bytes(rest)?))),
+        }
+    }
+
+    pub(super) fn get_attempt(&self) -> u32 {
+        match self {
+            Self::Base { attempt, .. } => *attempt,
+            Self::Claim { claim, .. } => claim.attempt,
+        }
+    }
+
     /// Returns the event that proposes this value for its register of `job`.
-    pub fn to_proposal(&self, job: Digest) -> EngineEvent {
+    pub fn to_proposal(&self, job: Digest, continuity: ContinuityValue) -> EngineEvent {
         let index = match *self {
             Self::Base { attempt, .. } => attempt * REGISTER_STRIDE,
             Self::Claim {
@@ -52,48 +69,61 @@ impl Decision {
                 ..
             } => generation * REGISTER_STRIDE + stage_index + 1,
         };
-        let value = encode_value(self).into();
+        let value = encode_value(&(self, continuity)).into();
         EngineEvent::Proposal { job, index, value }
     }
 }
 
-/// The decided claims, by stage index and generation.
+/// The decided claims and their continuity values, by stage index and generation.
 #[derive(Default)]
-pub(super) struct Claims(BTreeMap<(u32, u32), Claim>);
+pub(super) struct Claims(BTreeMap<(u32, u32), (Claim, Option<ContinuityValue>)>);
 
 impl Claims {
-    /// Returns the claim of the stage and generation of `id`, which may have another demand.
+    /// Returns whether the stage and generation of `id` have a claim, which may be of another segment.
+    pub fn is_decided(&self, id: SegmentId) -> bool {
+        self.0.contains_key(&(id.stage_index, id.generation))
+    }
+
+    /// Returns the claim of exactly the segment `id`.
     pub fn get_claim(&self, id: SegmentId) -> Option<Claim> {
-        self.0.get(&(id.stage_index, id.generation)).copied()
+        let &(claim, continuity) = self.0.get(&(id.stage_index, id.generation))?;
+        (claim.demand == id.demand && continuity == Some(id.continuity)).then_some(claim)
     }
 
     /// Returns the dealers of `id`, if it is claimed.
     pub fn find_dealers(&self, id: SegmentId) -> Option<PartySet> {
-        let claim = self.get_claim(id)?;
-        (claim.demand == id.demand).then_some(claim.dealers)
+        Some(self.get_claim(id)?.dealers)
     }
 }
 
 impl Stock {
-    /// Applies a decided claim. [`Self::advance_state`] must follow.
-    pub fn record_claim(
+    /// Applies a decision that names `continuity`. [`Self::advance_state`] must follow.
+    pub(super) fn record_decision(
         &mut self,
         context: &mut Context,
-        stage_index: u32,
-        generation: u32,
-        claim: Claim,
+        decision: &Decision,
+        continuity: Option<ContinuityValue>,
     ) {
-        if self
-            .claims
-            .0
-            .insert((stage_index, generation), claim)
-            .is_some()
-        {
+        (self.continuity).record_decision(decision.get_attempt(), continuity);
+        self.is_changed = true;
+        let &Decision::Claim {
+            stage_index,
+            generation,
+            claim,
+        } = decision
+        else {
+            return;
+        };
+        let key = (stage_index, generation);
+        if self.claims.0.insert(key, (claim, continuity)).is_some() {
             return;
         }
         tracing::debug!(job = ?self.job, stage_index, generation, claim.attempt, "segment claimed");
-        self.is_changed = true;
-        let id = self.build_segment_id(stage_index, generation, claim.demand);
+        let Some(id) = (self.build_segment_id(stage_index, generation, claim.demand))
+            .filter(|id| continuity == Some(id.continuity))
+        else {
+            return;
+        };
         let Some(entry) = self.entries.get_mut(&id) else {
             return;
         };
@@ -109,7 +139,8 @@ impl Stock {
     /// has claimed. With `is_exact`, a claim that does not cover `demand` is skipped.
     ///
     /// Claims never change, and no unknown one is skipped. All parties that get a claimed segment
-    /// for the same attempt and exact `demand` therefore get the same one.
+    /// for the same attempt and exact `demand` therefore get the same one. An attempt under another
+    /// continuity value gets none, and selects the generation that the next epoch will claim.
     pub(super) fn select_segment(
         &self,
         stage_index: u32,
@@ -120,11 +151,11 @@ impl Stock {
         (first_generation..first_generation + EPOCHS_PER_RETRY).find_map(|generation| {
             let demand = match self.claims.0.get(&(stage_index, generation)) {
                 None => demand,
-                Some(claim) if claim.attempt != self.consumer.attempt => return None,
-                Some(claim) if is_exact && !claim.demand.covers_demand(demand) => return None,
-                Some(claim) => claim.demand,
+                Some((claim, _)) if !self.is_own_claim(claim) => return None,
+                Some((claim, _)) if is_exact && !claim.demand.covers_demand(demand) => return None,
+                Some((claim, _)) => claim.demand,
             };
-            Some(self.build_segment_id(stage_index, generation, demand))
+            self.build_segment_id(stage_index, generation, demand)
         })
     }
 
@@ -134,8 +165,8 @@ impl Stock {
         stages: Range<u32>,
     ) -> impl DoubleEndedIterator<Item = SegmentId> {
         (self.claims.0.range((stages.start, 0)..(stages.end, 0)))
-            .filter(|(_, claim)| claim.attempt == self.consumer.attempt)
-            .map(|(&(stage_index, generation), claim)| {
+            .filter(|(_, (claim, _))| self.is_own_claim(claim))
+            .filter_map(|(&(stage_index, generation), (claim, _))| {
                 self.build_segment_id(stage_index, generation, claim.demand)
             })
     }
@@ -145,12 +176,22 @@ impl Stock {
         self.consumer.attempt / EPOCHS_PER_RETRY * EPOCHS_PER_RETRY
     }
 
-    fn build_segment_id(&self, stage_index: u32, generation: u32, demand: Demand) -> SegmentId {
-        SegmentId {
+    fn is_own_claim(&self, claim: &Claim) -> bool {
+        claim.attempt == self.consumer.attempt && self.continuity.is_current(claim.attempt)
+    }
+
+    fn build_segment_id(
+        &self,
+        stage_index: u32,
+        generation: u32,
+        demand: Demand,
+    ) -> Option<SegmentId> {
+        Some(SegmentId {
             job: self.job,
+            continuity: self.get_continuity()?,
             stage_index,
             generation,
             demand,
-        }
+        })
     }
 }

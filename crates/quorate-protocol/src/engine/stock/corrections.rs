@@ -136,8 +136,8 @@ impl Stock {
     ) {
         self.is_dealing = false;
         let is_dealer = match self.claims.get_claim(id) {
-            Some(claim) => claim.demand == id.demand && claim.dealers.contains(context.party),
-            None => self.entries.contains_key(&id),
+            Some(claim) => claim.dealers.contains(context.party),
+            None => !self.claims.is_decided(id) && self.entries.contains_key(&id),
         };
         if !is_dealer {
             return;

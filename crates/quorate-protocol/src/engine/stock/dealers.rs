@@ -150,7 +150,9 @@ impl Stock {
                         dealers,
                     },
                 };
-                shared.events.push_back(decision.to_proposal(self.job));
+                shared
+                    .events
+                    .push_back(decision.to_proposal(self.job, id.continuity));
             }
         }
         if !announcements.is_empty() {

@@ -1,10 +1,12 @@
 //! The dealt randomness of one job at one party, from the job's creation to its result.
 //!
-//! A dealing belongs to a job, a stage and a *generation*, but to no plan or attempt. The register
-//! of that stage and generation decides a [`Claim`], which names the dealers and the only attempt
-//! that may consume the segment. Unclaimed dealings therefore outlive tentative plans and epochs.
+//! A dealing belongs to a job, a continuity value, a stage and a *generation*, but to no plan or
+//! attempt. The register of that stage and generation decides a [`Claim`], which names the dealers
+//! and the only attempt that may consume the segment. Unclaimed dealings therefore
+//! outlive tentative plans and epochs.
 
 mod claims;
+mod continuity;
 mod corrections;
 mod dealers;
 mod entry;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::claims::{Claim, Claims};
 pub use self::claims::{Decision, MAX_STAGE_COUNT};
+use self::continuity::ContinuityGuard;
 pub use self::dealers::get_proposer_rank;
 use self::entry::Entry;
 pub use self::forecast::{Forecast, forecast_stages};
@@ -30,6 +33,7 @@ use crate::action::{self, Delivery};
 use crate::context::Context;
 use crate::dealing::{Demand, PairwiseKeys, Segment, SegmentId};
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::register::ContinuityValue;
 use crate::time::Timestamp;
 
 /// Segments after the current stage's are dealt while together they stay below this size. A
@@ -95,6 +99,7 @@ pub struct Stock {
     keys: Arc<PairwiseKeys>,
     consumer: Consumer,
     claims: Claims,
+    continuity: ContinuityGuard,
     forecasts: BTreeMap<u32, Forecast>,
     /// The number of forecast tasks that were started. Only the last one's output is used.
     forecast_count: u64,
@@ -121,6 +126,7 @@ impl Stock {
             keys,
             consumer: Consumer::default(),
             claims: Claims::default(),
+            continuity: ContinuityGuard::default(),
             forecasts: BTreeMap::new(),
             forecast_count: 0,
             entries: BTreeMap::new(),
@@ -132,6 +138,10 @@ impl Stock {
             active_at: Timestamp::default(),
             next_announcement_at: Timestamp::default(),
         }
+    }
+
+    pub fn get_continuity(&self) -> Option<ContinuityValue> {
+        self.continuity.get_value()
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -168,6 +178,11 @@ impl Stock {
         Some((id, self.entries.get(&id)?.segment.clone()?))
     }
 
+    /// Returns whether `plan` may consume the segments of the current attempt.
+    pub fn may_consume(&self, plan: Digest) -> bool {
+        self.continuity.may_consume(plan, self.consumer.attempt)
+    }
+
     /// Returns the latest segment that the current attempt has claimed for `stage_index`.
     pub fn find_claimed_entry(&self, stage_index: u32) -> Option<(SegmentId, &Entry)> {
         let mut claims = self.list_own_claims(stage_index..stage_index + 1);
@@ -175,7 +190,8 @@ impl Stock {
         Some((id, self.entries.get(&id)?))
     }
 
-    /// Returns whether the current stage's segment lacks a correction of an unresponsive dealer.
+    /// Returns whether the current stage's segment lacks a correction of an unresponsive dealer, or
+    /// the attempt began under an earlier continuity value.
     pub fn is_blocked(&self, context: &Context) -> bool {
         let claimed = self.find_claimed_entry(self.consumer.stage_index);
         let entry = match self.window.first() {
@@ -183,6 +199,7 @@ impl Stock {
             None => claimed.map(|(_, entry)| entry),
         };
         entry.is_some_and(|entry| !entry.is_obtainable(context))
+            || self.continuity.is_outdated(self.consumer.attempt)
     }
 
     /// Applies the state of the job, and starts everything that has become possible.
@@ -272,11 +289,12 @@ impl Stock {
     /// Returns whether a later stage of this or a later attempt can consume the segment `id`.
     fn is_usable(&self, id: SegmentId) -> bool {
         let consumer = &self.consumer;
-        let is_own = |claim: Claim| claim.attempt >= consumer.attempt && claim.demand == id.demand;
+        let is_own = |claim: Claim| claim.attempt >= consumer.attempt;
         id.job == self.job
+            && Some(id.continuity) == self.get_continuity()
             && id.stage_index >= consumer.stage_index
             && id.generation >= self.get_first_generation()
-            && self.claims.get_claim(id).is_none_or(is_own)
+            && (!self.claims.is_decided(id) || self.claims.get_claim(id).is_some_and(is_own))
             && (consumer.limit_bytes.is_none() || (id.stage_index as usize) < self.window.len())
     }
 
@@ -311,8 +329,9 @@ impl Stock {
     fn update_window(&mut self) {
         let (mut lookahead_bytes, mut layer_count, mut is_previous_small) = (0, 0, true);
         let layer_counts = self.forecasts.values().map(|forecast| forecast.layer_count);
-        let may_claim = self.consumer.limit_bytes.is_none()
-            || layer_counts.sum::<usize>() >= MIN_EARLY_CLAIM_LAYER_COUNT;
+        let may_claim = self.continuity.is_current(self.consumer.attempt)
+            && (self.consumer.limit_bytes.is_none()
+                || layer_counts.sum::<usize>() >= MIN_EARLY_CLAIM_LAYER_COUNT);
         self.window.clear();
         (self.claimed_count, self.reserved_bytes) = (0, 0);
         for (distance, stage_index) in (self.consumer.stage_index..MAX_STAGE_COUNT).enumerate() {

@@ -10,6 +10,7 @@ use crate::engine::message::{Body, Message};
 use crate::engine::shared::Shared;
 use crate::engine::{Engine, OpenJob};
 use crate::ids::{Digest, PartyId};
+use crate::register::ContinuityValue;
 
 /// The stocks of open jobs together take at most the memory budget divided by this.
 const BUDGET_DIVISOR: usize = 2;
@@ -23,6 +24,8 @@ pub struct OpenJobs {
     plans: BTreeMap<Digest, (OpenJob, Digest)>,
     /// Whether due jobs need the memory, so that open jobs deal nothing more.
     is_paused: bool,
+    /// The latest value that this party has held.
+    continuity: Option<ContinuityValue>,
 }
 
 impl OpenJobs {
@@ -60,6 +63,7 @@ impl Engine {
     pub fn open_stock(&mut self, open_job: OpenJob) {
         let mut stock = Stock::new(open_job.job, open_job.keys.clone());
         stock.consumer.limit_bytes = Some(0);
+        stock.continuity.set_value(self.open_jobs.continuity);
         (self.open_jobs.stocks).insert(open_job.job, (open_job, stock));
     }
 
@@ -73,23 +77,46 @@ impl Engine {
     /// Applies the decision of one of the registers of `job`. Every decision must be passed, in any
     /// order, and again after [`Self::start_job`] with a decided plan.
     pub fn handle_decision(&mut self, context: &mut Context, job: Digest, value: &[u8]) {
-        let Ok(decision) = postcard::from_bytes(value) else {
+        let Ok((decision, continuity)) = Decision::decode_value(value) else {
             return tracing::error!(?job, "a register value does not decode");
         };
+        if let Some(stock) = self.find_stock(job) {
+            stock.record_decision(context, &decision, continuity);
+        }
         if let Some(&(_, plan)) = self.open_jobs.plans.get(&job) {
             self.update_job(context, plan, |job, context, shared| {
                 job.handle_decision(context, shared, decision)
             });
-        } else if let Decision::Claim {
-            stage_index,
-            generation,
-            claim,
-        } = decision
-        {
-            self.update_stock(context, job, |stock, context, _| {
-                stock.record_claim(context, stage_index, generation, claim)
-            });
         }
+    }
+
+    /// Moves all stocks to `value`. Returns the jobs that then need [`Self::record_binding`].
+    pub fn set_continuity(&mut self, value: ContinuityValue) -> Vec<Digest> {
+        self.open_jobs.continuity = Some(value);
+        let OpenJobs { stocks, plans, .. } = &self.open_jobs;
+        let mut jobs = Vec::from_iter(stocks.keys().chain(plans.keys()).copied());
+        jobs.retain(|&job| {
+            self.find_stock(job).is_some_and(|stock| {
+                stock.continuity.set_value(Some(value));
+                stock.is_changed = true;
+                stock.continuity.needs_binding()
+            })
+        });
+        jobs
+    }
+
+    /// Returns whether `job` has segments that no plan may consume before [`Self::record_binding`].
+    pub fn needs_binding(&mut self, job: Digest) -> bool {
+        (self.find_stock(job)).is_some_and(|stock| stock.continuity.needs_binding())
+    }
+
+    /// Lets `plan` consume the segments that its job has under `value`.
+    pub fn record_binding(&mut self, context: &mut Context, plan: Digest, value: ContinuityValue) {
+        self.update_job(context, plan, |job, _, _| {
+            if let Some(stock) = job.get_stock_mut() {
+                stock.continuity.record_binding(plan, value);
+            }
+        });
     }
 
     /// Applies a message about the stock of `job`, or queues it while that stock may hold nothing.
@@ -169,6 +196,13 @@ impl Engine {
         }
         for job in started_jobs {
             self.dispatch_early_messages(context, job);
+        }
+    }
+
+    fn find_stock(&mut self, job: Digest) -> Option<&mut Stock> {
+        match self.open_jobs.plans.get(&job) {
+            Some((_, plan)) => self.jobs.get_mut(plan)?.get_stock_mut(),
+            None => Some(&mut self.open_jobs.stocks.get_mut(&job)?.1),
         }
     }
 

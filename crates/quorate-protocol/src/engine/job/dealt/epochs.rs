@@ -202,6 +202,7 @@ impl Job {
         );
         if context.now - *epoch.reported_since.get_or_insert(context.now)
             >= shared.health.get_timeout(100, 2) * rank
+            && let Some(continuity) = dealt.stock.get_continuity()
         {
             epoch.is_proposed = true;
             let decision = Decision::Base {
@@ -210,7 +211,7 @@ impl Job {
             };
             shared
                 .events
-                .push_back(decision.to_proposal(dealt.stock.job));
+                .push_back(decision.to_proposal(dealt.stock.job, continuity));
         }
     }
 }

@@ -23,6 +23,7 @@ use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::JobOutput;
 use crate::evaluation::{Label, MaskShares, SegmentLayout};
 use crate::ids::{PartyId, PartySet};
+use crate::register::ContinuityValue;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
@@ -32,11 +33,21 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 pub struct MaskChunk {
     label: Label,
     index: u32,
+    /// That of the receiver. After a rollback `label` can name another mask, which needs other pads.
+    continuity: ContinuityValue,
 }
 
 impl MaskChunk {
-    fn list_chunks(label: Label, size_bytes: usize) -> impl Iterator<Item = Self> {
-        (0..size_bytes.div_ceil(CHUNK_BYTES) as u32).map(move |index| Self { label, index })
+    fn list_chunks(
+        continuity: ContinuityValue,
+        label: Label,
+        size_bytes: usize,
+    ) -> impl Iterator<Item = Self> {
+        (0..size_bytes.div_ceil(CHUNK_BYTES) as u32).map(move |index| Self {
+            label,
+            index,
+            continuity,
+        })
     }
 
     fn get_range(self, size_bytes: usize) -> Range<usize> {
@@ -269,11 +280,9 @@ impl Job {
                     .or_insert((demand, segment, Vec::new()))
                     .2
                     .push(label);
-            } else if is_awaited {
-                sources.awaited_stages.insert(label.stage_index);
-            } else {
+            } else if let Some(continuity) = dealt.stock.get_continuity().filter(|_| !is_awaited) {
                 let pieces = sources.shares.entry(label).or_default();
-                for chunk in MaskChunk::list_chunks(label, size_bytes) {
+                for chunk in MaskChunk::list_chunks(continuity, label, size_bytes) {
                     match dealt.handoff.recovered.get(&chunk) {
                         Some(piece) => pieces.push(piece.clone()),
                         None => sources
@@ -281,6 +290,8 @@ impl Job {
                             .push((chunk, chunk.get_range(size_bytes).len())),
                     }
                 }
+            } else {
+                sources.awaited_stages.insert(label.stage_index);
             }
         }
         sources

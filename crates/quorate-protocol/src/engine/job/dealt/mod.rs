@@ -91,14 +91,7 @@ impl Job {
                 (dealt.bases).extend(self.assignment.is_final.then_some((attempt, mark)));
                 attempt
             }
-            Decision::Claim {
-                stage_index,
-                generation,
-                claim,
-            } => {
-                (dealt.stock).record_claim(context, stage_index, generation, claim);
-                claim.attempt
-            }
+            Decision::Claim { claim, .. } => claim.attempt,
         };
         if self.assignment.is_final {
             self.follow_attempt(context, shared, attempt);

@@ -102,10 +102,11 @@ impl Job {
                 forecast_stages(&assignment.program, &assignment.program_context, revealed)
             });
         }
-        let segment =
-            awaited_forecast.and_then(|forecast| stock.find_segment(stage_index, forecast.demand));
+        // A claim names no plan. Only the decided one consumes segments, once the job is bound to it.
+        let is_unbound = self.assignment.is_final && !stock.may_consume(self.assignment.plan);
+        let segment = (awaited_forecast.filter(|_| !is_unbound))
+            .and_then(|forecast| stock.find_segment(stage_index, forecast.demand));
         dealt.epoch.lacks_segment = awaited_forecast.is_some() && segment.is_none();
-        // A claim names no plan. Only the decided one consumes segments, and a job has only one.
         if let Some((id, segment)) = segment.filter(|_| self.assignment.is_final)
             && let Some(stage) = run.execution.get_stage()
         {

@@ -1,0 +1,102 @@
+//! Restricts each attempt to one continuity value, and that value's segments to one plan.
+
+use std::collections::BTreeMap;
+
+use crate::ids::Digest;
+use crate::register::ContinuityValue;
+
+/// Which attempts of one job may consume segments.
+#[derive(Default)]
+pub(super) struct ContinuityGuard {
+    /// The latest value that this party has held.
+    value: Option<ContinuityValue>,
+    /// The plan that the job is bound to under `value`.
+    bound_plan: Option<Digest>,
+    /// The least and the greatest value that the base and the claims of each attempt name.
+    /// Decisions of release 0.1.0 name none.
+    attempts: BTreeMap<u32, [Option<ContinuityValue>; 2]>,
+}
+
+impl ContinuityGuard {
+    pub fn get_value(&self) -> Option<ContinuityValue> {
+        self.value
+    }
+
+    pub fn set_value(&mut self, value: Option<ContinuityValue>) {
+        if self.value != value {
+            (self.value, self.bound_plan) = (value, None);
+        }
+    }
+
+    /// Records that the base or a claim of `attempt` names `value`.
+    pub fn record_decision(&mut self, attempt: u32, value: Option<ContinuityValue>) {
+        let [least, greatest] = self.attempts.entry(attempt).or_insert([value; 2]);
+        (*least, *greatest) = (value.min(*least), value.max(*greatest));
+    }
+
+    pub fn record_binding(&mut self, plan: Digest, value: ContinuityValue) {
+        if self.value == Some(value) {
+            self.bound_plan = Some(plan);
+        }
+    }
+
+    /// Returns whether the job has a decision under the value, but no binding.
+    pub fn needs_binding(&self) -> bool {
+        self.bound_plan.is_none()
+            && self
+                .attempts
+                .keys()
+                .any(|&attempt| self.is_current(attempt))
+    }
+
+    /// Returns whether every decision about `attempt` names the value.
+    pub fn is_current(&self, attempt: u32) -> bool {
+        self.value.is_some()
+            && (self.attempts.get(&attempt)).is_none_or(|values| *values == [self.value; 2])
+    }
+
+    /// Returns whether `attempt` can never be current again.
+    pub fn is_outdated(&self, attempt: u32) -> bool {
+        (self.attempts.get(&attempt)).is_some_and(|&[least, _]| least < self.value)
+    }
+
+    pub fn may_consume(&self, plan: Digest, attempt: u32) -> bool {
+        self.bound_plan == Some(plan) && self.is_current(attempt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAN: Digest = Digest([1; 32]);
+    const FIRST: ContinuityValue = ContinuityValue::from_bytes([1; 16]);
+    const SECOND: ContinuityValue = ContinuityValue::from_bytes([2; 16]);
+
+    #[test]
+    fn only_the_bound_plan_consumes_and_only_under_one_value() {
+        let mut guard = ContinuityGuard::default();
+        guard.set_value(Some(FIRST));
+        guard.record_decision(0, Some(FIRST));
+        assert!(guard.needs_binding() && !guard.may_consume(PLAN, 0));
+        guard.record_binding(PLAN, FIRST);
+        assert!(guard.may_consume(PLAN, 0) && !guard.may_consume(Digest([2; 32]), 0));
+
+        guard.set_value(Some(SECOND));
+        guard.record_binding(PLAN, FIRST);
+        assert!(!guard.may_consume(PLAN, 1));
+        guard.record_binding(PLAN, SECOND);
+        guard.record_decision(0, Some(SECOND));
+        assert!(guard.is_outdated(0) && !guard.may_consume(PLAN, 0));
+        assert!(guard.may_consume(PLAN, 1));
+    }
+
+    #[test]
+    fn attempt_whose_decision_names_no_value_is_outdated() {
+        let mut guard = ContinuityGuard::default();
+        guard.record_decision(0, None);
+        assert!(!guard.is_current(0));
+        guard.set_value(Some(FIRST));
+        assert!(guard.is_outdated(0) && !guard.needs_binding());
+    }
+}
