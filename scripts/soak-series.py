@@ -76,6 +76,7 @@ class Consortium:
                 seconds = period_count * self.options.period_seconds
                 text = re.sub(f"(?m)^{key} = .*", f'{key} = "{seconds}s"', text)
             path.write_text(text)
+            self.run_command(f"party bootstrap --config {bank}/party.toml")
 
     def start_party(self, bank: str) -> None:
         """Starts the party process of `bank`."""
