@@ -52,13 +52,23 @@ impl Cluster {
             Arc::new(roster),
             Vec::from_iter(identities.into_iter().map(Arc::new)),
         );
-        let mut world = World::new(roster.get_parties().iter().map(|party| PartyConfig {
+        let world = World::new(roster.get_parties().iter().map(|party| PartyConfig {
             party,
             roster: roster.clone(),
             identity: identities[party.to_index()].clone(),
             engine: EngineConfig::default(),
             directory,
         }));
+        Self::start_world(world, roster, identities).await
+    }
+
+    /// Starts the parties of `world` on their disks. `identities` has one entry per member.
+    pub async fn start_world(
+        mut world: World,
+        roster: Arc<Roster>,
+        identities: Vec<Arc<Identity>>,
+    ) -> Self {
+        let party_count = world.nodes.len();
         (0..party_count).for_each(|index| world.start_party(index));
         let world = Arc::new(Mutex::new(world));
         let driven_world = world.clone();

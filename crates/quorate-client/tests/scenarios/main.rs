@@ -9,4 +9,5 @@ mod recovery;
 mod results;
 mod series;
 mod submission;
+mod upgrade;
 mod world;

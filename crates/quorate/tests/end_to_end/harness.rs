@@ -67,8 +67,14 @@ pub fn to_parties(banks: impl IntoIterator<Item = usize>) -> PartySet {
 
 impl TestCluster {
     pub fn start_cluster(options: &str) -> Self {
+        Self::start_after_setup(options, |_| ())
+    }
+
+    /// Calls `set_up` with the working directory before `cluster up`.
+    pub fn start_after_setup(options: &str, set_up: impl FnOnce(&Path)) -> Self {
         let permit = ClusterPermit::acquire_permit();
         let directory = TempDir::with_prefix("quorate-test-").unwrap();
+        set_up(directory.path());
         run_quorate(
             directory.path(),
             &format!("cluster up cluster {options} --timeout {TIMEOUT:?}"),

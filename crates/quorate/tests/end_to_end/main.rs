@@ -20,3 +20,4 @@ mod options;
 mod privacy;
 mod programs;
 mod results;
+mod upgrade;

@@ -1,0 +1,245 @@
+//! Jobs that a release left unfinished complete on this code. See `fixtures/README.md`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use quorate_client::{ClientConfig, Job, JobState};
+use quorate_files::{Exposures, format_amount};
+use quorate_node::NodeConfig;
+use quorate_node::storage::{Storage, StorageEvent};
+use quorate_protocol::ids::Digest;
+use quorate_protocol::party::PartyConfig;
+use quorate_protocol::time::Timestamp;
+use quorate_transport::membership::{Membership, read_toml_file};
+use serde::Deserialize;
+
+use crate::cluster::{Cluster, sleep_seconds};
+use crate::world::{Node, World};
+
+const BANK_COUNT: usize = 4;
+/// The time from the kill of the release's parties to the start of these.
+const OUTAGE_DURATION: Duration = Duration::from_secs(5);
+/// Each open report, and the number of inputs that the release saved.
+const OPEN_REPORTS: [(&str, usize); 4] = [
+    ("no-input", 0),
+    ("two-inputs", 2),
+    ("three-inputs", 3),
+    ("grouped", 2),
+];
+
+#[derive(Deserialize)]
+struct Manifest {
+    stopped_at_us: u64,
+    reports: BTreeMap<String, ExpectedReport>,
+}
+
+#[derive(Deserialize)]
+struct ExpectedReport {
+    /// By bank index and then by counterparty index.
+    amounts: Vec<Vec<i64>>,
+    rows: Vec<(String, i128)>,
+    stale_banks: Vec<String>,
+}
+
+struct UpgradedCluster {
+    cluster: Cluster,
+    reports: BTreeMap<String, ExpectedReport>,
+}
+
+impl UpgradedCluster {
+    async fn start_from_archive(name: &str) -> Self {
+        let archive = format!(
+            "{}/../../fixtures/{name}.tar.xz",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        let directory = tempfile::tempdir().unwrap();
+        let mut tar = Command::new("tar");
+        tar.args(["-xJf", &archive]).current_dir(&directory);
+        assert!(tar.status().unwrap().success());
+        let snapshot = directory.path().join("unfinished");
+        let manifest = std::fs::read(snapshot.join("manifest.json")).unwrap();
+        let manifest: Manifest = serde_json::from_slice(&manifest).unwrap();
+
+        let roster = load_membership(&snapshot.join("risk-desk")).roster;
+        let identities: Vec<_> = (roster.get_members().iter())
+            .map(|member| load_membership(&snapshot.join(&member.name)).identity)
+            .collect();
+        let mut world = World::new(roster.get_parties().iter().map(|party| {
+            let config = read_party_config(&snapshot.join(party.to_string()));
+            PartyConfig {
+                party,
+                roster: roster.clone(),
+                identity: identities[party.to_index()].clone(),
+                engine: config.engine,
+                directory: config.directory,
+            }
+        }));
+        world.now = Timestamp(manifest.stopped_at_us) + OUTAGE_DURATION;
+        for node in &mut world.nodes {
+            load_disk(node, &snapshot.join(node.config.party.to_string()));
+        }
+        Self {
+            cluster: Cluster::start_world(world, roster, identities).await,
+            reports: manifest.reports,
+        }
+    }
+
+    async fn get_job(&self, id: &str) -> Job {
+        let (desk, deadline) = (&self.cluster.desk, self.cluster.get_deadline());
+        desk.get_job(&id.parse().unwrap(), deadline).await.unwrap()
+    }
+
+    async fn submit_inputs(&self, id: &str, bank_indices: impl IntoIterator<Item = usize>) {
+        let job = self.get_job(id).await;
+        for index in bank_indices {
+            let rows: String = (self.reports[id].amounts[index].iter().enumerate())
+                .map(|(row, &amount)| format!("C{row},{}\n", format_amount(amount.into())))
+                .collect();
+            let text = format!("counterparty_id,exposure\n{rows}");
+            let exposures = Exposures::parse_bytes("input.csv", text.as_bytes()).unwrap();
+            let values = job.compute_values(&exposures).unwrap();
+            let outcome = self.cluster.banks[index]
+                .submit_input(&job, values, false, self.cluster.get_deadline())
+                .await;
+            outcome.unwrap_or_else(|error| panic!("{id}, bank index {index}: {error}"));
+        }
+    }
+
+    async fn verify_report(&self, id: &str) {
+        let outcome = self.cluster.wait_for_result(&self.get_job(id).await).await;
+        let result = outcome.unwrap_or_else(|error| panic!("{id}: {error}"));
+        let rows: Vec<_> = (result.to_report().unwrap().rows.into_iter())
+            .map(|row| (row.counterparty_id, row.total_exposure.unwrap()))
+            .collect();
+        assert_eq!(rows, self.reports[id].rows, "{id}");
+        assert_eq!(result.included_banks.len(), BANK_COUNT, "{id}");
+        assert_eq!(result.stale_banks, self.reports[id].stale_banks, "{id}");
+    }
+
+    async fn finish_open_reports(&self) {
+        for (id, input_count) in OPEN_REPORTS {
+            let (desk, deadline) = (&self.cluster.desk, self.cluster.get_deadline());
+            let status = desk
+                .get_status(&id.parse().unwrap(), deadline)
+                .await
+                .unwrap();
+            assert_eq!(status.state, JobState::Collecting, "{id}");
+            assert_eq!(status.submitted_banks.len(), input_count, "{id}");
+            self.submit_inputs(id, input_count..BANK_COUNT).await;
+            self.verify_report(id).await;
+        }
+    }
+}
+
+fn load_membership(member_directory: &Path) -> Membership {
+    let config: ClientConfig = read_toml_file(&member_directory.join("client.toml")).unwrap();
+    config.membership.load_membership(member_directory).unwrap()
+}
+
+fn read_party_config(party_directory: &Path) -> NodeConfig {
+    read_toml_file(&party_directory.join("party.toml")).unwrap()
+}
+
+/// Reads the files in `party_directory` as a starting party does, into the disk of `node`.
+fn load_disk(node: &mut Node, party_directory: &Path) {
+    let mut config = read_party_config(party_directory).storage;
+    config.data_directory = party_directory.join(config.data_directory);
+    config.state_file = party_directory.join(config.state_file);
+    let owner = (node.config.roster.get_fingerprint(), node.config.party);
+    let owner = Digest::from_value("quorate v1 storage owner", &owner);
+    let (sender, events) = mpsc::channel();
+    let (storage, stored) =
+        Storage::open_directory(&config, owner, move |event| drop(sender.send(event))).unwrap();
+    for &name in &stored.blobs {
+        storage.read_blob(name);
+        match events.recv().unwrap() {
+            StorageEvent::Read(_, Ok(data)) => node.blobs.insert(name, data),
+            event => panic!("expected the content of {name:?}, got {event:?}"),
+        };
+    }
+    node.stored = stored;
+}
+
+async fn check_finished_reports(upgraded: &UpgradedCluster) {
+    for id in ["finished", "hourly@1", "hourly@2"] {
+        upgraded.verify_report(id).await;
+    }
+}
+
+async fn check_repeated_input(upgraded: &UpgradedCluster) {
+    upgraded.submit_inputs("two-inputs", 0..BANK_COUNT).await;
+    upgraded.verify_report("two-inputs").await;
+}
+
+async fn check_running_report(upgraded: &UpgradedCluster) {
+    upgraded.verify_report("running").await;
+}
+
+/// The program computes the bitwise AND of the first two banks' inputs. The saved one is 0b1100.
+async fn check_open_program(upgraded: &UpgradedCluster) {
+    let (cluster, job) = (&upgraded.cluster, upgraded.get_job("program").await);
+    let digest = job.instance.get_specification().program.digest;
+    let job = job.with_approval(digest);
+    let submission =
+        cluster.banks[1].submit_input(&job, vec![0, 1, 1, 0], false, cluster.get_deadline());
+    submission.await.unwrap();
+    let result = cluster.wait_for_result(&job).await.unwrap();
+    assert_eq!(result.to_outputs().unwrap()[0].values, [0, 0, 1, 0]);
+}
+
+/// The last bank's input is that of `hourly@1`. The release also saved the first input of `hourly@3`.
+async fn check_series(upgraded: &UpgradedCluster) {
+    for (id, bank_indices) in [("hourly@3", 1..3), ("hourly@4", 0..3)] {
+        upgraded.submit_inputs(id, bank_indices).await;
+        let deadline = upgraded.get_job(id).await.instance.get_deadline();
+        let now = upgraded.cluster.lock_world().now;
+        tokio::time::sleep(deadline - now).await;
+        upgraded.verify_report(id).await;
+    }
+}
+
+/// The repaired party is needed for the quorum, after the parties have begun to delete unused data.
+async fn check_repair(upgraded: &UpgradedCluster) {
+    let cluster = &upgraded.cluster;
+    cluster.lock_world().wipe_disk(0);
+    cluster.start_parties([0]);
+    sleep_seconds(150).await;
+    cluster.stop_parties([3]);
+    upgraded.finish_open_reports().await;
+    check_finished_reports(upgraded).await;
+}
+
+macro_rules! define_tests {
+    ($archive:literal) => {
+        define_tests!(
+            $archive,
+            finished_reports_keep_their_results: check_finished_reports,
+            open_reports_count_the_saved_inputs: UpgradedCluster::finish_open_reports,
+            a_saved_input_can_be_repeated: check_repeated_input,
+            an_open_program_counts_the_saved_input: check_open_program,
+            a_running_report_finishes: check_running_report,
+            a_series_carries_a_saved_input_forward: check_series,
+            a_lost_disk_is_repaired_from_the_stored_data: check_repair
+        );
+    };
+    ($archive:literal, $($name:ident: $check:path),+) => {
+        use super::*;
+        $(
+            #[tokio::test(start_paused = true)]
+            async fn $name() {
+                $check(&UpgradedCluster::start_from_archive($archive).await).await;
+            }
+        )+
+    };
+}
+
+mod from_0_1_0_prss {
+    define_tests!("0.1.0-prss");
+}
+
+mod from_0_1_0_dealt {
+    define_tests!("0.1.0-dealt");
+}

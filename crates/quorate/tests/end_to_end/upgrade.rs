@@ -1,0 +1,83 @@
+//! Party processes start on the files that a release wrote. See `fixtures/README.md`.
+
+use std::path::Path;
+use std::process::Command;
+
+use quorate::cluster::{LocalCluster, allocate_addresses};
+use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
+use serde_json::Value;
+
+use crate::command::get_executable;
+use crate::harness::{RISK_DESK, TestCluster};
+
+/// Unpacks the snapshot `ended` as `cluster`, on free ports and with a retention that has not expired.
+fn unpack_cluster(name: &str, working_directory: &Path) {
+    let archive = format!(
+        "{}/../../fixtures/{name}.tar.xz",
+        env!("CARGO_MANIFEST_DIR")
+    );
+    let mut tar = Command::new("tar");
+    tar.args(["-xJf", &archive]).current_dir(working_directory);
+    assert!(tar.status().unwrap().success());
+    let directory = working_directory.join("cluster");
+    std::fs::rename(working_directory.join("ended"), &directory).unwrap();
+
+    let cluster = LocalCluster::open_cluster(&directory, get_executable()).unwrap();
+    let roster_path = directory.join(ROSTER_FILE_NAME);
+    let mut roster: RosterFile = read_toml_file(&roster_path).unwrap();
+    let addresses = allocate_addresses(2 * roster.addresses.len()).unwrap();
+    for (party, addresses) in cluster.get_parties().iter().zip(addresses.chunks(2)) {
+        (roster.addresses).insert(party.to_string(), addresses[0].to_string());
+        let outcome = cluster.change_party_config(party, |config| {
+            config.listen_address = addresses[0];
+            config.metrics_address = Some(addresses[1]);
+            config.directory.retention = humantime::parse_duration("200years").unwrap();
+        });
+        outcome.unwrap();
+    }
+    std::fs::write(roster_path, toml::to_string(&roster).unwrap()).unwrap();
+}
+
+fn check_ended_jobs(name: &str) {
+    let cluster = TestCluster::start_after_setup("", |directory| unpack_cluster(name, directory));
+    let printed = std::fs::read(cluster.get_directory().join("finished.json")).unwrap();
+    let expected: Value = serde_json::from_slice(&printed).unwrap();
+    let arguments = "job result finished --wait --format json --certificate new.json";
+    let report = cluster.run_as(RISK_DESK, arguments).parse_json();
+    for (key, expected_value) in expected.as_object().unwrap() {
+        assert_eq!(&report[key], expected_value, "{key}");
+    }
+
+    let receipts: Vec<String> = (cluster.get_parties().iter())
+        .map(|party| format!("cluster/audit/finished.{party}.receipt-0.json"))
+        .collect();
+    for certificate in ["cluster/audit/finished.certificate.json", "new.json"] {
+        let files = format!("{certificate} {}", receipts.join(" "));
+        cluster
+            .run_quorate(&format!(
+                "audit verify {files} --roster cluster/roster.toml"
+            ))
+            .expect_success();
+    }
+
+    for (id, cause) in [("cancelled", "cancelled"), ("failed", "failed")] {
+        let status = cluster.run_as(RISK_DESK, &format!("job status {id} --json"));
+        assert_eq!(status.parse_json()["state"], "failed");
+        let outcome = cluster.run_as(RISK_DESK, &format!("job result {id} --wait"));
+        outcome.expect_error(1, cause);
+    }
+    cluster
+        .create_generated_job("new", 300, "")
+        .submit_all_inputs()
+        .verify_complete_result();
+}
+
+#[test]
+fn ended_jobs_of_0_1_0_keep_their_outcomes_and_proofs() {
+    check_ended_jobs("0.1.0-prss");
+}
+
+#[test]
+fn ended_jobs_of_0_1_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
+    check_ended_jobs("0.1.0-dealt");
+}
