@@ -7,6 +7,7 @@ from typing import Any, TypeAlias
 import numpy as np
 import numpy.typing as npt
 
+from quorate._labels import require_positional
 from quorate.errors import InvalidInputError
 
 Number: TypeAlias = int | float | Decimal
@@ -21,6 +22,7 @@ _FLOAT_LIMIT = 1e15
 
 def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray[np.int64]:
     """Returns `values * 10**decimal_places`. It never rounds, and its errors quote no value."""
+    require_positional(name, values)
     array = np.asarray(values)
     _require_all(name, ~np.ma.getmaskarray(np.asanyarray(values)), "is masked")
     factor = 10**decimal_places

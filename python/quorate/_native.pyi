@@ -53,7 +53,7 @@ class Client:
     def submit_exposures(
         self,
         selector: tuple[str, str | None],
-        table: ExposureTable,
+        input: tuple[ExposureTable, str],
         is_replacement: bool,
         timeout: str,
     ) -> str: ...
@@ -61,7 +61,7 @@ class Client:
         self,
         selector: tuple[str, str | None],
         program: tuple[Program, bool],
-        table: File | dict[str, bytes],
+        input: tuple[File | dict[str, bytes], str],
         is_replacement: bool,
         timeout: str,
     ) -> str: ...

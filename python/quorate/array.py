@@ -15,6 +15,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from quorate import _native
 from quorate._fixed_point import Numbers, scale_constant, unscale_value
+from quorate._labels import require_positional
 from quorate.errors import ProgramError
 
 Shape: TypeAlias = int | Sequence[int]
@@ -28,8 +29,9 @@ class Array:
     comparison aligns the decimal places, and a product adds them, so all results are exact.
     """
 
-    # Makes NumPy hand `ndarray + Array` to the reflected operators.
+    # Makes NumPy and pandas hand `values + Array` to the reflected operators.
     __array_ufunc__ = None
+    __pandas_priority__ = 5000
 
     def __init__(self, builder: _native.Builder, index: int, decimal_places: int = 0) -> None:
         self._builder = builder
@@ -158,6 +160,7 @@ class Array:
         items = list(key) if isinstance(key, tuple) else [key]
         if any(isinstance(item, Array) for item in items):
             raise TypeError("an index cannot be secret; use quorate.where")
+        require_positional("the index", items)
         is_basic = [item is None or item is ... or isinstance(item, slice) for item in items]
         if is_basic.count(False) > 1 and any(np.ndim(item) for item in items):
             raise IndexError("a list of indices cannot be combined with integers or other lists")

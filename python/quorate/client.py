@@ -1,7 +1,9 @@
 """The client of one organization."""
 
 import json
+import operator
 import os
+from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from typing import Any, Self, Unpack, cast
@@ -20,6 +22,8 @@ from quorate.records import (
     AuditDocument,
     ClusterStatus,
     Duration,
+    ExposureOptions,
+    FileOptions,
     JobOptions,
     JobStatus,
     ProgramResult,
@@ -98,18 +102,19 @@ class Client:
         replace: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
+        **options: Unpack[ExposureOptions],
     ) -> AuditDocument:
         """Saves this bank's input to a report, and returns the signed receipt.
 
         `exposures` is the path or the content of a file, a data frame with the columns of that
         file, a mapping or pairs from IDs to amounts, or a NumPy vector in the order of the job's
-        counterparty list. An amount with more than 2 decimal places is refused, never rounded.
+        counterparty list. An amount with more than 2 decimal places is refused unless `round`.
 
         `as_of` is the time that the amounts refer to. It selects the occurrence of a series.
         """
         receipt = self._get_client().submit_exposures(
             (job_id, _format_time("as_of", as_of)),
-            convert_exposures(exposures),
+            (convert_exposures(exposures, "column" in options), _encode_options(options)),
             replace,
             self._format_timeout(timeout),
         )
@@ -124,11 +129,13 @@ class Client:
         replace: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
+        **options: Unpack[FileOptions],
     ) -> AuditDocument:
         """Saves this bank's input to a program, and returns the signed receipt.
 
         `arrays` maps the name of each input to its values; in a data frame, each is a column.
-        It can also be the path or the content of a file.
+        Elements are taken by position, so labelled ones are refused. `arrays` can also be the path
+        or the content of a file, to which `options` apply.
 
         The job must run `approved_program`, a copy that the bank has built or reviewed. Without
         it, the bank's policy must list the digest of the job's program.
@@ -138,12 +145,14 @@ class Client:
         table: File | dict[str, bytes]
         if isinstance(arrays, str | os.PathLike | bytes):
             table = arrays
+        elif options:
+            raise InvalidInputError(f"the options {list(options)} apply only to a file")
         else:
             table = program._encode_input(client.get_name(), arrays)
         receipt = client.submit_arrays(
             (job_id, _format_time("as_of", as_of)),
             (program._program, approved_program is not None),
-            table,
+            (table, _encode_options(options)),
             replace,
             self._format_timeout(timeout),
         )
@@ -216,7 +225,7 @@ def _format_time(name: str, time: datetime | str | None) -> str | None:
     return time.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
-def _encode_options(options: JobOptions) -> str:
+def _encode_options(options: Mapping[str, object]) -> str:
     """Spells each option as the command line does."""
     encoded: dict[str, Any] = dict(options)
     for name, value in encoded.items():
@@ -226,8 +235,11 @@ def _encode_options(options: JobOptions) -> str:
             encoded[name] = _format_duration(value)
         elif name == "recipients":
             encoded[name] = ",".join(value) or None
-        elif name == "round_to":
+        elif name == "column":
+            encoded[name] = ",".join(f"{key}={heading}" for key, heading in value.items()) or None
+        elif name in ("round_to", "expect_total"):
             encoded[name] = format(Decimal(str(value)), "f")
         elif isinstance(value, datetime):
             encoded[name] = _format_time(name, value)
-    return json.dumps({name: value for name, value in encoded.items() if value is not None})
+    present = {name: value for name, value in encoded.items() if value is not None}
+    return json.dumps(present, default=operator.index)

@@ -10,7 +10,7 @@ import numpy as np
 
 from quorate import _native
 from quorate._fixed_point import Numbers, scale_values, unscale_values
-from quorate._tables import DataFrame, read_column
+from quorate._tables import DataFrame, convert_arrays
 from quorate.errors import InvalidInputError
 from quorate.records import Outputs
 
@@ -54,7 +54,7 @@ class Program:
         inputs = self._program.list_inputs(bank)
         names = [name for name, _, _ in inputs]
         if not isinstance(arrays, Mapping):
-            arrays = {name: read_column(arrays, name) for name in names}
+            arrays = convert_arrays(arrays, names)
         if arrays.keys() != set(names):
             raise InvalidInputError(f"{bank} has the inputs {list(arrays)}, expected {names}")
         encoded = {}

@@ -1,5 +1,6 @@
 """What the client takes and returns. Dictionaries match the JSON of the command line."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from decimal import Decimal
@@ -28,7 +29,28 @@ class JobOptions(TypedDict, total=False):
     as_of: datetime | str
 
 
-class ReportOptions(JobOptions, total=False):
+class TableOptions(TypedDict, total=False):
+    """Where a file has its table. `column` maps names to headings, as in `{"exposure": "EAD"}`."""
+
+    sheet: str
+    column: Mapping[str, str] | str
+
+
+class FileOptions(TableOptions, total=False):
+    """How a bank's file is read."""
+
+    round: bool
+
+
+class ExposureOptions(FileOptions, total=False):
+    """How exposures are read and checked, as by `quorate input submit`."""
+
+    expect_rows: int
+    expect_total: float | Decimal | str
+    allow_empty: bool
+
+
+class ReportOptions(JobOptions, TableOptions, total=False):
     """The options of a concentration report."""
 
     top: int

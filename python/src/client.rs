@@ -109,8 +109,9 @@ impl Client {
         options: &str,
         timeout: &str,
     ) -> PyResult<()> {
-        self.create_job(python, id, options, timeout, |id, options| {
-            options.build_report(id, table.parse_list()?)
+        self.create_job(python, id, options, timeout, |id, mut options| {
+            let list = table.parse_list(&mut options)?;
+            options.build_report(id, list)
         })
     }
 
@@ -128,15 +129,17 @@ impl Client {
         })
     }
 
+    /// `input` is the table and the JSON of its options.
     fn submit_exposures(
         &self,
         python: Python<'_>,
         selector: JobSelector,
-        table: ExposureTable,
+        input: (ExposureTable, String),
         is_replacement: bool,
         timeout: &str,
     ) -> PyResult<String> {
-        let parse_table = || table.parse_exposures();
+        let (table, options) = (input.0, decode_options(&input.1)?);
+        let parse_table = || table.parse_exposures(options);
         self.submit_values(
             python,
             selector,
@@ -152,16 +155,17 @@ impl Client {
         )
     }
 
-    /// `program` is the one that `table` was encoded for, with whether the caller approves it.
+    /// `program` is the one that `input` was encoded for, with whether the caller approves it.
     fn submit_arrays(
         &self,
         python: Python<'_>,
         selector: JobSelector,
         program: (PyRef<'_, Program>, bool),
-        table: ArrayTable,
+        input: (ArrayTable, String),
         is_replacement: bool,
         timeout: &str,
     ) -> PyResult<String> {
+        let (table, options) = (input.0, decode_options(&input.1)?);
         let (client, is_approved, program) = (self.client.clone(), program.1, program.0.0.clone());
         self.submit_values(
             python,
@@ -180,7 +184,7 @@ impl Client {
                     return Err(RefusedError::new_err(message));
                 }
                 let values = table
-                    .compute_values(&client, &program)
+                    .compute_values(&client, &program, options)
                     .map_err(convert_client_error)?;
                 Ok((
                     values,
@@ -257,9 +261,7 @@ impl Client {
         + 'static,
     ) -> PyResult<()> {
         let id = parse_job_id(id)?;
-        let options = decode_json(options);
-        let options =
-            options.map_err(|error| convert_input_error(format!("invalid option: {error}")))?;
+        let options = decode_options(options)?;
         self.run_operation(python, timeout, async move |client, deadline| {
             let parameters = run_blocking(move || build_parameters(id, options)).await?;
             client.create_job(&parameters, deadline).await.map(drop)
@@ -328,4 +330,8 @@ impl Client {
 
 fn parse_job_id(text: &str) -> PyResult<JobId> {
     text.parse().map_err(convert_input_error)
+}
+
+fn decode_options<T: serde::de::DeserializeOwned>(text: &str) -> PyResult<T> {
+    decode_json(text).map_err(|error| convert_input_error(format!("invalid option: {error}")))
 }

@@ -5,8 +5,11 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use quorate_circuit::custom::CustomProgram;
-use quorate_client::{ClientError, Job, NetworkClient};
-use quorate_files::{Counterparty, CounterpartyList, Exposures, FileError, InputFile};
+use quorate_client::{ClientError, Job, JobOptions, NetworkClient};
+use quorate_files::{
+    Counterparty, CounterpartyList, Exposures, FileError, InputFile, InputOptions, MemoryColumn,
+    TableSource, parse_file,
+};
 use quorate_protocol::directory::Refusal;
 
 use crate::program::{EncodedInput, decode_input};
@@ -30,11 +33,12 @@ pub(crate) enum ExposureTable {
     File(PathBuf),
     /// Without IDs, the amounts are in the order of the job's list.
     Columns(Option<Vec<String>>, Amounts),
+    Frame(Vec<MemoryColumn>),
 }
 
 pub(crate) enum ParsedExposures {
-    ById(Exposures),
-    InListOrder(Amounts),
+    ById(Box<Exposures>),
+    InListOrder(Amounts, InputOptions),
 }
 
 #[derive(FromPyObject)]
@@ -50,10 +54,13 @@ pub(crate) fn matches_column(heading: &str, name: &str) -> bool {
 }
 
 impl CounterpartyTable {
-    pub(crate) fn parse_list(self) -> Result<CounterpartyList, FileError> {
+    pub(crate) fn parse_list(
+        self,
+        options: &mut JobOptions,
+    ) -> Result<CounterpartyList, FileError> {
         match self {
-            Self::Content(bytes) => CounterpartyList::parse_bytes(TABLE_NAME, &bytes),
-            Self::File(path) => CounterpartyList::read_file(&path),
+            Self::Content(bytes) => options.parse_list(TABLE_NAME, &bytes),
+            Self::File(path) => parse_file(&path, |name, bytes| options.parse_list(name, bytes)),
             Self::Rows(rows) => {
                 let build_row = |(id, name, group_id)| Counterparty { id, name, group_id };
                 CounterpartyList::new(rows.into_iter().map(build_row).collect())
@@ -64,13 +71,24 @@ impl CounterpartyTable {
 
 impl ExposureTable {
     /// Parses as much as is possible without the job.
-    pub(crate) fn parse_exposures(self) -> Result<ParsedExposures, ClientError> {
-        Ok(ParsedExposures::ById(match self {
-            Self::Content(bytes) => Exposures::parse_bytes(TABLE_NAME, &bytes)?,
-            Self::File(path) => Exposures::read_file(&path)?,
-            Self::Columns(Some(ids), amounts) => parse_columns(ids.iter(), amounts)?,
-            Self::Columns(None, amounts) => return Ok(ParsedExposures::InListOrder(amounts)),
-        }))
+    pub(crate) fn parse_exposures(
+        self,
+        options: InputOptions,
+    ) -> Result<ParsedExposures, ClientError> {
+        let parse_bytes = |name: &str, bytes: &[u8]| {
+            Exposures::parse_table(name, TableSource::Bytes(bytes), &options)
+        };
+        Ok(ParsedExposures::ById(Box::new(match self {
+            Self::Content(bytes) => parse_bytes(TABLE_NAME, &bytes)?,
+            Self::File(path) => parse_file(&path, parse_bytes)?,
+            Self::Frame(columns) => {
+                Exposures::parse_table(TABLE_NAME, TableSource::Columns(&columns), &options)?
+            }
+            Self::Columns(Some(ids), amounts) => parse_columns(ids.iter(), amounts, &options)?,
+            Self::Columns(None, amounts) => {
+                return Ok(ParsedExposures::InListOrder(amounts, options));
+            }
+        })))
     }
 }
 
@@ -78,11 +96,15 @@ impl ParsedExposures {
     /// Returns the values that a bank submits to the report `job`.
     pub(crate) fn compute_values(self, job: &Job) -> Result<Vec<i64>, ClientError> {
         let exposures = match self {
-            Self::ById(exposures) => exposures,
-            Self::InListOrder(amounts) => {
+            Self::ById(exposures) => *exposures,
+            Self::InListOrder(amounts, options) => {
                 let list = job.counterparties.as_ref();
                 let list = list.ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))?;
-                parse_columns(list.iter_counterparties().map(|row| row.id), amounts)?
+                parse_columns(
+                    list.iter_counterparties().map(|row| row.id),
+                    amounts,
+                    &options,
+                )?
             }
         };
         job.compute_values(&exposures)
@@ -95,10 +117,13 @@ impl ArrayTable {
         self,
         client: &NetworkClient,
         program: &CustomProgram,
+        options: InputOptions,
     ) -> Result<Vec<i64>, ClientError> {
         let file = match self {
-            Self::Content(bytes) => InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into())?,
-            Self::File(path) => InputFile::read_file(&path)?,
+            Self::Content(bytes) => {
+                InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into(), options)?
+            }
+            Self::File(path) => InputFile::read_file(&path, options)?,
             Self::Arrays(arrays) => {
                 let bank = program
                     .find_bank(client.get_name())
@@ -106,13 +131,14 @@ impl ArrayTable {
                 return Ok(program.flatten_input(bank, &decode_input(&arrays))?);
             }
         };
-        client.read_program_values(program, &file)
+        Ok(client.read_program_values(program, &file)?.0)
     }
 }
 
 fn parse_columns(
     ids: impl ExactSizeIterator<Item = impl AsRef<str>>,
     amounts: Amounts,
+    options: &InputOptions,
 ) -> Result<Exposures, ClientError> {
     if ids.len() != amounts.len() {
         let cause = format!("{} amounts for {} counterparties", amounts.len(), ids.len());
@@ -121,5 +147,5 @@ fn parse_columns(
     let rows = ids
         .zip(amounts)
         .map(|(id, (text, is_number))| (id, text, is_number));
-    Ok(Exposures::from_typed_rows(TABLE_NAME, rows)?)
+    Ok(Exposures::from_typed_rows(TABLE_NAME, rows, options)?)
 }

@@ -19,16 +19,6 @@ import quorate
 from quorate import InvalidInputError, RefusedError
 
 
-@pytest.fixture(scope="module")
-def clients(cluster):
-    """The risk desk's client, then those of the banks."""
-    paths = map(cluster.get_config_path, [RISK_DESK, *cluster.banks])
-    clients = [quorate.Client(path, timeout=TIMEOUT_SECONDS) for path in paths]
-    yield clients
-    for client in clients:
-        client.close()
-
-
 def build_sum_program(banks, factor):
     builder = quorate.ProgramBuilder(banks)
     amounts = builder.declare_input("amount", 2, minimum=0, maximum=100, decimal_places=2)
@@ -81,7 +71,7 @@ def test_a_report_takes_every_kind_of_table(cluster, clients, tmp_path):
     ("table", "cause"),
     [
         ({"A": 1.234, "B": "2,50"}, "more than 2 decimal places"),
-        ({"A": 0.1 + 0.2}, "more than 2 decimal places"),
+        ({"A": 1 / 3}, "more than 2 decimal places"),
         (pd.Series({"A": 1, "B": None}), "line 2.*malformed"),
         ({"A": True}, "malformed"),
         ({"Z": 1}, "unknown counterparty_id"),
@@ -209,3 +199,26 @@ def test_an_as_of_time_selects_the_occurrence_of_a_series(clients):
         bank.submit_exposures("aligned", {"A": 1}, as_of=as_of + hour)
     with pytest.raises(quorate.InvalidInputError, match="no job as of"):
         bank.submit_exposures("aligned", {"A": 1}, as_of=as_of + hour / 2)
+
+
+def test_an_export_is_renamed_rounded_and_checked(clients):
+    desk, *banks = clients
+    column = {"counterparty_id": "LEI"}
+    desk.create_report(
+        "export", b"LEI\nA\n", column=column, every="1day", start_at=datetime.now().astimezone()
+    )
+    export = pd.DataFrame({"LEI": ["A", "A"], "EAD": [1 / 3, 0.125]})
+    options = {"column": column | {"exposure": "EAD"}, "round": True}
+    for table, checks, cause in [
+        (export, {"expect_rows": 3}, "has 2 rows"),
+        (export, {"expect_total": 0.45}, "the total is 0.46"),
+        (export, {"sheet": "x"}, "not a workbook"),
+        (export[:0], {}, "all net amounts are zero"),
+        (export.assign(LEI=1.5), {}, "neither a string nor an integer"),
+    ]:
+        with pytest.raises(InvalidInputError, match=cause):
+            banks[0].submit_exposures("export", table, **options, **checks)
+    banks[0].submit_exposures("export", {}, allow_empty=True)
+    for bank in banks[1:]:
+        bank.submit_exposures("export", export, expect_rows=2, expect_total=0.46, **options)
+    assert desk.get_report("export@1").rows[0].total_exposure == Decimal("1.38")

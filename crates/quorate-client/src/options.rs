@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
-use quorate_files::{CounterpartyList, parse_amount};
+use quorate_files::{CounterpartyList, FileError, parse_amount};
 use quorate_protocol::directory::JobId;
 use quorate_protocol::time::Timestamp;
 use serde::{Deserialize, Deserializer};
@@ -51,9 +51,22 @@ pub struct JobOptions {
     pub round_to: Option<String>,
     /// A report counts each bank's negative net amounts as zero.
     pub floor: bool,
+    /// The sheet of a workbook that has the counterparty list.
+    pub sheet: Option<String>,
+    /// The list file's own headings, as in `counterparty_id=LEI,name=Legal Name`.
+    pub column: Option<String>,
 }
 
 impl JobOptions {
+    /// Parses the content of a list file, and consumes the options `sheet` and `column`.
+    pub fn parse_list(
+        &mut self,
+        file_name: &str,
+        bytes: &[u8],
+    ) -> Result<CounterpartyList, FileError> {
+        CounterpartyList::parse_table(file_name, bytes, self.sheet.take(), self.column.take())
+    }
+
     /// Returns the concentration report `id` over `list`.
     pub fn build_report(
         self,
@@ -97,6 +110,10 @@ impl JobOptions {
     }
 
     fn apply_options(self, parameters: JobParameters) -> Result<JobParameters, ClientError> {
+        let file_options = [("sheet", &self.sheet), ("column", &self.column)];
+        if let Some((name, _)) = file_options.into_iter().find(|(_, value)| value.is_some()) {
+            return Err(build_error(name, "it applies only to the file of a list"));
+        }
         let mut parameters = JobParameters {
             recipients: self.recipients,
             min_bank_count: self.min_banks,

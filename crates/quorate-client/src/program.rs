@@ -2,7 +2,7 @@
 
 use quorate_circuit::Program;
 use quorate_circuit::custom::{CustomProgram, OutputArray};
-use quorate_files::{InputFile, ProgramResult};
+use quorate_files::{InputFile, ProgramResult, TableLayout};
 use quorate_protocol::directory::Refusal;
 use quorate_protocol::ids::{Digest, encode_value};
 
@@ -45,18 +45,19 @@ impl Job {
 }
 
 impl<E: Environment> Client<E> {
-    /// Returns the values that this bank submits to `program`, from its input `file`.
+    /// Returns the values that this bank submits to `program`, and where its input `file` has them.
     pub fn read_program_values(
         &self,
         program: &CustomProgram,
         file: &InputFile,
-    ) -> Result<Vec<i64>, ClientError> {
+    ) -> Result<(Vec<i64>, TableLayout), ClientError> {
         let bank = self
             .roster
             .get_party(self.member)
             .ok_or(Refusal::NotBank)?
             .to_index();
-        Ok(program.flatten_input(bank, &file.parse_arrays(program, bank)?)?)
+        let (arrays, layout) = file.parse_arrays(program, bank)?;
+        Ok((program.flatten_input(bank, &arrays)?, layout))
     }
 }
 

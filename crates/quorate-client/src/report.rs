@@ -1,11 +1,13 @@
 //! Connects the concentration report's files to jobs, inputs and results.
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use quorate_circuit::Program;
 use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView};
 use quorate_files::{CounterpartyList, Exposures, Groups, Report, ReportRow};
 use quorate_protocol::directory::{JobId, SpecificationError};
+use quorate_protocol::time::Timestamp;
 
 use crate::creation::JobParameters;
 use crate::error::ClientError;
@@ -69,7 +71,21 @@ impl JobParameters {
 
 impl Job {
     /// Returns the values that a bank submits to a report: its net amount per group, in hundredths.
+    ///
+    /// Refuses exposures that state another currency or as-of time, and an all-zero input to a series.
     pub fn compute_values(&self, exposures: &Exposures) -> Result<Vec<i64>, ClientError> {
+        let specification = self.instance.get_specification();
+        let as_of =
+            (self.instance.get_as_of_time()).map(|time| UNIX_EPOCH + (time - Timestamp::default()));
+        exposures.check_qualifiers(specification.currency.as_deref(), as_of)?;
+        let values = self.sum_groups(exposures)?;
+        if specification.series.is_some() {
+            exposures.check_series_values(&values)?;
+        }
+        Ok(values)
+    }
+
+    fn sum_groups(&self, exposures: &Exposures) -> Result<Vec<i64>, ClientError> {
         let (_, list, groups) = self.get_report_parts()?;
         let amounts = exposures.compute_net_amounts(list)?;
         let Some(groups) = groups else {

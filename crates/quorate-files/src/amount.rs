@@ -2,12 +2,17 @@
 
 use std::borrow::Cow;
 
+use crate::table::Cell;
+
 /// The absolute value of a net amount is below this: 10^13 units.
 pub const AMOUNT_LIMIT_HUNDREDTHS: i64 = 1_000_000_000_000_000;
 
 /// Thousands separators that are never decimal marks.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{2009}', '\u{202f}', '\'', '\u{2019}'];
 const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
+
+/// Longer text is malformed. Every 64-bit float is shorter without an exponent.
+const MAX_NUMBER_BYTES: usize = 400;
 
 /// The cause of the refusal of an amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,14 +47,14 @@ pub enum AmountError {
 
 /// The character between the units and the hundredths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum DecimalMark {
+enum DecimalMark {
     Point,
     Comma,
 }
 
 /// What the text of an amount says about the decimal mark of its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum MarkEvidence {
+enum MarkEvidence {
     /// It reads the same under either mark.
     Neutral,
     /// It is valid only under this mark.
@@ -58,15 +63,88 @@ pub(crate) enum MarkEvidence {
     Requires(DecimalMark),
 }
 
+/// What happens to digits past the last decimal place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rounding {
+    /// They must be zero.
+    Exact,
+    /// They must be floating-point noise: past the 15th significant digit, or below 0.000001.
+    NoiseOnly,
+    HalfAwayFromZero,
+}
+
+/// Parses the numbers of one file, which must all have the same decimal mark.
+#[derive(Clone, Copy)]
+pub(crate) struct DecimalParser {
+    rounding: Rounding,
+    /// The decimal mark of the file, and the first line that proves it.
+    proven_mark: Option<(DecimalMark, usize)>,
+}
+
+impl DecimalParser {
+    pub(crate) fn new(rounding: Rounding) -> Self {
+        Self {
+            rounding,
+            proven_mark: None,
+        }
+    }
+
+    pub(crate) fn has_proven_mark(&self) -> bool {
+        self.proven_mark.is_some()
+    }
+
+    /// Parses `cell` into units of `10^-place_count`. `1,234` is [`AmountError::Ambiguous`] until
+    /// another cell has proven the mark.
+    #[inline]
+    pub(crate) fn parse_cell(
+        &mut self,
+        line: usize,
+        cell: Cell<'_>,
+        place_count: u8,
+    ) -> Result<i64, AmountError> {
+        let known_mark = if cell.is_number {
+            Some(DecimalMark::Point)
+        } else {
+            self.proven_mark.map(|(mark, _)| mark)
+        };
+        let (number, evidence) = match scan_plain_decimal(cell.text, place_count) {
+            Some(scanned) => scanned,
+            None => scan_decimal(cell.text, place_count, known_mark, self.rounding)?,
+        };
+        match evidence {
+            // A workbook's numbers say nothing about how its text cells were typed.
+            _ if cell.is_number => Ok(number),
+            MarkEvidence::Requires(_) if known_mark.is_none() => Err(AmountError::Ambiguous),
+            MarkEvidence::Proves(mark) => match *self.proven_mark.get_or_insert((mark, line)) {
+                (proven_mark, _) if proven_mark == mark => Ok(number),
+                (_, other_line) => Err(AmountError::MixedDecimalMarks { other_line }),
+            },
+            MarkEvidence::Requires(_) | MarkEvidence::Neutral => Ok(number),
+        }
+    }
+}
+
 /// Parses an amount that stands alone into hundredths. `1,234` and `1.234` are ambiguous.
 pub fn parse_amount(text: &str) -> Result<i64, AmountError> {
-    match scan_amount(text)? {
-        (_, MarkEvidence::Requires(_)) => Err(AmountError::Ambiguous),
-        (hundredths, _) if hundredths.abs() >= AMOUNT_LIMIT_HUNDREDTHS => {
-            Err(AmountError::OutOfRange)
-        }
-        (hundredths, _) => Ok(hundredths),
-    }
+    let hundredths =
+        DecimalParser::new(Rounding::Exact).parse_cell(1, Cell::new(text, false), 2)?;
+    (hundredths.abs() < AMOUNT_LIMIT_HUNDREDTHS)
+        .then_some(hundredths)
+        .ok_or(AmountError::OutOfRange)
+}
+
+/// Parses a sum of amounts, which may exceed the limit of one amount, into hundredths.
+pub(crate) fn parse_total(text: &str) -> Result<i128, AmountError> {
+    DecimalParser::new(Rounding::NoiseOnly)
+        .parse_cell(1, Cell::new(text, false), 2)
+        .map(i128::from)
+}
+
+/// Returns whether `text` is a number in any spelling, of any size and precision.
+pub(crate) fn is_numeric(text: &str) -> bool {
+    !text.is_empty()
+        && !text.starts_with(char::is_alphabetic)
+        && scan_decimal(text, 2, None, Rounding::Exact) != Err(AmountError::Malformed)
 }
 
 /// Formats `hundredths` with exactly two decimal places.
@@ -89,18 +167,44 @@ pub fn format_decimal(value: i128, place_count: u8) -> String {
     )
 }
 
-/// Parses an amount of a file into hundredths.
-pub(crate) fn scan_amount(text: &str) -> Result<(i64, MarkEvidence), AmountError> {
-    scan_decimal(text, 2, None)
+/// The fast path of [`scan_decimal`], for a number like `-1234.5` with at most 2 decimal places.
+#[inline]
+fn scan_plain_decimal(text: &str, place_count: u8) -> Option<(i64, MarkEvidence)> {
+    let (sign, bytes) = match text.as_bytes() {
+        [b'-', rest @ ..] => (-1, rest),
+        bytes => (1, bytes),
+    };
+    let proof = MarkEvidence::Proves(DecimalMark::Point);
+    let (integer, fraction, evidence) = match *bytes {
+        [ref integer @ .., b'.', tenths, hundredths] => (integer, [tenths, hundredths], proof),
+        [ref integer @ .., b'.', tenths] => (integer, [tenths, b'0'], proof),
+        _ => (bytes, *b"00", MarkEvidence::Neutral),
+    };
+    if place_count != 2 || !(1..=16).contains(&integer.len()) {
+        return None;
+    }
+    let append_digit = |value: i64, byte: &u8| {
+        byte.is_ascii_digit()
+            .then(|| 10 * value + i64::from(byte - b'0'))
+    };
+    let unit_count = integer.iter().try_fold(0, append_digit)?;
+    Some((
+        sign * fraction.iter().try_fold(unit_count, append_digit)?,
+        evidence,
+    ))
 }
 
 /// Parses `text` into units of `10^-place_count`. `1,234` is read as thousands unless its mark is
 /// the `known_mark` of its file.
-pub(crate) fn scan_decimal(
+fn scan_decimal(
     text: &str,
     place_count: u8,
     known_mark: Option<DecimalMark>,
+    rounding: Rounding,
 ) -> Result<(i64, MarkEvidence), AmountError> {
+    if text.len() > MAX_NUMBER_BYTES {
+        return Err(AmountError::Malformed);
+    }
     let place_count = usize::from(place_count);
     let (sign, magnitude) = split_sign(text.trim());
     let magnitude = expand_exponent(magnitude.trim(), place_count)?;
@@ -109,7 +213,16 @@ pub(crate) fn scan_decimal(
     if !is_integer_valid || !is_digits(fraction) || integer.len() + fraction.len() == 0 {
         return Err(AmountError::Malformed);
     }
-    if fraction.trim_end_matches('0').len() > place_count {
+    let excess = fraction
+        .get(place_count..)
+        .unwrap_or_default()
+        .trim_end_matches('0');
+    let is_excess_allowed = match rounding {
+        Rounding::Exact => excess.is_empty(),
+        Rounding::NoiseOnly => is_noise(integer, excess, place_count),
+        Rounding::HalfAwayFromZero => true,
+    };
+    if !is_excess_allowed {
         return Err(AmountError::TooManyDecimals);
     }
     let unit_count = (integer.bytes().filter(u8::is_ascii_digit))
@@ -122,8 +235,30 @@ pub(crate) fn scan_decimal(
         .try_fold(0i64, |value, digit| {
             value.checked_mul(10)?.checked_add((digit - b'0').into())
         })
+        .and_then(|value| value.checked_add((excess >= "5").into()))
         .ok_or(AmountError::OutOfRange)?;
     Ok((sign * unit_count, evidence))
+}
+
+/// Returns whether the digits `excess`, which follow `place_count` decimal places and do not end in
+/// zero, differ from a whole last place by less than 0.000001 or than one in the 15th significant digit.
+fn is_noise(integer: &str, excess: &str, place_count: usize) -> bool {
+    let integer_digit_count = integer
+        .bytes()
+        .filter(u8::is_ascii_digit)
+        .skip_while(|&digit| digit == b'0')
+        .count();
+    let significant_count = 15usize.saturating_sub(integer_digit_count + place_count);
+    let millionth_count = 6usize.saturating_sub(place_count);
+    let strip_run = |digit: u8, count: usize| {
+        let (run, rest) = excess.split_at_checked(count)?;
+        run.bytes().all(|byte| byte == digit).then_some(rest)
+    };
+    excess.is_empty()
+        || strip_run(b'0', millionth_count).is_some()
+        || strip_run(b'9', millionth_count).is_some_and(|rest| !rest.is_empty())
+        || strip_run(b'0', significant_count).is_some()
+        || strip_run(b'9', significant_count).is_some_and(|rest| !rest.is_empty())
 }
 
 fn split_sign(text: &str) -> (i64, &str) {
@@ -143,7 +278,12 @@ fn expand_exponent(text: &str, place_count: usize) -> Result<Cow<'_, str>, Amoun
     let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else {
         return Ok(Cow::Borrowed(text));
     };
-    let exponent: i8 = exponent.parse().map_err(|_| AmountError::Malformed)?;
+    let is_in_range = |exponent: &i16| usize::from(exponent.unsigned_abs()) <= MAX_NUMBER_BYTES;
+    let exponent = exponent
+        .parse()
+        .ok()
+        .filter(is_in_range)
+        .ok_or(AmountError::Malformed)?;
     let (integer, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
     let digits = [integer, fraction].concat();
     if digits.is_empty() || !is_digits(&digits) {
@@ -278,6 +418,29 @@ mod tests {
                 assert_eq!(parse_amount(text), Err(expected), "{text}");
             }
         }
+    }
+
+    #[test]
+    fn the_fast_path_agrees_with_the_general_parser() {
+        let alphabet = b"019.,-";
+        let mut plain_count = 0;
+        for length in 1..=6 {
+            for index in 0..alphabet.len().pow(length) {
+                let get_character = |position| {
+                    char::from(alphabet[index / alphabet.len().pow(position) % alphabet.len()])
+                };
+                let text = String::from_iter((0..length).map(get_character));
+                if let Some(scanned) = scan_plain_decimal(&text, 2) {
+                    assert_eq!(
+                        scan_decimal(&text, 2, None, Rounding::Exact),
+                        Ok(scanned),
+                        "{text}"
+                    );
+                    plain_count += 1;
+                }
+            }
+        }
+        assert!(plain_count > 1000);
     }
 
     #[test]

@@ -1,17 +1,21 @@
 //! The counterparty list of a job.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::fmt;
 use std::hash::BuildHasher;
 use std::path::Path;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::{FileError, FileErrorKind, LineError, check_limit};
+use crate::options::InputOptions;
 use crate::output::{escape_formula, write_csv};
-use crate::table::{Column, parse_file, read_table};
+use crate::table::{
+    Column, ColumnType, MAX_FILE_BYTES, TableSource, TableSummary, parse_file, read_table,
+};
 
 /// The longest counterparty list.
 pub const MAX_COUNTERPARTY_COUNT: usize = 1_000_000;
@@ -21,21 +25,12 @@ const LIST_NAME: &str = "counterparties";
 const MAX_ID_BYTES: usize = 256;
 const MAX_NAME_BYTES: usize = 2048;
 
-pub(crate) const ID_COLUMN: Column = Column {
-    name: "counterparty_id",
-    is_required: true,
-};
+pub(crate) const ID_COLUMN: Column = Column::new_required("counterparty_id", ColumnType::Id);
 
 const COLUMNS: [Column; 3] = [
     ID_COLUMN,
-    Column {
-        name: "name",
-        is_required: false,
-    },
-    Column {
-        name: "group_id",
-        is_required: false,
-    },
+    Column::new_optional("name", ColumnType::Text),
+    Column::new_optional("group_id", ColumnType::Id),
 ];
 
 /// One row of a counterparty list, with owned or borrowed text.
@@ -98,16 +93,42 @@ impl CounterpartyList {
 
     /// Parses the content of a CSV file or a workbook. Errors name it `file_name`.
     pub fn parse_bytes(file_name: &str, bytes: &[u8]) -> Result<Self, FileError> {
+        Self::parse_table(file_name, bytes, None, None)
+    }
+
+    /// Like [`Self::parse_bytes`], with the options `sheet` and `column` of [`InputOptions`].
+    pub fn parse_table(
+        file_name: &str,
+        bytes: &[u8],
+        sheet: Option<String>,
+        column: Option<String>,
+    ) -> Result<Self, FileError> {
+        let options = InputOptions {
+            sheet,
+            column,
+            ..InputOptions::default()
+        };
         let (mut list, mut lines) = (Self::EMPTY, Vec::new());
-        read_table(bytes, &COLUMNS, |line, [id, name, group_id]| {
-            lines.push(line);
+        list.text.reserve(bytes.len());
+        read_table(TableSource::Bytes(bytes), &COLUMNS, &options, |row| {
+            // The rows of a workbook can share one long name.
+            check_limit(
+                "the text of the list in bytes",
+                list.text.len(),
+                MAX_FILE_BYTES,
+            )?;
+            let [id, name, group_id] = row.cells;
+            lines.push(row.line);
             list.push_row(&Counterparty {
                 id: id.text,
                 name: name.text,
                 group_id: Some(group_id.text).filter(|text| !text.is_empty()),
             })
         })
-        .and_then(|()| list.finish_rows(|index| lines[index]))
+        .and_then(|summary| {
+            let list = list.finish_rows(|index| lines[index])?;
+            list.check_outside_rows(&summary).map(|()| list)
+        })
         .map_err(|error| error.attach_file(file_name))
     }
 
@@ -207,6 +228,40 @@ impl CounterpartyList {
         }
     }
 
+    /// Refuses a row outside the table whose ID is missing from the list, and has the form of the
+    /// first or the last ID. A word such as `Cover` has no such form.
+    fn check_outside_rows(&self, summary: &TableSummary<3>) -> Result<(), LineError> {
+        let classify_id = |id: &str| {
+            let has_digit = id.contains(|character: char| character.is_ascii_digit());
+            let punctuation = id.replace(char::is_alphanumeric, "");
+            (has_digit || !id.contains(char::is_lowercase)).then(|| {
+                (
+                    id.len(),
+                    has_digit,
+                    id.contains(char::is_alphabetic),
+                    punctuation,
+                )
+            })
+        };
+        let forms = [0, self.len() - 1].map(|index| classify_id(self.get_counterparty(index).id));
+        let listed_ids = LazyCell::new(|| {
+            HashSet::from_iter(self.iter_counterparties().map(|row| normalize_id(row.id)))
+        });
+        for row in &summary.outside_rows {
+            if let Some((_, id)) = row
+                .cells
+                .iter()
+                .find(|(index, _)| Some(*index) == summary.column_indices[0])
+                && let form @ Some(_) = classify_id(id)
+                && forms.contains(&form)
+                && !listed_ids.contains(&normalize_id(id))
+            {
+                return Err(row.build_error(id));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the indices of the first and the second occurrence of the first repeated ID.
     fn find_duplicate_id(&self) -> Option<(usize, usize)> {
         let ids = self.iter_counterparties().map(|row| normalize_id(row.id));
@@ -253,8 +308,9 @@ impl<'de> Visitor<'de> for ListVisitor {
     }
 }
 
+#[inline]
 pub(crate) fn check_id(column: &'static str, id: &str) -> Result<(), FileErrorKind> {
-    if id.trim().is_empty() {
+    if trim_id(id).is_empty() {
         return Err(FileErrorKind::EmptyCell(column));
     }
     // Most IDs are printable ASCII, which a loop without branches confirms.
@@ -266,12 +322,21 @@ pub(crate) fn check_id(column: &'static str, id: &str) -> Result<(), FileErrorKi
 }
 
 /// Returns the form in which IDs are compared.
+#[inline]
 pub(crate) fn normalize_id(id: &str) -> Cow<'_, str> {
-    let id = id.trim();
+    let id = trim_id(id);
     // Bytes from 'a' up include the lower-case letters and everything outside ASCII.
-    if id.bytes().max() >= Some(b'a') {
+    if id.bytes().fold(0, u8::max) >= b'a' {
         Cow::Owned(id.to_uppercase())
     } else {
         Cow::Borrowed(id)
+    }
+}
+
+#[inline]
+fn trim_id(id: &str) -> &str {
+    match id.as_bytes() {
+        [b'!'..=b'~', .., b'!'..=b'~'] => id,
+        _ => id.trim(),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::amount::AmountError;
+use crate::amount::{AmountError, format_amount};
 
 /// The number of characters of a cell that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 64;
@@ -46,17 +46,125 @@ pub enum FileErrorKind {
     #[error("cannot read the workbook ({0}); save it as xlsx without a password, or as CSV")]
     Workbook(String),
     /// More than one sheet has the header.
-    #[error("sheets {0:?} and {1:?} both have the header; keep only one of them")]
+    #[error("sheets {0:?} and {1:?} both have the header; merge them, or select one with --sheet")]
     AmbiguousSheet(String, String),
+    /// Only a hidden sheet has the header.
+    #[error(
+        "only the hidden sheet {0:?} has the header; select it with --sheet, or name the columns of a visible sheet with --column"
+    )]
+    HiddenSheet(String),
+    /// A sheet without the header may continue the table.
+    #[error(
+        "sheet {sheet:?} has no header, but a row for {id:?}; move its rows below the header, or exclude it with --sheet"
+    )]
+    DataInOtherSheet {
+        /// The name of that sheet.
+        sheet: String,
+        /// The ID in the row.
+        id: String,
+    },
+    /// A row above the header is data.
+    #[error("the row for {0:?} is above the header; move it below the header, or delete it")]
+    DataAboveHeader(String),
+    /// The saved value of a formula is missing, outdated or a placeholder.
+    #[error(
+        "{0} is a formula that may not have been calculated; write its value instead, or recalculate and save the workbook in a spreadsheet"
+    )]
+    UncalculatedFormula(&'static str),
+    /// A formula may be a total of other rows.
+    #[error(
+        "{0} is a formula over other rows of its column, so they may count twice; delete the row if it is a subtotal, or write its value instead"
+    )]
+    DependentFormula(&'static str),
+    /// A row is labelled as a total, and its counterparty has other rows.
+    #[error(
+        "the row is labelled as a total, so the other rows of {0:?} would count twice; delete the subtotal rows"
+    )]
+    LabelledTotal(String),
+    /// A workbook's cell does not determine an ID.
+    #[error("{column} {text:?} is saved as {cause}; export the IDs as text")]
+    InexactId {
+        /// The name of the column.
+        column: &'static str,
+        /// The saved value.
+        text: String,
+        /// The type of the value.
+        cause: &'static str,
+    },
+    /// Two rows state different currencies or as-of times.
+    #[error(
+        "{column} {text:?} differs from {first_text:?} on line {first_line}; if the column does not describe the amounts, ignore it with --column {column}="
+    )]
+    MixedValues {
+        /// The name of the column.
+        column: &'static str,
+        /// The value in this row.
+        text: String,
+        /// The first value in the column.
+        first_text: String,
+        /// The line of the first value.
+        first_line: usize,
+    },
+    /// The file states another currency or as-of time than its job.
+    #[error(
+        "{column} {text:?} does not match the job, expected {expected}; if the column does not describe the amounts, ignore it with --column {column}="
+    )]
+    ContradictsJob {
+        /// The name of the column.
+        column: &'static str,
+        /// The value in the file.
+        text: String,
+        /// The value of the job.
+        expected: String,
+    },
+    /// The named option is malformed or does not apply to the file.
+    #[error("invalid option --{0}: {1}")]
+    InvalidOption(&'static str, String),
+    /// The number of data rows is not the expected one.
+    #[error("the input has {actual} rows, but --expect-rows is {expected}")]
+    UnexpectedRowCount {
+        /// The number in the file.
+        actual: usize,
+        /// The value of the option.
+        expected: usize,
+    },
+    /// The sum of the rows is not the expected one.
+    #[error("the total is {}, but --expect-total is {}", format_amount(*.actual), format_amount(*.expected))]
+    UnexpectedTotal {
+        /// The sum in the file, in hundredths.
+        actual: i128,
+        /// The value of the option, in hundredths.
+        expected: i128,
+    },
+    /// An input to a series is all zero.
+    #[error(
+        "all net amounts are zero, so the change from the previous report of the series could disclose this bank's amounts; pass --allow-empty if the input is complete"
+    )]
+    EmptyInput,
     /// No row near the top has the required columns.
     #[error("no header row with the columns {}", .0.join(","))]
-    MissingHeader(Vec<&'static str>),
+    MissingHeader(Vec<String>),
     /// The header names a column twice.
     #[error("the header has the column {0} twice")]
     DuplicateColumn(&'static str),
     /// A row has more cells than the header.
     #[error("the row has more cells than the header; quote each value that contains the separator")]
     SurplusCells,
+    /// A row has fewer cells than the header, and any of them may be the missing one.
+    #[error(
+        "the row has {actual} cells and the header has {expected}, so its values may be in the wrong columns; add the empty cells"
+    )]
+    MissingCells {
+        /// The number of cells in the row.
+        actual: usize,
+        /// The number of cells in the header.
+        expected: usize,
+    },
+    /// Two cells may be one number with an unquoted comma.
+    #[error(
+        "{0:?} may be one number or two cells; quote each value that contains the separator, and write amounts with 2 decimal places"
+    )]
+    SplitNumber(String),
     /// A line below the header, such as a footer, is not a row of the table.
     #[error("the line does not contain the header's separator {0:?}")]
     MissingSeparator(char),
@@ -73,7 +181,7 @@ pub enum FileErrorKind {
     #[error("{0} contains a control character")]
     ControlCharacter(&'static str),
     /// An amount is malformed, ambiguous or too large.
-    #[error("exposure {text:?} {cause}")]
+    #[error("exposure {text:?} {cause}{}", if *.cause == AmountError::TooManyDecimals { "; pass --round to round each row" } else { "" })]
     Amount {
         /// The start of the cell.
         text: String,
@@ -145,6 +253,7 @@ pub(crate) fn truncate_cell(text: &str) -> String {
 }
 
 /// Refuses a `value` above `limit`.
+#[inline]
 pub(crate) fn check_limit(
     quantity: &'static str,
     value: usize,

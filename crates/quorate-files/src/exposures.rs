@@ -2,30 +2,42 @@
 
 use std::fmt;
 use std::path::Path;
+use std::time::SystemTime;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use zeroize::Zeroizing;
 
-use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalMark, MarkEvidence, scan_amount};
+use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding, is_numeric};
 use crate::counterparties::{
     CounterpartyList, ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id, normalize_id,
 };
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::net_table::{BATCH_SIZE, NetTable};
-use crate::table::{Cell, Column, MAX_ROW_COUNT, parse_file, read_table};
+use crate::options::InputOptions;
+use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
+use crate::table::{
+    Cell, Column, ColumnType, MAX_ROW_COUNT, OutsideRow, Row, TableLayout, TableSource, parse_file,
+    read_table,
+};
 
 /// The size of a legal entity identifier.
 const USUAL_ID_BYTES: usize = 20;
 
-const AMOUNT_COLUMN: Column = Column {
-    name: "exposure",
-    is_required: true,
-};
+const AMOUNT_COLUMN: Column = Column::new_required("exposure", ColumnType::Summand);
+const COLUMNS: [Column; 4] = [ID_COLUMN, AMOUNT_COLUMN, CURRENCY_COLUMN, AS_OF_COLUMN];
+
+/// How accounting formats display zero.
+const ZERO_DASHES: [&str; 4] = ["-", "\u{2013}", "\u{2014}", "\u{2212}"];
 
 /// Valid exposures whose IDs have not yet been compared with a counterparty list.
 pub struct Exposures {
     file_name: String,
     row_count: usize,
     net_exposures: NetTable,
+    qualifiers: Qualifiers,
+    layout: TableLayout,
+    outside_rows: Vec<OutsideRow>,
+    is_empty_allowed: bool,
 }
 
 impl fmt::Debug for Exposures {
@@ -45,23 +57,41 @@ impl Exposures {
 
     /// Parses the content of a CSV file or a workbook. Errors name it `file_name`.
     pub fn parse_bytes(file_name: &str, bytes: &[u8]) -> Result<Self, FileError> {
-        let count_lines = |chunk: &[u8]| {
-            chunk
-                .iter()
-                .map(|&byte| u8::from(byte == b'\n'))
-                .sum::<u8>()
+        Self::parse_table(
+            file_name,
+            TableSource::Bytes(bytes),
+            &InputOptions::default(),
+        )
+    }
+
+    /// Parses a file's content or a data frame under `options`. Errors name it `file_name`.
+    pub fn parse_table(
+        file_name: &str,
+        source: TableSource<'_>,
+        options: &InputOptions,
+    ) -> Result<Self, FileError> {
+        let line_count = match source {
+            TableSource::Bytes(bytes) => memchr::memchr_iter(b'\n', bytes).count(),
+            TableSource::Columns(columns) => columns.first().map_or(0, |(_, cells)| cells.len()),
         };
-        let line_count: usize = bytes.chunks(128).map(count_lines).map(usize::from).sum();
-        let entry_count = line_count.min(MAX_COUNTERPARTY_COUNT);
-        let mut builder = ExposuresBuilder {
-            net_exposures: NetTable::with_capacity(entry_count, entry_count * USUAL_ID_BYTES),
-            ..ExposuresBuilder::default()
-        };
-        read_table(bytes, &[ID_COLUMN, AMOUNT_COLUMN], |line, [id, amount]| {
-            builder.add_row(line, id, amount)
-        })
-        .and_then(|()| builder.finish_rows(file_name))
-        .map_err(|error| error.attach_file(file_name))
+        let mut builder = ExposuresBuilder::new(options, line_count.min(MAX_COUNTERPARTY_COUNT));
+        read_table(source, &COLUMNS, options, |row| builder.add_row(row))
+            .and_then(|summary| {
+                let exposures = Self {
+                    layout: summary.layout,
+                    outside_rows: summary.outside_rows,
+                    ..builder.finish_rows(file_name)?
+                };
+                let table = &exposures.net_exposures;
+                exposures.check_outside_rows(
+                    table
+                        .get_entries()
+                        .iter()
+                        .map(|net| table.get_spelling(net)),
+                )?;
+                Ok(exposures)
+            })
+            .map_err(|error| error.attach_file(file_name))
     }
 
     /// Parses pairs of an ID and an amount. The line of an error is the index plus one.
@@ -70,7 +100,7 @@ impl Exposures {
         rows: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<str>)>,
     ) -> Result<Self, FileError> {
         let rows = rows.into_iter().map(|(id, amount)| (id, amount, false));
-        Self::from_typed_rows(file_name, rows)
+        Self::from_typed_rows(file_name, rows, &InputOptions::default())
     }
 
     /// Like [`Self::from_rows`], with a flag that marks an amount as the digits of a number. Its
@@ -78,19 +108,32 @@ impl Exposures {
     pub fn from_typed_rows(
         file_name: &str,
         rows: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<str>, bool)>,
+        options: &InputOptions,
     ) -> Result<Self, FileError> {
-        let mut builder = ExposuresBuilder::default();
-        (rows.into_iter().zip(1..))
-            .try_for_each(|((id, amount, is_number), line)| {
-                let id = Cell::from_text(id.as_ref());
-                let amount = Cell {
-                    is_number,
-                    ..Cell::from_text(amount.as_ref())
-                };
+        let mut builder = ExposuresBuilder::new(options, 0);
+        let add_rows = || {
+            options.refuse_sheet()?;
+            if options.column.is_some() {
+                return Err(FileErrorKind::InvalidOption(
+                    "column",
+                    "the input has no header".to_owned(),
+                )
+                .into());
+            }
+            (rows.into_iter().zip(1..)).try_for_each(|((id, amount, is_number), line)| {
+                let mut cells = [Cell::default(); COLUMNS.len()];
+                cells[0] = Cell::new(id.as_ref(), false);
+                cells[1] = Cell::new(amount.as_ref(), is_number);
                 builder
-                    .add_row(line, id, amount)
+                    .add_row(&Row {
+                        line,
+                        cells,
+                        has_total_label: false,
+                    })
                     .map_err(|kind| kind.attach_line(line))
             })
+        };
+        add_rows()
             .and_then(|()| builder.finish_rows(file_name))
             .map_err(|error| error.attach_file(file_name))
     }
@@ -106,8 +149,38 @@ impl Exposures {
         entries.iter().map(|net| *net.hundredths).sum()
     }
 
+    /// Returns the sheet that was read, and the sheets and columns that were not.
+    pub fn get_layout(&self) -> &TableLayout {
+        &self.layout
+    }
+
+    /// Refuses a file whose columns contradict the `currency` or the `as_of` time of its job.
+    pub fn check_qualifiers(
+        &self,
+        currency: Option<&str>,
+        as_of: Option<SystemTime>,
+    ) -> Result<(), FileError> {
+        let as_of = as_of.map(|time| time.try_into().unwrap_or(jiff::Timestamp::MAX));
+        self.qualifiers
+            .check_job(currency, as_of)
+            .map_err(|error| error.attach_file(&self.file_name))
+    }
+
+    /// Refuses the `values` of this input to a series if all are zero, unless its options allow it.
+    pub fn check_series_values(&self, values: &[i64]) -> Result<(), FileError> {
+        if self.is_empty_allowed || values.iter().any(|&value| value != 0) {
+            return Ok(());
+        }
+        Err(LineError::from(FileErrorKind::EmptyInput).attach_file(&self.file_name))
+    }
+
     /// Returns the net amount in hundredths of each counterparty of `list`, or the first unknown ID.
     pub fn compute_net_amounts(&self, list: &CounterpartyList) -> Result<Vec<i64>, FileError> {
+        self.check_outside_rows(
+            list.iter_counterparties()
+                .map(|counterparty| counterparty.id),
+        )
+        .map_err(|error| error.attach_file(&self.file_name))?;
         let ids = list
             .iter_counterparties()
             .map(|counterparty| normalize_id(counterparty.id));
@@ -130,91 +203,174 @@ impl Exposures {
             {
                 let kind = FileErrorKind::UnknownId(table.get_spelling(net).to_owned());
                 return Err(kind
-                    .attach_line(net.first_line)
+                    .attach_line(net.first_line as usize)
                     .attach_file(&self.file_name));
             }
         }
         Ok(amounts)
     }
+
+    /// Refuses a row outside the table that has one of `known_ids` and a number.
+    fn check_outside_rows<'a>(
+        &self,
+        known_ids: impl Iterator<Item = &'a str>,
+    ) -> Result<(), LineError> {
+        let mut candidates = HashMap::default();
+        for (row_index, row) in self.outside_rows.iter().enumerate() {
+            let number_count = row
+                .cells
+                .iter()
+                .filter(|(_, text)| is_numeric(text))
+                .count();
+            for (_, text) in row
+                .cells
+                .iter()
+                .filter(|(_, text)| number_count > usize::from(is_numeric(text)))
+            {
+                candidates
+                    .entry(normalize_id(text))
+                    .or_insert((row_index, text));
+            }
+        }
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        match known_ids
+            .filter_map(|id| candidates.get(&*normalize_id(id)))
+            .min()
+        {
+            Some(&(row_index, id)) => Err(self.outside_rows[row_index].build_error(id)),
+            None => Ok(()),
+        }
+    }
 }
 
-#[derive(Default)]
-struct ExposuresBuilder {
+/// A row that depends on later rows: its amount is like `1,234`, or it is labelled as a total.
+struct DeferredRow {
+    line: usize,
+    id: String,
+    amount: Zeroizing<String>,
+    is_number: bool,
+}
+
+struct ExposuresBuilder<'a> {
+    options: &'a InputOptions,
     row_count: usize,
     net_exposures: NetTable,
-    /// The decimal mark of the file, and the first line that proves it.
-    proven_mark: Option<(DecimalMark, usize)>,
-    /// For each decimal mark, the line and the text of the first amount that requires it.
-    required_marks: [Option<(usize, String)>; 2],
+    qualifiers: Qualifiers,
+    parser: DecimalParser,
+    ambiguous_rows: Vec<DeferredRow>,
+    labelled_rows: Vec<DeferredRow>,
 }
 
-impl ExposuresBuilder {
-    fn add_row(
-        &mut self,
-        line: usize,
-        id: Cell<'_>,
-        amount: Cell<'_>,
-    ) -> Result<(), FileErrorKind> {
+impl<'a> ExposuresBuilder<'a> {
+    fn new(options: &'a InputOptions, entry_count: usize) -> Self {
+        Self {
+            options,
+            row_count: 0,
+            net_exposures: NetTable::with_capacity(entry_count, entry_count * USUAL_ID_BYTES),
+            qualifiers: Qualifiers::default(),
+            parser: DecimalParser::new(if options.round {
+                Rounding::HalfAwayFromZero
+            } else {
+                Rounding::NoiseOnly
+            }),
+            ambiguous_rows: Vec::new(),
+            labelled_rows: Vec::new(),
+        }
+    }
+
+    fn add_row(&mut self, row: &Row<'_, 4>) -> Result<(), FileErrorKind> {
+        let (line, [id, amount, currency, as_of]) = (row.line, row.cells);
         self.row_count += 1;
         check_limit("the number of rows", self.row_count, MAX_ROW_COUNT)?;
         check_id(ID_COLUMN.name, id.text)?;
-        if amount.text.is_empty() {
-            return Err(FileErrorKind::EmptyCell(AMOUNT_COLUMN.name));
-        }
-        let hundredths =
-            (self.parse_cell(line, amount)).map_err(|cause| FileErrorKind::Amount {
-                text: truncate_cell(amount.text),
-                cause,
-            })?;
-        self.net_exposures.push_row(line, id.text, hundredths);
+        self.qualifiers.add_row(line, currency.text, as_of.text)?;
+        let deferred_rows = if row.has_total_label {
+            &mut self.labelled_rows
+        } else {
+            match self.add_amount(line, id.text, amount) {
+                Err(FileErrorKind::Amount {
+                    cause: AmountError::Ambiguous,
+                    ..
+                }) => &mut self.ambiguous_rows,
+                outcome => return outcome,
+            }
+        };
+        deferred_rows.push(DeferredRow {
+            line,
+            id: id.text.to_owned(),
+            amount: amount.text.to_owned().into(),
+            is_number: amount.is_number,
+        });
         Ok(())
     }
 
-    fn parse_cell(&mut self, line: usize, amount: Cell<'_>) -> Result<i64, AmountError> {
-        let (hundredths, evidence) = scan_amount(amount.text)?;
-        match evidence {
-            MarkEvidence::Requires(_) if amount.is_number => {
-                return Err(AmountError::TooManyDecimals);
+    #[inline]
+    fn add_amount(&mut self, line: usize, id: &str, amount: Cell<'_>) -> Result<(), FileErrorKind> {
+        let hundredths = match self.parser.parse_cell(line, amount, 2) {
+            Ok(hundredths) => hundredths,
+            Err(_) if ZERO_DASHES.contains(&amount.text) => 0,
+            Err(_) if amount.text.is_empty() => {
+                return Err(FileErrorKind::EmptyCell(AMOUNT_COLUMN.name));
             }
-            MarkEvidence::Requires(mark) => {
-                self.required_marks[mark as usize]
-                    .get_or_insert_with(|| (line, amount.text.to_owned()));
+            Err(cause) => {
+                return Err(FileErrorKind::Amount {
+                    text: truncate_cell(amount.text),
+                    cause,
+                });
             }
-            // A workbook's numbers say nothing about how its text cells were typed.
-            MarkEvidence::Proves(mark) if !amount.is_number => {
-                let (proven_mark, other_line) = *self.proven_mark.get_or_insert((mark, line));
-                if proven_mark != mark {
-                    return Err(AmountError::MixedDecimalMarks { other_line });
-                }
-            }
-            MarkEvidence::Proves(_) | MarkEvidence::Neutral => {}
+        };
+        self.net_exposures.push_row(line, id, hundredths);
+        check_limit(
+            "the number of counterparties",
+            self.net_exposures.get_entries().len(),
+            MAX_COUNTERPARTY_COUNT,
+        )
+    }
+
+    fn add_deferred_rows(&mut self, rows: Vec<DeferredRow>) -> Result<(), LineError> {
+        for row in rows {
+            self.add_amount(row.line, &row.id, Cell::new(&row.amount, row.is_number))
+                .map_err(|kind| kind.attach_line(row.line))?;
         }
-        Ok(hundredths)
+        self.net_exposures.merge_rows();
+        Ok(())
     }
 
     fn finish_rows(mut self, file_name: &str) -> Result<Exposures, LineError> {
-        if let Some((mark, _)) = self.proven_mark {
-            self.required_marks[mark as usize] = None;
-        }
-        if let Some((line, text)) = self.required_marks.into_iter().flatten().min() {
-            return Err(FileErrorKind::Amount {
-                text,
-                cause: AmountError::Ambiguous,
+        let ambiguous_rows = std::mem::take(&mut self.ambiguous_rows);
+        self.add_deferred_rows(ambiguous_rows)?;
+        // A counterparty may be named `Total`, but then all its rows have the label.
+        let labelled_rows = std::mem::take(&mut self.labelled_rows);
+        for row in &labelled_rows {
+            if self
+                .net_exposures
+                .find_entries(&[normalize_id(&row.id)])
+                .any(|net| net.is_some())
+            {
+                return Err(FileErrorKind::LabelledTotal(row.id.clone()).attach_line(row.line));
             }
-            .attach_line(line));
         }
-        self.net_exposures.merge_rows();
+        self.add_deferred_rows(labelled_rows)?;
         let out_of_range = (self.net_exposures.get_entries().iter())
             .filter(|net| net.hundredths.abs() >= AMOUNT_LIMIT_HUNDREDTHS.into())
             .min_by_key(|net| net.last_line);
         if let Some(net) = out_of_range {
             let id = self.net_exposures.get_spelling(net).to_owned();
-            return Err(FileErrorKind::NetOutOfRange(id).attach_line(net.last_line));
+            return Err(FileErrorKind::NetOutOfRange(id).attach_line(net.last_line as usize));
         }
-        Ok(Exposures {
+        let exposures = Exposures {
             file_name: file_name.to_owned(),
             row_count: self.row_count,
             net_exposures: self.net_exposures,
-        })
+            qualifiers: self.qualifiers,
+            layout: TableLayout::default(),
+            outside_rows: Vec::new(),
+            is_empty_allowed: self.options.allow_empty,
+        };
+        self.options
+            .check_control_totals(exposures.row_count, exposures.get_total())?;
+        Ok(exposures)
     }
 }

@@ -7,37 +7,47 @@ use zeroize::Zeroizing;
 
 use crate::error::{FileError, FileErrorKind};
 use crate::exposures::Exposures;
-use crate::program_input::{has_program_header, parse_program_input};
-use crate::table::read_file_bytes;
+use crate::options::InputOptions;
+use crate::program_input::{has_program_header, parse_program_table};
+use crate::table::{TableLayout, TableSource, read_file_bytes};
 
 /// An input file that is validated as far as that is possible without its job.
 pub struct InputFile {
     file_name: String,
     bytes: Zeroizing<Vec<u8>>,
+    options: InputOptions,
     /// The error is that of a missing header, if the file has the header of a program's input.
     exposures: Result<Exposures, FileError>,
 }
 
 impl InputFile {
     /// Reads a CSV file or a workbook.
-    pub fn read_file(path: &Path) -> Result<Self, FileError> {
-        Self::parse_bytes(&path.display().to_string(), read_file_bytes(path)?)
+    pub fn read_file(path: &Path, options: InputOptions) -> Result<Self, FileError> {
+        Self::parse_bytes(&path.display().to_string(), read_file_bytes(path)?, options)
     }
 
     /// Parses the content of a CSV file or a workbook. Errors name it `file_name`.
-    pub fn parse_bytes(file_name: &str, bytes: Zeroizing<Vec<u8>>) -> Result<Self, FileError> {
-        let exposures = match Exposures::parse_bytes(file_name, &bytes) {
-            Err(error)
-                if matches!(error.kind, FileErrorKind::MissingHeader(_))
-                    && has_program_header(&bytes) =>
-            {
+    pub fn parse_bytes(
+        file_name: &str,
+        bytes: Zeroizing<Vec<u8>>,
+        options: InputOptions,
+    ) -> Result<Self, FileError> {
+        let exposures =
+            match Exposures::parse_table(file_name, TableSource::Bytes(&bytes), &options) {
                 Err(error)
-            }
-            outcome => Ok(outcome?),
-        };
+                    if matches!(
+                        error.kind,
+                        FileErrorKind::MissingHeader(_) | FileErrorKind::InvalidOption("column", _)
+                    ) && has_program_header(&bytes, &options) =>
+                {
+                    Err(error)
+                }
+                outcome => Ok(outcome?),
+            };
         Ok(Self {
             file_name: file_name.to_owned(),
             bytes,
+            options,
             exposures,
         })
     }
@@ -47,12 +57,12 @@ impl InputFile {
         self.exposures
     }
 
-    /// Returns the arrays that the zero-based `bank` supplies to `program`.
+    /// Returns the arrays that the zero-based `bank` supplies to `program`, and where they were found.
     pub fn parse_arrays(
         &self,
         program: &CustomProgram,
         bank: usize,
-    ) -> Result<BankInput, FileError> {
-        parse_program_input(&self.file_name, &self.bytes, program, bank)
+    ) -> Result<(BankInput, TableLayout), FileError> {
+        parse_program_table(&self.file_name, &self.bytes, &self.options, program, bank)
     }
 }

@@ -9,9 +9,11 @@ mod error;
 mod exposures;
 mod input_file;
 mod net_table;
+mod options;
 mod output;
 mod program_input;
 mod program_result;
+mod qualifiers;
 mod report;
 mod table;
 
@@ -22,7 +24,11 @@ pub use counterparties::{Counterparty, CounterpartyList, Groups, MAX_COUNTERPART
 pub use error::{FileError, FileErrorKind};
 pub use exposures::Exposures;
 pub use input_file::InputFile;
+pub use options::InputOptions;
 pub use program_input::parse_program_input;
 pub use program_result::ProgramResult;
 pub use report::{OutputFormat, Report, ReportRow, UnknownFormatError};
-pub use table::{MAX_FILE_BYTES, MAX_ROW_COUNT, matches_column, parse_file, read_file_bytes};
+pub use table::{
+    MAX_FILE_BYTES, MAX_ROW_COUNT, MemoryColumn, TableLayout, TableSource, matches_column,
+    parse_file, read_file_bytes,
+};

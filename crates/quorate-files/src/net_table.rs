@@ -17,18 +17,18 @@ pub(crate) const BATCH_SIZE: usize = 256;
 /// The rows of one counterparty.
 pub(crate) struct NetExposure {
     /// The offset in [`NetTable::text`] of the normalized ID.
-    id_offset: usize,
-    id_size_bytes: u32,
+    id_offset: u32,
+    id_size_bytes: u16,
     /// The size of the first spelling, which follows the ID, or zero if it equals the ID.
-    spelling_size_bytes: u32,
-    pub(crate) first_line: usize,
-    pub(crate) last_line: usize,
+    spelling_size_bytes: u16,
+    pub(crate) first_line: u32,
+    pub(crate) last_line: u32,
     pub(crate) hundredths: Zeroizing<i128>,
 }
 
 impl NetExposure {
     fn get_id<'a>(&self, text: &'a str) -> &'a [u8] {
-        &text.as_bytes()[self.id_offset..][..self.id_size_bytes as usize]
+        &text.as_bytes()[self.id_offset as usize..][..self.id_size_bytes as usize]
     }
 }
 
@@ -55,19 +55,26 @@ impl NetTable {
     }
 
     /// Adds the row at `line`, which [`Self::merge_rows`] must follow before any lookup. The caller
-    /// limits the size of `spelling` and the number of rows.
+    /// limits the size of `spelling` and the number of entries, which keeps the offsets below 2^32.
     pub(crate) fn push_row(&mut self, line: usize, spelling: &str, hundredths: i64) {
         let id = normalize_id(spelling);
-        let spelling = if id == spelling { "" } else { spelling };
+        let spelling = if matches!(id, Cow::Borrowed(_)) {
+            ""
+        } else {
+            spelling
+        };
         self.batch.push(NetExposure {
-            id_offset: self.batch_text.len(),
-            id_size_bytes: id.len() as u32,
-            spelling_size_bytes: spelling.len() as u32,
-            first_line: line,
-            last_line: line,
+            id_offset: self.batch_text.len() as u32,
+            id_size_bytes: id.len() as u16,
+            spelling_size_bytes: spelling.len() as u16,
+            first_line: line as u32,
+            last_line: line as u32,
             hundredths: Zeroizing::new(hundredths.into()),
         });
-        self.batch_text.extend([&id, spelling]);
+        self.batch_text.push_str(&id);
+        if !spelling.is_empty() {
+            self.batch_text.push_str(spelling);
+        }
         if self.batch.len() == BATCH_SIZE {
             self.merge_rows();
         }
@@ -88,10 +95,11 @@ impl NetTable {
             );
             let index = *entry.or_insert(self.entries.len() as u32).get();
             if let Some(net) = self.entries.get_mut(index as usize) {
-                net.last_line = row.last_line;
+                net.first_line = net.first_line.min(row.first_line);
+                net.last_line = net.last_line.max(row.last_line);
                 *net.hundredths += *row.hundredths;
             } else {
-                let offset = std::mem::replace(&mut row.id_offset, self.text.len());
+                let offset = std::mem::replace(&mut row.id_offset, self.text.len() as u32) as usize;
                 let size_bytes = (row.id_size_bytes + row.spelling_size_bytes) as usize;
                 self.text.push_str(&self.batch_text[offset..][..size_bytes]);
                 self.entries.push(row);
@@ -107,7 +115,7 @@ impl NetTable {
 
     /// Returns the ID of `net` as its first row spells it.
     pub(crate) fn get_spelling(&self, net: &NetExposure) -> &str {
-        let (id, rest) = self.text[net.id_offset..].split_at(net.id_size_bytes as usize);
+        let (id, rest) = self.text[net.id_offset as usize..].split_at(net.id_size_bytes as usize);
         match net.spelling_size_bytes {
             0 => id,
             size_bytes => &rest[..size_bytes as usize],

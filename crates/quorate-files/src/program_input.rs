@@ -2,32 +2,24 @@
 
 use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
-use crate::amount::{AmountError, DecimalMark, MarkEvidence, format_decimal, scan_decimal};
+use crate::amount::{AmountError, DecimalParser, Rounding, format_decimal};
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
-use crate::table::{Cell, Column, read_table};
+use crate::options::InputOptions;
+use crate::table::{Cell, Column, ColumnType, TableLayout, TableSource, read_table};
 
 const COLUMNS: [Column; 3] = [
-    Column {
-        name: "input",
-        is_required: true,
-    },
-    Column {
-        name: "index",
-        is_required: false,
-    },
-    Column {
-        name: "value",
-        is_required: true,
-    },
+    Column::new_required("input", ColumnType::Text),
+    Column::new_optional("index", ColumnType::Text),
+    Column::new_required("value", ColumnType::Number),
 ];
 
 /// Marks an element that no row has set. It is outside the range of every input.
 const UNSET: i64 = i64::MIN;
 
 /// Returns whether `bytes` is a table with the columns of a program's input.
-pub(crate) fn has_program_header(bytes: &[u8]) -> bool {
+pub(crate) fn has_program_header(bytes: &[u8], options: &InputOptions) -> bool {
     let mut has_row = false;
-    let outcome = read_table(bytes, &COLUMNS, |_, _| {
+    let outcome = read_table(TableSource::Bytes(bytes), &COLUMNS, options, |_| {
         has_row = true;
         Ok(())
     });
@@ -44,37 +36,54 @@ pub fn parse_program_input(
     program: &CustomProgram,
     bank: usize,
 ) -> Result<BankInput, FileError> {
-    let read_rows = |proven_mark| {
+    parse_program_table(file_name, bytes, &InputOptions::default(), program, bank)
+        .map(|(arrays, _)| arrays)
+}
+
+/// Like [`parse_program_input`], with `options`.
+pub(crate) fn parse_program_table(
+    file_name: &str,
+    bytes: &[u8],
+    options: &InputOptions,
+    program: &CustomProgram,
+    bank: usize,
+) -> Result<(BankInput, TableLayout), FileError> {
+    let read_rows = |parser| {
         let arrays = program.iter_inputs(bank).map(ArrayReader::new).collect();
         let mut reader = InputReader {
             arrays,
-            proven_mark,
+            parser,
             ambiguity: None,
         };
-        read_table(bytes, &COLUMNS, |line, cells| reader.read_row(line, cells)).map(|()| reader)
+        read_table(TableSource::Bytes(bytes), &COLUMNS, options, |row| {
+            reader.read_row(row.line, row.cells)
+        })
+        .map(|summary| (reader, summary.layout))
     };
     let read_file = || {
-        let mut reader = read_rows(None)?;
+        options.refuse_control_totals()?;
+        let rounding = if options.round {
+            Rounding::HalfAwayFromZero
+        } else {
+            Rounding::Exact
+        };
+        let (mut reader, layout) = read_rows(DecimalParser::new(rounding))?;
         // A later value may have shown what an earlier `1,234` means.
-        if reader.ambiguity.is_some() && reader.proven_mark.is_some() {
-            reader = read_rows(reader.proven_mark)?;
+        if reader.ambiguity.is_some() && reader.parser.has_proven_mark() {
+            (reader, _) = read_rows(reader.parser)?;
         }
-        match reader.ambiguity {
-            Some(error) => Err(error),
-            None => reader
-                .arrays
-                .into_iter()
-                .map(ArrayReader::finish_array)
-                .collect(),
+        if let Some(error) = reader.ambiguity {
+            return Err(error);
         }
+        let arrays = reader.arrays.into_iter().map(ArrayReader::finish_array);
+        Ok((arrays.collect::<Result<_, _>>()?, layout))
     };
     read_file().map_err(|error: LineError| error.attach_file(file_name))
 }
 
 struct InputReader<'a> {
     arrays: Vec<ArrayReader<'a>>,
-    /// The decimal mark of the file, and the first line that proves it.
-    proven_mark: Option<(DecimalMark, usize)>,
+    parser: DecimalParser,
     /// The first value that depends on a decimal mark which was not yet known.
     ambiguity: Option<LineError>,
 }
@@ -120,7 +129,7 @@ impl InputReader<'_> {
                 .then_some(())
                 .ok_or_else(|| describe_value("has a bit outside the input's range"));
         };
-        let number = match self.parse_decimal(line, value, place_count) {
+        let number = match self.parser.parse_cell(line, value, place_count) {
             Ok(number) if (input.minimum..=input.maximum).contains(&number) => number,
             Ok(_) | Err(AmountError::OutOfRange) => {
                 let [minimum, maximum] = [input.minimum, input.maximum]
@@ -149,27 +158,6 @@ impl InputReader<'_> {
         };
         self.arrays[position].claim_elements(index.text)?[0] = number;
         Ok(())
-    }
-
-    fn parse_decimal(
-        &mut self,
-        line: usize,
-        value: Cell<'_>,
-        place_count: u8,
-    ) -> Result<i64, AmountError> {
-        if value.is_number {
-            return Ok(scan_decimal(value.text, place_count, Some(DecimalMark::Point))?.0);
-        }
-        let known_mark = self.proven_mark.map(|(mark, _)| mark);
-        let (number, evidence) = scan_decimal(value.text, place_count, known_mark)?;
-        match evidence {
-            MarkEvidence::Requires(_) if known_mark.is_none() => Err(AmountError::Ambiguous),
-            MarkEvidence::Proves(mark) => match *self.proven_mark.get_or_insert((mark, line)) {
-                (proven_mark, _) if proven_mark == mark => Ok(number),
-                (_, other_line) => Err(AmountError::MixedDecimalMarks { other_line }),
-            },
-            MarkEvidence::Requires(_) | MarkEvidence::Neutral => Ok(number),
-        }
     }
 }
 

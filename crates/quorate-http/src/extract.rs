@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use quorate_client::JobId;
+use quorate_files::InputOptions;
 use quorate_protocol::time::Timestamp;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -61,11 +62,44 @@ impl<T: DeserializeOwned> FromRequestParts<ApiState> for Parameters<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
-        // `T` refuses unknown parameters, so it must not see `timeout`.
-        let (timeout_pairs, other_pairs): (Vec<_>, Vec<_>) = (parts.uri.query())
+        Self::parse_pairs(parts.uri.query().unwrap_or_default().split('&'), state)
+    }
+}
+
+/// The query of an operation whose body is a bank's input.
+pub(crate) struct InputParameters<T>(pub Parameters<T>, pub InputOptions);
+
+impl<T: DeserializeOwned> FromRequestParts<ApiState> for InputParameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        let options = InputOptions::into_params(|| None);
+        let is_option = |pair: &&str| {
+            options
+                .iter()
+                .any(|option| pair.split('=').next() == Some(&option.name))
+        };
+        let (option_pairs, other_pairs): (Vec<_>, Vec<_>) = parts
+            .uri
+            .query()
             .unwrap_or_default()
             .split('&')
-            .partition(|pair| pair.starts_with("timeout="));
+            .partition(is_option);
+        Ok(Self(
+            Parameters::parse_pairs(other_pairs.into_iter(), state)?,
+            parse_query(&option_pairs)?,
+        ))
+    }
+}
+
+impl<T: DeserializeOwned> Parameters<T> {
+    fn parse_pairs<'a>(
+        pairs: impl Iterator<Item = &'a str>,
+        state: &ApiState,
+    ) -> Result<Self, ApiError> {
+        // `T` refuses unknown parameters, so it must not see `timeout`.
+        let (timeout_pairs, other_pairs): (Vec<_>, Vec<_>) =
+            pairs.partition(|pair| pair.starts_with("timeout="));
         let timeout = parse_query::<TimeoutQuery>(&timeout_pairs)?.timeout;
         let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
         if timeout > MAX_TIMEOUT {

@@ -10,7 +10,10 @@ use axum::extract::Request;
 use axum::http::header;
 use http_body_util::BodyExt;
 use quorate_circuit::custom::CustomProgram;
-use quorate_files::{Counterparty, CounterpartyList, Exposures, InputFile, MAX_FILE_BYTES};
+use quorate_client::JobOptions;
+use quorate_files::{
+    Counterparty, CounterpartyList, Exposures, InputFile, InputOptions, MAX_FILE_BYTES, TableSource,
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -134,9 +137,12 @@ impl Upload {
         self.permit
     }
 
-    pub(crate) fn parse_counterparties(&self) -> Result<CounterpartyList, ApiError> {
+    pub(crate) fn parse_counterparties(
+        &self,
+        options: &mut JobOptions,
+    ) -> Result<CounterpartyList, ApiError> {
         if !self.is_json {
-            return Ok(CounterpartyList::parse_bytes(FILE_NAME, &self.bytes)?);
+            return Ok(options.parse_list(FILE_NAME, &self.bytes)?);
         }
         let rows = self.parse_json::<CounterpartyRow>()?.into_iter();
         let counterparties = rows.map(|row| Counterparty {
@@ -147,9 +153,13 @@ impl Upload {
         Ok(CounterpartyList::new(counterparties.collect())?)
     }
 
-    pub(crate) fn parse_exposures(&self) -> Result<Exposures, ApiError> {
+    pub(crate) fn parse_exposures(&self, options: &InputOptions) -> Result<Exposures, ApiError> {
         if !self.is_json {
-            return Ok(Exposures::parse_bytes(FILE_NAME, &self.bytes)?);
+            return Ok(Exposures::parse_table(
+                FILE_NAME,
+                TableSource::Bytes(&self.bytes),
+                options,
+            )?);
         }
         let rows = self.parse_json::<ExposureRow>()?.into_iter().map(|row| {
             // A number keeps its digits, so no amount passes through floating point.
@@ -162,11 +172,15 @@ impl Upload {
                 None => (row.counterparty_id, Cow::Borrowed(text), true),
             }
         });
-        Ok(Exposures::from_typed_rows(FILE_NAME, rows)?)
+        Ok(Exposures::from_typed_rows(FILE_NAME, rows, options)?)
     }
 
-    pub(crate) fn parse_input_file(&self) -> Result<InputFile, ApiError> {
-        Ok(InputFile::parse_bytes(FILE_NAME, self.bytes.clone())?)
+    pub(crate) fn parse_input_file(&self, options: InputOptions) -> Result<InputFile, ApiError> {
+        Ok(InputFile::parse_bytes(
+            FILE_NAME,
+            self.bytes.clone(),
+            options,
+        )?)
     }
 
     pub(crate) fn parse_program(&self) -> Result<CustomProgram, ApiError> {
@@ -194,7 +208,7 @@ mod tests {
         let upload = UploadBudget::new()
             .read_upload(request, Duration::MAX)
             .await;
-        let exposures = upload.and_then(|upload| upload.parse_exposures());
+        let exposures = upload.and_then(|upload| upload.parse_exposures(&InputOptions::default()));
         exposures
             .map(|exposures| exposures.get_total())
             .map_err(|error| error.message)

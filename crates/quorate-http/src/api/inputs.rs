@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Request, State};
 use quorate_client::{AuditDocument, Job, JobId};
-use quorate_files::format_amount;
+use quorate_files::{InputOptions, TableLayout, format_amount};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::{ApiState, ErrorResponses};
 use crate::error::ApiError;
-use crate::extract::{JobPath, Parameters, TimeoutQuery};
+use crate::extract::{InputParameters, JobPath, Parameters, TimeoutQuery};
 use crate::upload::{ExposureRow, TableFile};
 
 #[derive(Deserialize, IntoParams)]
@@ -55,6 +55,8 @@ struct CheckedInput {
     row_count: usize,
     /// The sum of all rows.
     total: String,
+    #[serde(flatten)]
+    layout: TableLayout,
 }
 
 /// An upload that fits its job.
@@ -63,6 +65,7 @@ struct ValidInput {
     values: Vec<i64>,
     row_count: usize,
     total: String,
+    layout: TableLayout,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -77,18 +80,18 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
 /// Secret-shares the amounts and answers once they are saved and in the job's plan. Repeating the
 /// request with the same amounts is a success.
 #[utoipa::path(put, path = "/v1/jobs/{id}/input", tag = "inputs",
-    params(JobPath, SubmitQuery, TimeoutQuery),
+    params(JobPath, SubmitQuery, InputOptions, TimeoutQuery),
     request_body(content(
         (TableFile = "application/octet-stream"), (Vec<ExposureRow> = "application/json"))),
     responses((status = 200, description = "The input is saved.", body = SavedInput), ErrorResponses))]
 async fn submit_input(
     State(state): State<ApiState>,
     JobPath(id): JobPath,
-    parameters: Parameters<SubmitQuery>,
+    InputParameters(parameters, options): InputParameters<SubmitQuery>,
     request: Request,
 ) -> Result<Json<SavedInput>, ApiError> {
     let as_of = parameters.query.as_of.as_deref();
-    let input = read_input(&state, &id, as_of, &parameters, request).await?;
+    let input = read_input(&state, &id, as_of, &parameters, options, request).await?;
     let Parameters {
         query, deadline, ..
     } = parameters;
@@ -102,23 +105,24 @@ async fn submit_input(
 
 /// Validate an input against the job and the bank's policy, without sending it
 #[utoipa::path(post, path = "/v1/jobs/{id}/input/check", tag = "inputs",
-    params(JobPath, CheckQuery, TimeoutQuery),
+    params(JobPath, CheckQuery, InputOptions, TimeoutQuery),
     request_body(content(
         (TableFile = "application/octet-stream"), (Vec<ExposureRow> = "application/json"))),
     responses((status = 200, description = "The input is valid.", body = CheckedInput), ErrorResponses))]
 async fn check_input(
     State(state): State<ApiState>,
     JobPath(id): JobPath,
-    parameters: Parameters<CheckQuery>,
+    InputParameters(parameters, options): InputParameters<CheckQuery>,
     request: Request,
 ) -> Result<Json<CheckedInput>, ApiError> {
     let as_of = parameters.query.as_of.as_deref();
-    let input = read_input(&state, &id, as_of, &parameters, request).await?;
+    let input = read_input(&state, &id, as_of, &parameters, options, request).await?;
     state.client.check_policy(&input.job)?;
     Ok(Json(CheckedInput {
         job_id: input.job.get_id().to_string(),
         row_count: input.row_count,
         total: input.total,
+        layout: input.layout,
     }))
 }
 
@@ -128,6 +132,7 @@ async fn read_input<T>(
     id: &JobId,
     as_of: Option<&str>,
     parameters: &Parameters<T>,
+    options: InputOptions,
     request: Request,
 ) -> Result<ValidInput, ApiError> {
     let read_exposures = async {
@@ -135,7 +140,8 @@ async fn read_input<T>(
             .uploads
             .read_upload(request, parameters.timeout)
             .await?;
-        (state.run_blocking(move || Ok((upload.parse_exposures()?, upload.into_permit())))).await
+        (state.run_blocking(move || Ok((upload.parse_exposures(&options)?, upload.into_permit()))))
+            .await
     };
     let read_job = async {
         Ok(state
@@ -150,6 +156,7 @@ async fn read_input<T>(
             job,
             row_count: exposures.get_row_count(),
             total: format_amount(exposures.get_total()),
+            layout: exposures.get_layout().clone(),
             _permit: permit,
         })
     };

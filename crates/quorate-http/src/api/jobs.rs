@@ -47,8 +47,9 @@ async fn create_report(
     parameters: Parameters<JobOptions>,
     request: Request,
 ) -> Result<Json<JobDescription>, ApiError> {
-    create_job(&state, parameters, request, move |options, upload| {
-        Ok(options.build_report(id, upload.parse_counterparties()?)?)
+    create_job(&state, parameters, request, move |mut options, upload| {
+        let list = upload.parse_counterparties(&mut options)?;
+        Ok(options.build_report(id, list)?)
     })
     .await
 }

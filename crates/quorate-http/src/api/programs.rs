@@ -5,7 +5,7 @@ use axum::extract::{Request, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use quorate_client::{AuditDocument, JobDescription, JobOptions};
-use quorate_files::{OutputFormat, ProgramResult};
+use quorate_files::{InputOptions, OutputFormat, ProgramResult};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -16,7 +16,7 @@ use super::jobs::create_job;
 use super::results::{ResultFormat, ResultQuery, fetch_result};
 use super::{ApiState, ErrorResponses, build_csv_response};
 use crate::error::ApiError;
-use crate::extract::{JobPath, Parameters, TimeoutQuery};
+use crate::extract::{InputParameters, JobPath, Parameters, TimeoutQuery};
 use crate::upload::TableFile;
 
 /// Arrays that are saved and in the job's plan.
@@ -79,19 +79,20 @@ async fn get_program(
 ///
 /// The bank's policy must list the program's digest. The body is the file of `quorate input submit`.
 #[utoipa::path(put, path = "/v1/jobs/{id}/arrays", tag = "programs",
-    params(JobPath, SubmitQuery, TimeoutQuery),
+    params(JobPath, SubmitQuery, InputOptions, TimeoutQuery),
     request_body(content = TableFile, content_type = "application/octet-stream"),
     responses((status = 200, description = "The input is saved.", body = SavedArrays), ErrorResponses))]
 async fn submit_arrays(
     State(state): State<ApiState>,
     JobPath(id): JobPath,
-    Parameters {
+    InputParameters(parameters, options): InputParameters<SubmitQuery>,
+    request: Request,
+) -> Result<Json<SavedArrays>, ApiError> {
+    let Parameters {
         query,
         deadline,
         timeout,
-    }: Parameters<SubmitQuery>,
-    request: Request,
-) -> Result<Json<SavedArrays>, ApiError> {
+    } = parameters;
     let client = &state.client;
     let as_of = query.as_of.as_deref();
     let read_job = async { Ok(client.get_job_as_of(&id, as_of, deadline).await?) };
@@ -99,7 +100,8 @@ async fn submit_arrays(
     let owned_client = client.clone();
     let parse_values = move || {
         let program = job.require_custom_program()?;
-        let values = owned_client.read_program_values(program, &upload.parse_input_file()?)?;
+        let (values, _) =
+            owned_client.read_program_values(program, &upload.parse_input_file(options)?)?;
         Ok((values, job, upload.into_permit()))
     };
     let (values, job, _permit) = state.run_blocking(parse_values).await?;

@@ -4,7 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_client::{AuditDocument, Job, NetworkClient, format_time};
-use quorate_files::{CounterpartyList, Exposures, InputFile, format_amount, read_file_bytes};
+use quorate_files::{
+    CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
+    read_file_bytes,
+};
 use quorate_protocol::directory::JobId;
 use quorate_protocol::ids::Digest;
 use quorate_protocol::time::Timestamp;
@@ -13,6 +16,7 @@ use tokio::task::spawn_blocking;
 
 use super::audit::AuditFile;
 use super::connection::ConnectionOptions;
+use super::file_options::InputArguments;
 use super::output::{print_progress, print_result};
 use super::table::format_record;
 
@@ -21,7 +25,7 @@ use super::table::format_record;
 pub enum InputCommand {
     /// Secret-share an input file and wait until it is saved and in the job's plan
     Submit(SubmitCommand),
-    /// Validate an input file without sending it, and print its row count and total
+    /// Validate an input file without sending it, and print its row count, its total and what was ignored
     #[command(allow_missing_positional = true)]
     Check(CheckCommand),
 }
@@ -46,6 +50,8 @@ pub struct SubmitCommand {
     approval: ApprovalOption,
     #[command(flatten)]
     connection: ConnectionOptions,
+    #[command(flatten)]
+    input: InputArguments,
 }
 
 /// The arguments of `input check`.
@@ -73,6 +79,8 @@ pub struct CheckCommand {
     /// Exit with status 3 after this time
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    #[command(flatten)]
+    input: InputArguments,
 }
 
 #[derive(clap::Args)]
@@ -85,8 +93,17 @@ struct ApprovalOption {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum FileSummary {
-    Exposures { row_count: usize, total: String },
-    Arrays { element_count: usize },
+    Exposures {
+        row_count: usize,
+        total: String,
+        #[serde(flatten)]
+        layout: TableLayout,
+    },
+    Arrays {
+        element_count: usize,
+        #[serde(flatten)]
+        layout: TableLayout,
+    },
 }
 
 impl InputCommand {
@@ -109,7 +126,7 @@ impl SubmitCommand {
         run_with_input(
             &self.connection,
             (&self.id, self.as_of.as_deref()),
-            &self.file,
+            (&self.file, self.input.to_options()),
             async |client, job, file, deadline| {
                 let job = self.approval.apply_to(job);
                 let (values, summary) = read_values(client, &job, file)?;
@@ -119,7 +136,9 @@ impl SubmitCommand {
                     .await?;
                 let content = match summary {
                     FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
-                    FileSummary::Arrays { element_count } => format!("{element_count} elements"),
+                    FileSummary::Arrays { element_count, .. } => {
+                        format!("{element_count} elements")
+                    }
                 };
                 let (job, saved_at) = (describe_job(&job), receipt.record.committed_at);
                 print_progress(if saved_at < started_at {
@@ -146,7 +165,7 @@ impl CheckCommand {
             run_with_input(
                 &connection,
                 (&id, self.as_of.as_deref()),
-                &self.file,
+                (&self.file, self.input.to_options()),
                 async |client, job, file, _| {
                     let job = self.approval.apply_to(job);
                     let (_, summary) = read_values(client, &job, file)?;
@@ -159,7 +178,8 @@ impl CheckCommand {
                 },
             )?
         } else {
-            let exposures = InputFile::read_file(&self.file)?.into_exposures()?;
+            let exposures =
+                InputFile::read_file(&self.file, self.input.to_options())?.into_exposures()?;
             match &self.counterparties {
                 Some(path) => {
                     drop(exposures.compute_net_amounts(&CounterpartyList::read_file(path)?)?)
@@ -188,12 +208,12 @@ impl ApprovalOption {
 fn run_with_input<T>(
     connection: &ConnectionOptions,
     (id, as_of): (&JobId, Option<&str>),
-    path: &Path,
+    (path, options): (&Path, InputOptions),
     operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let (file_name, bytes) = (path.display().to_string(), read_file_bytes(path)?);
     connection.run_with_client(async |client, deadline| {
-        let parsing = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes));
+        let parsing = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes, options));
         let (file, job) = tokio::try_join!(async { anyhow::Ok(parsing.await??) }, async {
             Ok(client.get_job_as_of(id, as_of, deadline).await)
         })?;
@@ -208,9 +228,15 @@ fn read_values(
     file: InputFile,
 ) -> anyhow::Result<(Vec<i64>, FileSummary)> {
     if let Some(program) = job.get_custom_program() {
-        let values = client.read_program_values(program, &file)?;
+        let (values, layout) = client.read_program_values(program, &file)?;
         let element_count = values.len();
-        return Ok((values, FileSummary::Arrays { element_count }));
+        return Ok((
+            values,
+            FileSummary::Arrays {
+                element_count,
+                layout,
+            },
+        ));
     }
     let exposures = file.into_exposures()?;
     Ok((
@@ -223,6 +249,7 @@ fn summarize_exposures(exposures: &Exposures) -> FileSummary {
     FileSummary::Exposures {
         row_count: exposures.get_row_count(),
         total: format_amount(exposures.get_total()),
+        layout: exposures.get_layout().clone(),
     }
 }
 

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quorate_client::{JobOptions, format_time};
-use quorate_files::CounterpartyList;
+use quorate_files::parse_file;
 use quorate_protocol::directory::JobId;
 
 use super::connection::ConnectionOptions;
+use super::file_options::join_columns;
 use super::output::print_progress;
 use super::program::read_program;
 
@@ -56,6 +57,12 @@ struct ReportArguments {
     /// The counterparty list: counterparty_id, name and, to add up connected ones, group_id
     #[arg(long, value_name = "FILE", required_unless_present = "program")]
     counterparties: Option<PathBuf>,
+    /// Read the list from this sheet of a workbook
+    #[arg(long, value_name = "NAME")]
+    sheet: Option<String>,
+    /// The list's own heading of a column, as in counterparty_id=LEI; may be repeated
+    #[arg(long = "column", value_name = "NAME=HEADING")]
+    columns: Vec<String>,
     /// Number of rows of the result [default: 200]
     #[arg(long, value_name = "K")]
     top: Option<usize>,
@@ -73,7 +80,7 @@ struct ReportArguments {
 impl CreateCommand {
     /// Runs the command.
     pub fn run_command(self) -> anyhow::Result<()> {
-        let options = JobOptions {
+        let mut options = JobOptions {
             deadline: self.deadline,
             every: self.every,
             start_at: self.start_at,
@@ -86,13 +93,17 @@ impl CreateCommand {
             all_totals: self.report.all_totals,
             round_to: self.report.round_to,
             floor: self.report.floor,
+            sheet: self.report.sheet,
+            column: join_columns(&self.report.columns),
         };
         let parameters = match (self.program, self.report.counterparties) {
             (Some(path), _) => options.build_program(self.id.clone(), read_program(&path)?)?,
-            (None, path) => options.build_report(
-                self.id.clone(),
-                CounterpartyList::read_file(&path.unwrap_or_default())?,
-            )?,
+            (None, path) => {
+                let list = parse_file(&path.unwrap_or_default(), |name, bytes| {
+                    options.parse_list(name, bytes)
+                })?;
+                options.build_report(self.id.clone(), list)?
+            }
         };
         self.connection.run_with_client(async |client, deadline| {
             let job = client.create_job(&parameters, deadline).await?;

@@ -7,6 +7,7 @@ mod config;
 mod connection;
 mod demo;
 mod exit_status;
+mod file_options;
 mod input;
 mod job;
 mod job_creation;

@@ -9,7 +9,7 @@ use quorate_circuit::custom::{
     BooleanCircuit, CustomProgram, Input, Notation, Output, ProgramBuilder,
 };
 use quorate_client::{ArraySummary, ProgramSummary};
-use quorate_files::{InputFile, OutputFormat, ProgramResult, parse_file};
+use quorate_files::{InputFile, InputOptions, OutputFormat, ProgramResult, parse_file};
 use quorate_protocol::ids::PartyId;
 use quorate_transport::membership::{RosterFile, read_toml_file};
 
@@ -103,7 +103,9 @@ impl EvaluateCommand {
             })?;
             inputs.insert(
                 bank,
-                InputFile::read_file(Path::new(path))?.parse_arrays(&program, bank)?,
+                InputFile::read_file(Path::new(path), InputOptions::default())?
+                    .parse_arrays(&program, bank)?
+                    .0,
             );
         }
         let mut result = ProgramResult {

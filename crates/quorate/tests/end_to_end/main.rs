@@ -15,6 +15,7 @@ mod harness;
 mod http;
 mod http_refusals;
 mod http_server;
+mod input_options;
 mod lifecycle;
 mod options;
 mod privacy;

@@ -1,0 +1,118 @@
+//! The options of a bank's input as users write them, for the command line, the HTTP API and Python.
+
+use serde::Deserialize;
+
+use crate::amount::parse_total;
+use crate::error::{FileErrorKind, truncate_cell};
+use crate::table::{Column, matches_column};
+
+/// How a bank's input is read and checked. The names are those of `quorate input submit`.
+#[derive(Clone, Default, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct InputOptions {
+    /// The sheet of a workbook. The other sheets are not examined.
+    pub sheet: Option<String>,
+    /// The file's own headings, as in `counterparty_id=LEI,exposure=EAD`. An empty heading, as in
+    /// `currency=`, ignores an optional column.
+    pub column: Option<String>,
+    /// Rounds each row that has too many decimal places, half away from zero.
+    pub round: bool,
+    /// Refuses exposures with another number of data rows.
+    pub expect_rows: Option<usize>,
+    /// Refuses exposures whose rows have another sum, such as `-1250.75`.
+    pub expect_total: Option<String>,
+    /// Accepts exposures for a series although all their net amounts are zero.
+    pub allow_empty: bool,
+}
+
+impl InputOptions {
+    /// Returns the heading that the option `column` assigns to each of `columns`.
+    pub(crate) fn parse_headings<const N: usize>(
+        &self,
+        columns: &[Column; N],
+    ) -> Result<[Option<String>; N], FileErrorKind> {
+        let build_error = |cause| FileErrorKind::InvalidOption("column", cause);
+        let mut headings = [const { None::<String> }; N];
+        let mut last_index: Option<usize> = None;
+        for item in self.column.iter().flat_map(|text| text.split(',')) {
+            let assignment = item.split_once('=');
+            if let (None, Some(index)) = (assignment, last_index) {
+                // The comma is part of the previous heading.
+                headings[index].get_or_insert_default().extend([",", item]);
+                continue;
+            }
+            last_index = assignment.and_then(|(name, _)| {
+                (columns.iter()).position(|column| matches_column(name, column.name))
+            });
+            let Some((index, (_, heading))) = last_index.zip(assignment) else {
+                return Err(build_error(format!(
+                    "{:?} is not NAME=HEADING with one of the names {}",
+                    truncate_cell(item),
+                    columns.each_ref().map(|column| column.name).join(", ")
+                )));
+            };
+            let name = columns[index].name;
+            if heading.trim().is_empty() && columns[index].is_required {
+                return Err(build_error(format!(
+                    "{name} is required and needs a heading"
+                )));
+            }
+            if headings[index].replace(heading.trim().to_owned()).is_some() {
+                return Err(build_error(format!("{name} is assigned twice")));
+            }
+        }
+        Ok(headings)
+    }
+
+    /// Compares the row count and the total of a file with the expected ones.
+    pub(crate) fn check_control_totals(
+        &self,
+        row_count: usize,
+        total_hundredths: i128,
+    ) -> Result<(), FileErrorKind> {
+        if let Some(expected) = self.expect_rows.filter(|&count| count != row_count) {
+            return Err(FileErrorKind::UnexpectedRowCount {
+                actual: row_count,
+                expected,
+            });
+        }
+        match self.expect_total.as_deref().map(parse_total) {
+            Some(Err(cause)) => Err(FileErrorKind::InvalidOption(
+                "expect-total",
+                format!("the amount {cause}"),
+            )),
+            Some(Ok(expected)) if expected != total_hundredths => {
+                Err(FileErrorKind::UnexpectedTotal {
+                    actual: total_hundredths,
+                    expected,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses the option `sheet`, for an input that is not a workbook.
+    pub(crate) fn refuse_sheet(&self) -> Result<(), FileErrorKind> {
+        match self.sheet {
+            Some(_) => Err(FileErrorKind::InvalidOption(
+                "sheet",
+                "the input is not a workbook".to_owned(),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses control totals, for the input of a program, which declares its own element count.
+    pub(crate) fn refuse_control_totals(&self) -> Result<(), FileErrorKind> {
+        let name = match (self.expect_rows, &self.expect_total) {
+            (None, None) => return Ok(()),
+            (Some(_), _) => "expect-rows",
+            (None, Some(_)) => "expect-total",
+        };
+        Err(FileErrorKind::InvalidOption(
+            name,
+            "it applies only to a report".to_owned(),
+        ))
+    }
+}

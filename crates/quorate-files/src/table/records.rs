@@ -1,0 +1,186 @@
+//! Splits CSV text into records. A line without a quote is not copied.
+
+use std::ops::Range;
+
+use csv_core::{ReadFieldResult, ReaderBuilder};
+use zeroize::Zeroizing;
+
+use super::cell::trim_padding;
+use crate::error::{FileErrorKind, LineError, check_limit};
+
+/// The longest record, which bounds the memory for the cells of a row.
+const MAX_LINE_BYTES: usize = 1 << 20;
+
+pub(super) struct Record<'a> {
+    /// The first line, counted as an editor does.
+    pub(super) line: usize,
+    text: &'a str,
+    cell_ranges: &'a [Range<usize>],
+}
+
+impl<'a> Record<'a> {
+    pub(super) fn get_cell_count(&self) -> usize {
+        self.cell_ranges.len()
+    }
+
+    /// Returns the trimmed text of the cell at `index`, which is empty past the end of the record.
+    #[inline]
+    pub(super) fn get_text(&self, index: usize) -> &'a str {
+        let text = (self.cell_ranges.get(index))
+            .map_or("", |range| trim_padding(&self.text[range.clone()]));
+        // Exports write `="007"`, so that a spreadsheet keeps the leading zeros.
+        match text.as_bytes() {
+            [b'=', b'"', inner @ .., b'"'] if !inner.contains(&b'"') => {
+                trim_padding(&text[2..text.len() - 1])
+            }
+            _ => text,
+        }
+    }
+
+    /// Returns the text of the cells from `first_index` on.
+    pub(super) fn iter_texts(&self, first_index: usize) -> impl Iterator<Item = &'a str> {
+        (first_index..self.get_cell_count()).map(|index| self.get_text(index))
+    }
+}
+
+pub(super) struct RecordReader<'a> {
+    remaining_text: &'a str,
+    line: usize,
+    separator: u8,
+    parser: csv_core::Reader,
+    unquoted_bytes: Zeroizing<Vec<u8>>,
+    cell_ranges: Vec<Range<usize>>,
+}
+
+impl<'a> RecordReader<'a> {
+    pub(super) fn new(text: &'a str, separator: u8) -> Self {
+        Self {
+            remaining_text: text,
+            line: 1,
+            separator,
+            parser: ReaderBuilder::new().delimiter(separator).build(),
+            unquoted_bytes: Zeroizing::default(),
+            cell_ranges: Vec::new(),
+        }
+    }
+
+    /// Returns the next record that is not an empty line.
+    #[inline]
+    pub(super) fn read_record(&mut self) -> Result<Option<Record<'_>>, LineError> {
+        let break_count = self
+            .remaining_text
+            .bytes()
+            .take_while(|&byte| is_line_break(byte))
+            .count();
+        self.skip_bytes(break_count);
+        let (text, line) = (self.remaining_text, self.line);
+        if text.is_empty() {
+            return Ok(None);
+        }
+        self.cell_ranges.clear();
+        let bytes = text.as_bytes();
+        let end = memchr::memchr3(b'\n', b'\r', b'"', bytes).unwrap_or(bytes.len());
+        check_line_length(end).map_err(|kind| kind.attach_line(line))?;
+        if bytes.get(end) == Some(&b'"') {
+            return self
+                .read_quoted_record()
+                .map(Some)
+                .map_err(|kind| kind.attach_line(line));
+        }
+        let mut start = 0;
+        for index in memchr::memchr_iter(self.separator, &bytes[..end]) {
+            self.cell_ranges.push(start..index);
+            start = index + 1;
+        }
+        self.cell_ranges.push(start..end);
+        self.remaining_text = &text[end..];
+        Ok(Some(Record {
+            line,
+            text,
+            cell_ranges: &self.cell_ranges,
+        }))
+    }
+
+    fn read_quoted_record(&mut self) -> Result<Record<'_>, FileErrorKind> {
+        let (source, line) = (self.remaining_text, self.line);
+        let (mut read_bytes, mut start, mut end) = (0, 0, 0);
+        loop {
+            if end == self.unquoted_bytes.len() {
+                self.unquoted_bytes.resize(2 * end + 256, 0);
+            }
+            let (result, input_bytes, output_bytes) = (self.parser).read_field(
+                &source.as_bytes()[read_bytes..],
+                &mut self.unquoted_bytes[end..],
+            );
+            read_bytes += input_bytes;
+            end += output_bytes;
+            if let Err(error) = check_line_length(read_bytes.saturating_sub(1)) {
+                let is_multiline = self.unquoted_bytes[start..end]
+                    .iter()
+                    .copied()
+                    .any(is_line_break);
+                return Err(if is_multiline {
+                    FileErrorKind::UnclosedQuote
+                } else {
+                    error
+                });
+            }
+            match result {
+                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => continue,
+                ReadFieldResult::Field { .. } | ReadFieldResult::End => {
+                    self.cell_ranges.push(start..end)
+                }
+            }
+            start = end;
+            if result != (ReadFieldResult::Field { record_end: false }) {
+                break;
+            }
+        }
+        self.skip_bytes(read_bytes);
+        let text = str::from_utf8(&self.unquoted_bytes[..end])
+            .expect("the parser removes whole characters");
+        let cells = self.cell_ranges.iter().map(|range| &text[range.clone()]);
+        if has_line_break(text) && has_unclosed_quote(cells, &source[..read_bytes]) {
+            return Err(FileErrorKind::UnclosedQuote);
+        }
+        Ok(Record {
+            line,
+            text,
+            cell_ranges: &self.cell_ranges,
+        })
+    }
+
+    /// Consumes `size_bytes` and counts their line ends. A CRLF counts at its LF.
+    #[inline]
+    fn skip_bytes(&mut self, size_bytes: usize) {
+        let bytes = self.remaining_text.as_bytes();
+        let is_line_end =
+            |&index: &usize| is_line_break(bytes[index]) && !bytes[index..].starts_with(b"\r\n");
+        self.line += (0..size_bytes).filter(is_line_end).count();
+        self.remaining_text = &self.remaining_text[size_bytes..];
+    }
+}
+
+#[inline]
+fn check_line_length(size_bytes: usize) -> Result<(), FileErrorKind> {
+    check_limit("the line length in bytes", size_bytes, MAX_LINE_BYTES)
+}
+
+/// The parser lets a stray quote consume the following rows. A real multi-line cell appears in the
+/// `source` of its record between two quotes.
+fn has_unclosed_quote<'a>(cells: impl Iterator<Item = &'a str>, source: &str) -> bool {
+    (cells.filter(|cell| has_line_break(cell)))
+        .try_fold(source, |source, cell| {
+            let quoted_cell = format!("\"{}\"", cell.replace('"', "\"\""));
+            Some(source.split_once(&quoted_cell)?.1)
+        })
+        .is_none()
+}
+
+fn has_line_break(text: &str) -> bool {
+    memchr::memchr2(b'\r', b'\n', text.as_bytes()).is_some()
+}
+
+fn is_line_break(byte: u8) -> bool {
+    matches!(byte, b'\r' | b'\n')
+}

@@ -1,0 +1,137 @@
+//! Rows of an xlsx workbook, from the selected sheet or the one sheet that has the header.
+
+mod formula;
+mod number_format;
+mod package;
+mod rows;
+mod sheet;
+mod xml;
+
+use self::package::{Package, SheetEntry, Workbook};
+use self::rows::SheetTable;
+use self::sheet::{Origin, SheetReader};
+use super::header::{Header, HeaderSearch, Schema};
+use super::{Row, TableSummary};
+use crate::error::{FileErrorKind, LineError, truncate_cell};
+
+const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+
+/// The container of xls files and of encrypted workbooks.
+const COMPOUND_FILE_SIGNATURE: &[u8] = b"\xd0\xcf\x11\xe0";
+
+pub(super) fn is_workbook(bytes: &[u8]) -> bool {
+    bytes.starts_with(ZIP_SIGNATURE) || bytes.starts_with(COMPOUND_FILE_SIGNATURE)
+}
+
+pub(super) fn read_sheets<const N: usize>(
+    bytes: &[u8],
+    sheet_name: Option<&str>,
+    schema: &Schema<'_, N>,
+    mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), LineError>,
+) -> Result<TableSummary<N>, LineError> {
+    let mut package = Package::open_archive(bytes)?;
+    let workbook = &package.read_workbook()?;
+    let (mut found, mut outside_rows, mut skipped_total_count) =
+        (None::<(&SheetEntry, _)>, Vec::new(), 0);
+    let is_readable = |sheet: &SheetEntry| !sheet.is_hidden || sheet_name.is_some();
+    for sheet in select_sheets(workbook, sheet_name)? {
+        let sheet_text = &package.read_part(&sheet.path)?;
+        let mut reader = SheetReader::new(sheet_text, workbook)?;
+        let mut search = HeaderSearch::default();
+        let Some(header) = find_header(&mut reader, &mut search, workbook, schema)? else {
+            for mut row in search
+                .into_rows()
+                .into_iter()
+                .take_while(|row| !schema.is_unrelated_header(row))
+            {
+                row.other_sheet = Some(sheet.name.clone());
+                outside_rows.push(row);
+            }
+            continue;
+        };
+        if let Some((first_sheet, _)) = found {
+            return Err(FileErrorKind::AmbiguousSheet(
+                first_sheet.name.clone(),
+                sheet.name.clone(),
+            )
+            .into());
+        }
+        if is_readable(sheet) {
+            let table = SheetTable {
+                workbook,
+                sheet_text,
+                schema,
+                header: &header,
+            };
+            skipped_total_count = table.read_rows(reader, &mut visit_row)?;
+        }
+        outside_rows.extend(search.into_rows());
+        found = Some((sheet, header));
+    }
+    let (sheet, header) = found.ok_or_else(|| schema.build_missing_header_error())?;
+    if !is_readable(sheet) {
+        return Err(FileErrorKind::HiddenSheet(sheet.name.clone()).into());
+    }
+    let mut summary = header.into_summary(outside_rows);
+    let names = workbook.sheets.iter().map(|sheet| sheet.name.clone());
+    summary.layout.ignored_sheets = names.filter(|name| *name != sheet.name).collect();
+    summary.layout.sheet = Some(sheet.name.clone());
+    summary.layout.skipped_total_count = skipped_total_count;
+    Ok(summary)
+}
+
+/// Returns the sheet with `name`, ignoring letter case, or all sheets.
+fn select_sheets<'a>(
+    workbook: &'a Workbook,
+    name: Option<&str>,
+) -> Result<&'a [SheetEntry], FileErrorKind> {
+    let Some(name) = name else {
+        return Ok(&workbook.sheets);
+    };
+    let sheet = workbook
+        .sheets
+        .iter()
+        .find(|sheet| sheet.name.to_lowercase() == name.to_lowercase());
+    sheet.map(std::slice::from_ref).ok_or_else(|| {
+        let names = Vec::from_iter(workbook.sheets.iter().map(|sheet| &sheet.name));
+        FileErrorKind::InvalidOption(
+            "sheet",
+            format!("{:?} is not one of {names:?}", truncate_cell(name)),
+        )
+    })
+}
+
+fn find_header<const N: usize>(
+    reader: &mut SheetReader<'_>,
+    search: &mut HeaderSearch,
+    workbook: &Workbook,
+    schema: &Schema<'_, N>,
+) -> Result<Option<Header<N>>, LineError> {
+    let mut cells = Vec::new();
+    while !search.is_exhausted()
+        && let Some(line) = reader.read_row(&mut cells)?
+    {
+        // Outside the table, any cell may be an ID, and any formula an amount.
+        let texts = Vec::from_iter(cells.iter().map(|cell| {
+            match cell.format_value(&schema.columns[0], workbook) {
+                Ok((text, _)) => text,
+                Err(_) if cell.origin == Origin::UncalculatedFormula => "0".into(),
+                Err(_) => "".into(),
+            }
+        }));
+        let row = cells
+            .iter()
+            .zip(&texts)
+            .map(|(cell, text)| (cell.column_index, &**text));
+        if let Some(header) = search.push_row(schema, line, row)? {
+            return Ok(Some(header));
+        }
+    }
+    Ok(None)
+}
+
+/// The `cause` may quote the file, so it is truncated and escaped.
+fn build_workbook_error(cause: impl ToString) -> FileErrorKind {
+    let cause = String::from_iter(cause.to_string().chars().take(200));
+    FileErrorKind::Workbook(crate::output::escape_terminal_text(&cause))
+}

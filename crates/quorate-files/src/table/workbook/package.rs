@@ -1,0 +1,231 @@
+//! The archive of a workbook, and the parts that its sheets share.
+
+use std::io::{Cursor, Read};
+
+use foldhash::HashMap;
+use zeroize::Zeroizing;
+use zip::ZipArchive;
+
+use super::build_workbook_error;
+use super::number_format::Styles;
+use super::xml::XmlReader;
+use crate::error::{FileErrorKind, check_limit, truncate_cell};
+use crate::table::cell::trim_padding;
+
+/// The parts that are read may be this many times larger than the file, within the two bounds below.
+/// Spreadsheets reach about a tenth of it.
+const MAX_COMPRESSION_RATIO: usize = 200;
+const MIN_UNCOMPRESSED_LIMIT_BYTES: usize = 16 << 20;
+const MAX_UNCOMPRESSED_LIMIT_BYTES: usize = 512 << 20;
+
+const MAX_SHEET_COUNT: usize = 256;
+
+/// Inflates parts within one budget, because the sizes that an archive declares may be false.
+pub(super) struct Package<'a> {
+    archive: ZipArchive<Cursor<&'a [u8]>>,
+    /// The index in `archive` of each normalized path.
+    part_indices: HashMap<String, usize>,
+    inflated_bytes: usize,
+    limit_bytes: usize,
+}
+
+pub(super) struct SheetEntry {
+    pub(super) name: String,
+    pub(super) path: String,
+    pub(super) is_hidden: bool,
+}
+
+/// What a workbook says about the saved values of its formulas.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Calculation {
+    #[default]
+    Complete,
+    /// A library wrote the file. It saves zero or nothing, unless its caller supplied a value.
+    Deferred,
+    /// Calculation was off or interrupted, so any value may be outdated.
+    Outdated,
+}
+
+#[derive(Default)]
+pub(super) struct Workbook {
+    pub(super) sheets: Vec<SheetEntry>,
+    pub(super) strings: SharedStrings,
+    pub(super) styles: Styles,
+    pub(super) calculation: Calculation,
+    pub(super) has_1904_epoch: bool,
+}
+
+/// The trimmed strings that cells refer to by index.
+#[derive(Default)]
+pub(super) struct SharedStrings {
+    text: Zeroizing<String>,
+    end_offsets: Vec<u32>,
+}
+
+struct Relationship {
+    id: String,
+    /// The last segment of the type's URI.
+    kind: String,
+    path: String,
+}
+
+impl<'a> Package<'a> {
+    pub(super) fn open_archive(bytes: &'a [u8]) -> Result<Self, FileErrorKind> {
+        let archive = ZipArchive::new(Cursor::new(bytes)).map_err(build_workbook_error)?;
+        let paths = archive.file_names().enumerate();
+        let part_indices = paths
+            .filter_map(|(index, path)| Some((resolve_path("", &path.ok()?), index)))
+            .collect();
+        let limit_bytes = (bytes.len().saturating_mul(MAX_COMPRESSION_RATIO))
+            .clamp(MIN_UNCOMPRESSED_LIMIT_BYTES, MAX_UNCOMPRESSED_LIMIT_BYTES);
+        Ok(Self {
+            archive,
+            part_indices,
+            inflated_bytes: 0,
+            limit_bytes,
+        })
+    }
+
+    pub(super) fn read_part(&mut self, path: &str) -> Result<String, FileErrorKind> {
+        let index = self.part_indices.get(path).ok_or_else(|| {
+            build_workbook_error(format!("the part {:?} is missing", truncate_cell(path)))
+        })?;
+        let entry = self
+            .archive
+            .by_index(*index)
+            .map_err(build_workbook_error)?;
+        let mut entry = entry.take(self.limit_bytes.saturating_sub(self.inflated_bytes) as u64 + 1);
+        let mut bytes = Vec::new();
+        self.inflated_bytes += entry
+            .read_to_end(&mut bytes)
+            .map_err(build_workbook_error)?;
+        check_limit(
+            "the uncompressed size in bytes",
+            self.inflated_bytes,
+            self.limit_bytes,
+        )?;
+        String::from_utf8(bytes).map_err(build_workbook_error)
+    }
+
+    pub(super) fn read_workbook(&mut self) -> Result<Workbook, FileErrorKind> {
+        let mut roots = self.read_relationships("")?.into_iter();
+        let root = roots
+            .find(|root| root.kind == "officeDocument")
+            .ok_or_else(|| build_workbook_error("the archive has no workbook"))?;
+        let relationships = self.read_relationships(&root.path)?;
+        let find_part = |kind| relationships.iter().find(|part| part.kind == kind);
+        let mut workbook = Workbook::default();
+        if let Some(part) = find_part("sharedStrings") {
+            workbook.strings = SharedStrings::parse_part(&self.read_optional_part(&part.path)?)?;
+        }
+        if let Some(part) = find_part("styles") {
+            workbook.styles = Styles::parse_part(&self.read_optional_part(&part.path)?)?;
+        }
+        let text = self.read_part(&root.path)?;
+        let mut reader = XmlReader::new(&text);
+        let mut sheet_count = 0;
+        while let Some(element) = reader.read_element()? {
+            match element.get_name() {
+                "workbookPr" => {
+                    workbook.has_1904_epoch |= element.parse_flag("date1904")? == Some(true)
+                }
+                "calcPr" => {
+                    let is_manual = element.get_attribute("calcMode")?.as_deref() == Some("manual");
+                    if is_manual && element.parse_flag("calcOnSave")? == Some(false)
+                        || element.parse_flag("calcCompleted")? == Some(false)
+                    {
+                        workbook.calculation = Calculation::Outdated;
+                    } else if element.parse_flag("fullCalcOnLoad")? == Some(true) {
+                        workbook.calculation = Calculation::Deferred;
+                    }
+                }
+                "sheet" => {
+                    sheet_count += 1;
+                    check_limit("the number of sheets", sheet_count, MAX_SHEET_COUNT)?;
+                    let id: String = element.require_attribute("id")?;
+                    let part = relationships.iter().find(|part| part.id == id);
+                    // A macro module has an empty ID.
+                    if part.is_none() && !id.is_empty() {
+                        return Err(build_workbook_error("a sheet has no part"));
+                    }
+                    if let Some(part) = part.filter(|part| part.kind == "worksheet") {
+                        workbook.sheets.push(SheetEntry {
+                            name: truncate_cell(&element.require_attribute::<String>("name")?),
+                            path: part.path.clone(),
+                            is_hidden: element
+                                .get_attribute("state")?
+                                .is_some_and(|state| state != "visible"),
+                        });
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(workbook)
+    }
+
+    /// Some writers declare a part that they omit when it is empty.
+    fn read_optional_part(&mut self, path: &str) -> Result<String, FileErrorKind> {
+        if self.part_indices.contains_key(path) {
+            self.read_part(path)
+        } else {
+            Ok(String::new())
+        }
+    }
+
+    fn read_relationships(&mut self, path: &str) -> Result<Vec<Relationship>, FileErrorKind> {
+        check_limit("the length of a part's path in bytes", path.len(), 256)?;
+        let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
+        let text = self.read_part(&resolve_path(directory, &format!("_rels/{name}.rels")))?;
+        let mut reader = XmlReader::new(&text);
+        let mut relationships = Vec::new();
+        while let Some(element) = reader.find_element("Relationship")? {
+            check_limit("the number of parts", relationships.len() + 1, 1 << 16)?;
+            let kind: String = element.require_attribute("Type")?;
+            relationships.push(Relationship {
+                id: element.require_attribute("Id")?,
+                kind: kind.rsplit('/').next().unwrap_or_default().to_owned(),
+                path: resolve_path(directory, &element.require_attribute::<String>("Target")?),
+            });
+        }
+        Ok(relationships)
+    }
+}
+
+/// Returns the lower-case path from the root of the archive to `target`.
+fn resolve_path(directory: &str, target: &str) -> String {
+    let mut path = if target.starts_with('/') {
+        String::new()
+    } else {
+        directory.to_owned()
+    };
+    for segment in target.split(['/', '\\']) {
+        match segment {
+            "" | "." => {}
+            ".." => path.truncate(path.rfind('/').unwrap_or(0)),
+            _ => path.extend([if path.is_empty() { "" } else { "/" }, segment]),
+        }
+    }
+    path.to_ascii_lowercase()
+}
+
+impl SharedStrings {
+    fn parse_part(text: &str) -> Result<Self, FileErrorKind> {
+        let (mut strings, mut reader) = (Self::default(), XmlReader::new(text));
+        while reader.find_element("si")?.is_some() {
+            strings
+                .text
+                .push_str(trim_padding(&reader.read_rich_text()?));
+            strings.end_offsets.push(strings.text.len() as u32);
+        }
+        Ok(strings)
+    }
+
+    pub(super) fn get_string(&self, index: usize) -> Option<&str> {
+        let end = *self.end_offsets.get(index)?;
+        let start = index
+            .checked_sub(1)
+            .map_or(0, |previous| self.end_offsets[previous]);
+        Some(&self.text[start as usize..end as usize])
+    }
+}

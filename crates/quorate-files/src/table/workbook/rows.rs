@@ -1,0 +1,179 @@
+//! The data rows below the header of a sheet, as a spreadsheet displays them.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+
+use super::formula::{Aggregation, parse_reference};
+use super::package::Workbook;
+use super::sheet::{Origin, SheetCell, SheetReader};
+use super::xml::XmlReader;
+use crate::error::{FileErrorKind, LineError};
+use crate::table::cell::{has_total_word, is_total_label};
+use crate::table::header::{Header, Schema};
+use crate::table::{Cell, ColumnType, Row};
+
+/// The text of a cell, and whether it is a number.
+type Value<'a> = (Cow<'a, str>, bool);
+
+/// The merged ranges that cover one column.
+#[derive(Default)]
+struct MergedRanges<'a> {
+    /// The first and the last line of each range that has not ended, the last range first.
+    ranges: Vec<(usize, usize)>,
+    /// The value in the first line of the current range.
+    first_value: Value<'a>,
+}
+
+impl<'a> MergedRanges<'a> {
+    /// Returns the value that is displayed at `line`, where `value` is saved. A label applies to all
+    /// lines of its range. A number does not, so the following lines are empty.
+    fn resolve_value(
+        &mut self,
+        line: usize,
+        value: Value<'a>,
+        column_type: ColumnType,
+    ) -> Value<'a> {
+        while self
+            .ranges
+            .pop_if(|(_, last_line)| *last_line < line)
+            .is_some()
+        {
+            self.first_value = Value::default();
+        }
+        match self.ranges.last() {
+            Some(&(first_line, _)) if first_line < line => return self.first_value.clone(),
+            Some(&(first_line, _))
+                if first_line == line
+                    && matches!(column_type, ColumnType::Id | ColumnType::Text) =>
+            {
+                self.first_value = value.clone();
+            }
+            _ => {}
+        }
+        value
+    }
+}
+
+/// The ranges follow the cells in `sheet_text`, so they take a pass of their own.
+fn read_merged_ranges<'a, const N: usize>(
+    sheet_text: &str,
+    header: &Header<N>,
+) -> Result<[MergedRanges<'a>; N], FileErrorKind> {
+    let mut columns = std::array::from_fn(|_| MergedRanges::default());
+    if !sheet_text.contains("mergeCell") {
+        return Ok(columns);
+    }
+    let mut reader = XmlReader::new(sheet_text);
+    while let Some(element) = reader.find_element("mergeCell")? {
+        let range: String = element.require_attribute("ref")?;
+        let corners = range
+            .split_once(':')
+            .and_then(|(first, last)| parse_reference(first).zip(parse_reference(last)));
+        let Some((first, last)) = corners else {
+            continue;
+        };
+        for (column, index) in columns.iter_mut().zip(header.indices) {
+            if index.is_some_and(|index| (first.0..=last.0).contains(&index)) {
+                column.ranges.push((first.1, last.1));
+            }
+        }
+    }
+    for column in &mut columns {
+        column.ranges.sort_unstable_by_key(|&range| Reverse(range));
+    }
+    Ok(columns)
+}
+
+/// A sheet whose header has been read.
+pub(super) struct SheetTable<'a, const N: usize> {
+    pub(super) workbook: &'a Workbook,
+    pub(super) sheet_text: &'a str,
+    pub(super) schema: &'a Schema<'a, N>,
+    pub(super) header: &'a Header<N>,
+}
+
+impl<const N: usize> SheetTable<'_, N> {
+    /// Visits the remaining rows of `reader`. Returns the number of totals that it skipped.
+    pub(super) fn read_rows(
+        &self,
+        mut reader: SheetReader<'_>,
+        mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), LineError>,
+    ) -> Result<usize, LineError> {
+        let mut merged_ranges = read_merged_ranges(self.sheet_text, self.header)?;
+        let (mut cells, mut skipped_total_count) = (Vec::new(), 0);
+        let (mut has_nonzero_formula, mut zero_formula_error) = (false, None);
+        while let Some(line) = reader.read_row(&mut cells)? {
+            has_nonzero_formula |= cells.iter().any(|cell| cell.origin == Origin::Formula);
+            let selected = (self.header.indices)
+                .map(|index| cells.iter().find(|cell| Some(cell.column_index) == index));
+            if self
+                .is_total_row(&cells, &selected)
+                .map_err(|kind| kind.attach_line(line))?
+            {
+                skipped_total_count += 1;
+                continue;
+            }
+            let mut values: [Value; N] = std::array::from_fn(|_| Value::default());
+            for (position, column) in self.schema.columns.iter().enumerate() {
+                let cell = selected[position];
+                if cell.is_some_and(|cell| cell.origin == Origin::ZeroFormula) {
+                    zero_formula_error.get_or_insert(
+                        FileErrorKind::UncalculatedFormula(column.name).attach_line(line),
+                    );
+                }
+                let value = cell
+                    .map(|cell| cell.format_value(column, self.workbook))
+                    .transpose();
+                let value = value
+                    .map_err(|kind| kind.attach_line(line))?
+                    .unwrap_or_default();
+                values[position] =
+                    merged_ranges[position].resolve_value(line, value, column.column_type);
+            }
+            let has_total_label = cells.iter().any(|cell| {
+                !self.header.indices.contains(&Some(cell.column_index))
+                    && is_total_label(&cell.text, &values[0].0)
+            });
+            let cells = values.each_ref().map(|(text, is_number)| Cell {
+                text,
+                is_number: *is_number,
+            });
+            visit_row(&Row {
+                line,
+                cells,
+                has_total_label,
+            })?;
+        }
+        // A converter can save a library's zeros again as if it had calculated them.
+        match zero_formula_error {
+            Some(error) if !has_nonzero_formula => Err(error),
+            _ => Ok(skipped_total_count),
+        }
+    }
+
+    /// Returns whether the row totals other rows, or an error if it may or may not.
+    fn is_total_row(
+        &self,
+        cells: &[SheetCell<'_>],
+        selected: &[Option<&SheetCell<'_>>; N],
+    ) -> Result<bool, FileErrorKind> {
+        let mut columns = self.schema.columns.iter().zip(selected);
+        let Some((column, Some(cell))) =
+            columns.find(|(column, _)| column.column_type == ColumnType::Summand)
+        else {
+            return Ok(false);
+        };
+        let Some(dependency) = cell
+            .dependency
+            .filter(|dependency| dependency.last_line > self.header.line)
+        else {
+            return Ok(false);
+        };
+        let has_label = || cells.iter().any(|cell| has_total_word(&cell.text));
+        match dependency.aggregation {
+            Aggregation::Subtotal => Ok(true),
+            Aggregation::Sum if selected[0].is_none() || has_label() => Ok(true),
+            _ => Err(FileErrorKind::DependentFormula(column.name)),
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The cells of a sheet, row by row. Rows are sparse, and shared strings are not copied.
+
+use std::borrow::Cow;
+
+use foldhash::HashMap;
+use jiff::SignedDuration;
+use jiff::civil::date;
+
+use super::build_workbook_error;
+use super::formula::{ColumnDependency, find_column_dependency, parse_reference};
+use super::number_format::{NumberFormat, apply_pattern};
+use super::package::{Calculation, Workbook};
+use super::xml::{Element, XmlReader};
+use crate::error::{FileErrorKind, check_limit, truncate_cell};
+use crate::table::cell::trim_padding;
+use crate::table::{Column, ColumnType};
+
+const MAX_COLUMN_COUNT: usize = 16_384;
+
+/// Spreadsheets keep this many significant digits; the rest is binary rounding error.
+const SIGNIFICANT_DIGIT_COUNT: usize = 15;
+
+#[derive(Clone, Copy)]
+enum ValueType<'a> {
+    Text,
+    Number(&'a NumberFormat),
+    Error,
+}
+
+/// Where the saved value of a cell comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Constant,
+    Formula,
+    /// A formula whose value is zero, which is also what libraries save instead of calculating.
+    ZeroFormula,
+    UncalculatedFormula,
+}
+
+/// A cell with content.
+pub(super) struct SheetCell<'a> {
+    pub(super) column_index: usize,
+    /// The trimmed value as it is saved.
+    pub(super) text: Cow<'a, str>,
+    value_type: ValueType<'a>,
+    pub(super) origin: Origin,
+    pub(super) dependency: Option<ColumnDependency>,
+}
+
+impl<'a> SheetCell<'a> {
+    /// Returns the text of the cell as a value of `column`, and whether it is a number.
+    pub(super) fn format_value(
+        &self,
+        column: &Column,
+        workbook: &Workbook,
+    ) -> Result<(Cow<'a, str>, bool), FileErrorKind> {
+        if self.origin == Origin::UncalculatedFormula {
+            return Err(FileErrorKind::UncalculatedFormula(column.name));
+        }
+        let is_id = column.column_type == ColumnType::Id;
+        let build_id_error = |cause| FileErrorKind::InexactId {
+            column: column.name,
+            text: truncate_cell(&self.text),
+            cause,
+        };
+        let format = match self.value_type {
+            ValueType::Error if is_id => return Err(build_id_error("an error value")),
+            ValueType::Number(NumberFormat::Date) if is_id => return Err(build_id_error("a date")),
+            ValueType::Text | ValueType::Error => return Ok((self.text.clone(), false)),
+            ValueType::Number(format) => format,
+        };
+        let Some(number) = self
+            .text
+            .parse()
+            .ok()
+            .filter(|number: &f64| number.is_finite())
+        else {
+            return Ok((self.text.clone(), false));
+        };
+        if *format == NumberFormat::Date {
+            return Ok((format_date(number, workbook.has_1904_epoch).into(), false));
+        }
+        let rounded = if self.text.len() <= SIGNIFICANT_DIGIT_COUNT {
+            number
+        } else {
+            format!("{number:.*e}", SIGNIFICANT_DIGIT_COUNT - 1)
+                .parse()
+                .unwrap_or(number)
+        };
+        if is_id && rounded.abs() >= 10f64.powi(SIGNIFICANT_DIGIT_COUNT as i32) {
+            return Err(build_id_error(
+                "a number with more than the 15 digits that a spreadsheet keeps",
+            ));
+        }
+        let digits = rounded.to_string();
+        Ok(match format {
+            NumberFormat::Pattern(pattern)
+                if is_id && digits.bytes().all(|byte| byte.is_ascii_digit()) =>
+            {
+                (apply_pattern(pattern, &digits).into(), false)
+            }
+            _ => (digits.into(), true),
+        })
+    }
+}
+
+fn format_date(day_count: f64, has_1904_epoch: bool) -> String {
+    let epoch = if has_1904_epoch {
+        date(1904, 1, 1)
+    } else {
+        date(1899, 12, 30)
+    };
+    let elapsed = SignedDuration::from_secs((day_count * 86_400.0).round() as i64);
+    (epoch.at(0, 0, 0, 0).checked_add(elapsed))
+        .map_or_else(|_| "(a date)".to_owned(), |time| time.to_string())
+}
+
+pub(super) struct SheetReader<'a> {
+    reader: XmlReader<'a>,
+    workbook: &'a Workbook,
+    has_more_rows: bool,
+    line: usize,
+    /// The dependency of each formula that several cells share, by its index.
+    shared_dependencies: HashMap<u32, ColumnDependency>,
+}
+
+impl<'a> SheetReader<'a> {
+    pub(super) fn new(text: &'a str, workbook: &'a Workbook) -> Result<Self, FileErrorKind> {
+        let mut reader = XmlReader::new(text);
+        let has_more_rows = reader.find_element("sheetData")?.is_some();
+        Ok(Self {
+            reader,
+            workbook,
+            has_more_rows,
+            line: 0,
+            shared_dependencies: HashMap::default(),
+        })
+    }
+
+    /// Replaces `cells` with those of the next row that has content, and returns its line.
+    pub(super) fn read_row(
+        &mut self,
+        cells: &mut Vec<SheetCell<'a>>,
+    ) -> Result<Option<usize>, FileErrorKind> {
+        cells.clear();
+        while self.has_more_rows
+            && let Some(row) = self.reader.find_child(&["row"])?
+        {
+            let previous_line = self.line;
+            self.line = row
+                .parse_attribute("r")?
+                .unwrap_or(previous_line.saturating_add(1));
+            let mut next_index = 0;
+            while let Some(element) = self.reader.find_child(&["c"])? {
+                let position = match element.get_attribute("r")? {
+                    Some(reference) => parse_reference(&reference),
+                    None => Some((next_index, self.line)),
+                };
+                let is_ordered = |&(index, line): &(usize, usize)| {
+                    index >= next_index
+                        && line > previous_line
+                        && (next_index == 0 || line == self.line)
+                };
+                let (index, line) = position.filter(is_ordered).ok_or_else(|| {
+                    build_workbook_error("a cell reference is malformed or out of order")
+                })?;
+                (next_index, self.line) = (index + 1, line);
+                check_limit("the number of columns", next_index, MAX_COLUMN_COUNT)?;
+                let cell = self.read_cell(&element, index)?;
+                if !cell.text.is_empty() || cell.origin == Origin::UncalculatedFormula {
+                    cells.push(cell);
+                }
+            }
+            if !cells.is_empty() {
+                return Ok(Some(self.line));
+            }
+        }
+        self.has_more_rows = false;
+        Ok(None)
+    }
+
+    fn read_cell(
+        &mut self,
+        element: &Element<'_>,
+        column_index: usize,
+    ) -> Result<SheetCell<'a>, FileErrorKind> {
+        let (mut text, mut has_formula, mut dependency) = (Cow::Borrowed(""), false, None);
+        while let Some(child) = self.reader.find_child(&["v", "is", "f"])? {
+            match child.get_name() {
+                "v" if text.is_empty() => text = self.reader.read_text()?,
+                "v" => self.reader.leave_element()?,
+                "is" => text = self.reader.read_rich_text()?,
+                _ => (has_formula, dependency) = (true, self.read_formula(&child, column_index)?),
+            }
+        }
+        if trim_padding(&text).len() < text.len() {
+            text = trim_padding(&text).to_owned().into();
+        }
+        let value_type = match element.get_attribute("t")?.as_deref() {
+            None | Some("n") => ValueType::Number(
+                self.workbook
+                    .styles
+                    .get_format(element.parse_attribute("s")?.unwrap_or(0)),
+            ),
+            Some("e") => ValueType::Error,
+            Some("s") if !text.is_empty() => {
+                let string = text
+                    .parse()
+                    .ok()
+                    .and_then(|index| self.workbook.strings.get_string(index));
+                text = string
+                    .ok_or_else(|| build_workbook_error("a shared string is missing"))?
+                    .into();
+                ValueType::Text
+            }
+            Some("b") if !text.is_empty() => {
+                text = if text == "0" { "false" } else { "true" }.into();
+                ValueType::Text
+            }
+            Some(_) => ValueType::Text,
+        };
+        let is_number = matches!(value_type, ValueType::Number(_));
+        let is_zero = has_formula && is_number && text.parse() == Ok(0.0);
+        let origin = match self.workbook.calculation {
+            _ if !has_formula => Origin::Constant,
+            Calculation::Outdated => Origin::UncalculatedFormula,
+            Calculation::Deferred if is_zero || text.is_empty() => Origin::UncalculatedFormula,
+            _ if is_number && text.is_empty() => Origin::UncalculatedFormula,
+            _ if is_zero => Origin::ZeroFormula,
+            _ => Origin::Formula,
+        };
+        Ok(SheetCell {
+            column_index,
+            text,
+            value_type,
+            origin,
+            dependency,
+        })
+    }
+
+    fn read_formula(
+        &mut self,
+        element: &Element<'_>,
+        column_index: usize,
+    ) -> Result<Option<ColumnDependency>, FileErrorKind> {
+        let formula = self.reader.read_text()?;
+        let shared_index: Option<u32> = element.parse_attribute("si")?;
+        if formula.is_empty() {
+            return Ok(shared_index.and_then(|index| self.shared_dependencies.get(&index).copied()));
+        }
+        let dependency = find_column_dependency(&formula, column_index);
+        self.shared_dependencies
+            .extend(shared_index.zip(dependency));
+        Ok(dependency)
+    }
+}

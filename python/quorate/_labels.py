@@ -1,0 +1,54 @@
+"""Refuses labelled data where elements are identified by position.
+
+The arrays of a program have no labels, so there is nothing to align an index with.
+"""
+
+import re
+from typing import Any
+
+import numpy as np
+
+from quorate.errors import InvalidInputError
+
+# The headings of a column that labels the rows, as `groupby(..., as_index=False)` leaves one.
+_KEY_HEADING = re.compile(r"(?i:counterparty\W?(id)?|lei|isin|name|key|label|(.*[\W_])?id)|.*I[dD]")
+
+
+def get_axes(values: object) -> list[Any]:
+    """Returns the indexes of a pandas or xarray object, and none for any other."""
+    axes = getattr(values, "axes", None)
+    return axes if isinstance(axes, list) else list(getattr(values, "indexes", {}).values())
+
+
+def require_positional(name: str, values: object) -> None:
+    """Refuses `values` if they, or any nested element, have labels other than 0, 1, 2, ..."""
+    if isinstance(values, list | tuple):
+        for element in values:
+            if not isinstance(element, int | float):
+                require_positional(name, element)
+    for axis in get_axes(values):
+        if axis.name is not None or not _is_position_range(axis):
+            raise InvalidInputError(
+                f"{name} has labels, but its elements would be taken by position; put them in the "
+                "order of the program and drop the labels, as in values.loc[ids].to_numpy()"
+            )
+
+
+def require_positional_rows(frame: Any, other_columns: list[Any]) -> None:
+    """Refuses a data frame whose rows are labelled by its index or by one of `other_columns`."""
+    if get_axes(frame):
+        require_positional("the data frame", frame.index.to_series())
+    for heading in other_columns:
+        is_index = str(heading).lower() == "index"
+        if _KEY_HEADING.fullmatch(str(heading)) or (
+            is_index and not _is_position_range(frame[heading])
+        ):
+            raise InvalidInputError(
+                f"the column {heading!r} has labels, but the rows would be taken by position; put "
+                "them in the order of the program and drop that column"
+            )
+
+
+def _is_position_range(labels: Any) -> bool:
+    array = np.asarray(labels)
+    return array.dtype.kind in "iu" and np.array_equal(array, np.arange(len(array)))

@@ -1,0 +1,98 @@
+"""The labels of pandas are used or refused, and never ignored."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from local_cluster import RISK_DESK
+
+import quorate
+from quorate import InvalidInputError
+
+BOOK = pd.DataFrame({"counterparty_id": ["B", "A"], "name": ["Bolt", "Acme"], "exposure": [1, 2]})
+GROUPS = BOOK.groupby("counterparty_id")[["exposure"]].sum()
+
+
+def start_program(banks, shape):
+    builder = quorate.ProgramBuilder(banks)
+    exposures = builder.declare_input("exposure", shape, minimum=0, maximum=9, bank=banks[0])
+    builder.declare_output("copy", exposures, RISK_DESK)
+    return builder, exposures
+
+
+@pytest.mark.parametrize(
+    ("arrays", "shape"),
+    [
+        (GROUPS, 2),
+        (GROUPS.reset_index(), 2),
+        ({"exposure": GROUPS["exposure"]}, 2),
+        ({"exposure": BOOK.sort_values("name")["exposure"]}, 2),
+        (pd.DataFrame({"index": [1, 0], "exposure": [1, 2]}), 2),
+        ({"exposure": [GROUPS["exposure"]]}, (1, 2)),
+        ({"exposure": pd.DataFrame([[1, 2]], columns=["B", "A"])}, (1, 2)),
+    ],
+)
+def test_a_labelled_input_of_a_program_is_refused(clients, arrays, shape):
+    program = start_program(clients[0].banks, shape)[0].build_program()
+    job_id = f"labels-{program.digest[:8]}"
+    clients[0].create_program_job(job_id, program)
+    with pytest.raises(InvalidInputError, match="has labels"):
+        clients[1].submit_arrays(job_id, arrays, approved_program=program)
+    with pytest.raises(InvalidInputError, match="has labels"):
+        program.evaluate_outputs({"bank-01": arrays})
+
+
+def test_labelled_constants_and_indices_are_refused():
+    builder, exposures = start_program(["a"], 2)
+    labelled = GROUPS["exposure"]
+    for use_labelled in (
+        lambda: exposures > labelled,
+        lambda: labelled * exposures,
+        lambda: exposures[labelled > 1],
+        lambda: exposures.take(labelled - 1, axis=0),
+        lambda: quorate.stack([exposures, labelled]),
+    ):
+        with pytest.raises(InvalidInputError, match="has labels"):
+            use_labelled()
+    builder.declare_output("product", BOOK["exposure"] * exposures, RISK_DESK)
+    outputs = builder.build_program().evaluate_outputs({"a": BOOK[["exposure"]]})
+    assert outputs["product"].tolist() == [1, 4]
+
+
+def test_a_series_of_scalar_inputs_is_aligned_by_name():
+    program = start_program(["a"], ())[0].build_program()
+    assert program.evaluate_outputs({"a": GROUPS.sum()})["copy"] == 3
+
+
+def test_every_form_of_a_list_creates_the_same_job(clients):
+    indexed = BOOK.set_index("counterparty_id")
+    for table in (["B", "A"], BOOK["counterparty_id"], pd.Series(["B", "A"]), indexed.index):
+        clients[0].create_report("labels-ids", table)
+    names = {"B": "Bolt", "A": "Acme"}
+    for table in (names, pd.Series(names), BOOK, indexed, indexed["name"]):
+        clients[0].create_report("labels-names", table)
+    for table in (BOOK["name"], pd.Series({7: "Bolt"}), indexed["exposure"], {"A", "B"}):
+        with pytest.raises(InvalidInputError, match=r"ambiguous|no order"):
+            clients[0].create_report("labels-refused", table)
+
+
+def test_exposures_are_aligned_by_their_labels(clients):
+    desk, *banks = clients
+    desk.create_report("labels-exposures", [1, 0], currency="EUR")
+    book = pd.DataFrame({"counterparty_id": [0, 1], "ccy": "EUR", "exposure": [0.1 + 0.2, 5]})
+    for table, cause in [
+        (book["exposure"], "ambiguous"),
+        (book.assign(ccy="USD"), "expected EUR"),
+        (book.assign(as_of=pd.to_datetime(["2027-01-05", "2027-01-06"])), "differs from"),
+    ]:
+        with pytest.raises(InvalidInputError, match=cause):
+            banks[0].submit_exposures("labels-exposures", table)
+    tables = [
+        book.groupby("counterparty_id")["exposure"].sum(),
+        book.groupby(["ccy", "counterparty_id"])["exposure"].sum(),
+        book.set_index("counterparty_id"),
+        np.array([5, 0.3]),
+    ]
+    for bank, table in zip(banks, tables, strict=True):
+        bank.submit_exposures("labels-exposures", table)
+    rows = desk.get_report("labels-exposures").rows
+    assert [(row[1], str(row[3])) for row in rows] == [("1", "20.00"), ("0", "1.20")]
