@@ -50,6 +50,9 @@ pub struct PartyStatistics {
     pub responsive_peer_count: usize,
     /// Bytes that this party sent around cut links, its own and those of others.
     pub forwarded_bytes: u64,
+    /// The parties whose shares t+1 parties have found wrong.
+    #[serde(skip)]
+    pub faulty_parties: PartySet,
     /// The statistics of job execution.
     #[serde(flatten)]
     pub engine: EngineStatistics,
@@ -270,6 +273,7 @@ impl Party {
             is_ready: self.directory.is_ready(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             forwarded_bytes: self.forwarded_bytes,
+            faulty_parties: self.engine.get_faulty_parties(),
             engine: self.engine.get_statistics(),
         }
     }

@@ -2,7 +2,7 @@
 
 use super::progress::Progress;
 use super::task::Output;
-use super::{Body, Engine, Message, TaskOutput, list_snapshot_names};
+use super::{Body, Engine, Message, PieceKind, TaskOutput, list_snapshot_names};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::storage::{ReadResult, WriteError, WriteId};
@@ -28,6 +28,7 @@ impl Engine {
     /// Handles that messages to and from `peer` may have been lost.
     pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
         self.shared.catch_up.cancel_source(peer);
+        self.send_fault_report(context, PartySet::from_iter([peer]));
         let plans = self.get_active_plans();
         self.send_progress(context, PartySet::from_iter([peer]), &plans);
         for plan in plans {
@@ -80,6 +81,7 @@ impl Engine {
             } => self.update_job(context, plan, |job, context, shared| {
                 job.handle_output(context, shared, attempt, output);
             }),
+            Output::Audit(parties) => self.record_findings(context, parties),
             Output::Stock(job, output) => self.handle_stock_output(context, job, output),
         }
     }
@@ -93,6 +95,9 @@ impl Engine {
     fn dispatch_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
         match message {
             Message::Progress { jobs, .. } => self.handle_progress(context, sender, jobs),
+            Message::FaultReport(report) => {
+                self.shared.health.faults.set_report(sender, report);
+            }
             Message::Latencies(row) => self.shared.latencies.set_row(sender, row),
             Message::Job {
                 plan: job,
@@ -110,7 +115,15 @@ impl Engine {
                 body,
                 payload,
             } => {
-                if let Body::Piece(header, _) = &body {
+                if let Body::Piece(header, kind) = &body {
+                    if *kind == PieceKind::Shares {
+                        (self.shared.health.audit).add_shares(
+                            context.now,
+                            sender,
+                            *header,
+                            &payload,
+                        );
+                    }
                     let is_over_budget = self.shared.statistics.buffered_bytes
                         > self.shared.config.buffer_budget_bytes;
                     if is_over_budget && !self.jobs[&plan].is_waiting_for(header.layer) {

@@ -32,7 +32,7 @@ impl EarlyMessages {
     pub fn add_message(&mut self, now: Timestamp, plan: Digest, sender: PartyId, message: Message) {
         let size_bytes = match &message {
             Message::Job { payload, .. } => OVERHEAD_BYTES + payload.len(),
-            Message::Progress { .. } | Message::Latencies(_) => OVERHEAD_BYTES,
+            _ => OVERHEAD_BYTES,
         };
         if self.size_bytes + size_bytes <= MAX_SIZE_BYTES {
             self.size_bytes += size_bytes;

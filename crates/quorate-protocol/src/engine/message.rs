@@ -35,6 +35,8 @@ pub enum Message {
     },
     /// The sender's round-trip time to each party, in units of 10 ms.
     Latencies(LatencyRow),
+    /// The parties whose shares the sender has found wrong.
+    FaultReport(PartySet),
 }
 
 /// The content of a [`Message::Job`].

@@ -29,10 +29,12 @@ impl Engine {
         (self.shared.catch_up).set_round_trip_times(context.now, round_trip_times);
         self.shared.mask_recovery.expire_requests(context);
         self.advance_open_jobs(context);
+        self.start_audit(context);
         if self.active_jobs.is_empty() {
             return;
         }
-        let healthy_parties = self.shared.health.get_healthy_parties(context);
+        let healthy_parties =
+            self.shared.health.get_healthy_parties(context) - self.get_faulty_parties();
         let mut is_first = true;
         self.shared.statistics.buffered_bytes = 0;
         for plan in &self.get_active_plans() {
@@ -114,6 +116,15 @@ impl Engine {
             || std::mem::replace(&mut self.announced_suspects, suspects) != suspects;
         if is_full {
             self.next_full_announcement_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
+            if !self
+                .shared
+                .health
+                .faults
+                .get_report(context.party)
+                .is_empty()
+            {
+                self.send_fault_report(context, context.peers);
+            }
             let row = self.shared.latencies.publish_row(context.party);
             let message = crate::message::Message::Engine(Message::Latencies(row));
             (context.outbox).send_message(context.peers, message, Delivery::Control);

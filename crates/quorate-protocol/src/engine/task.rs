@@ -15,7 +15,7 @@ use super::progress::Mark;
 use super::snapshot::{CertifiedSnapshot, Snapshot};
 use super::stock::StockOutput;
 use crate::evaluation::StageEvaluator;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, PartyId, PartySet};
 
 /// The output of an engine task.
 pub struct TaskOutput(pub(super) Output);
@@ -28,6 +28,8 @@ pub enum Output {
     },
     /// For the stock of the job with this digest.
     Stock(Digest, StockOutput),
+    /// The parties whose shares an audit has found wrong.
+    Audit(PartySet),
 }
 
 pub enum JobOutput {

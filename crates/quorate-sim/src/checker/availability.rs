@@ -49,6 +49,35 @@ pub(super) fn list_quorum_periods(
     periods
 }
 
+/// Returns the periods in which too few parties responded to locate those with corrupted memory.
+/// That takes two beyond the quorum for each of them.
+pub(super) fn list_unlocatable_periods(history: &History) -> Vec<Range<Duration>> {
+    let slack = history.parameters.party_count - history.parameters.get_quorum_size();
+    let mut faults = BTreeMap::new();
+    let mut periods = Vec::new();
+    let mut period_start = None;
+    for event in &history.events {
+        match &event.kind {
+            EventKind::FaultStarted { id, kind, parties } => faults.insert(id, (*kind, parties)),
+            EventKind::FaultEnded { id } => faults.remove(id),
+            _ => continue,
+        };
+        let [corrupted, unresponsive] = [true, false].map(|is_corruption| {
+            (faults.values())
+                .filter(|(kind, _)| (*kind == FaultKind::CorruptedMemory) == is_corruption)
+                .flat_map(|(_, parties)| parties.iter().copied())
+                .collect::<PartySet>()
+        });
+        if !corrupted.is_empty() && unresponsive.len() + 2 * corrupted.len() > slack {
+            period_start.get_or_insert(event.time);
+        } else {
+            periods.extend(period_start.take().map(|start| start..event.time));
+        }
+    }
+    periods.extend(period_start.map(|start| start..Duration::MAX));
+    periods
+}
+
 /// Returns the period of each fault of one of these `kinds`.
 pub(super) fn list_fault_periods(history: &History, kinds: &[FaultKind]) -> Vec<Range<Duration>> {
     let mut periods = BTreeMap::new();

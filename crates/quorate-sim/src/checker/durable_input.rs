@@ -1,8 +1,8 @@
 //! P2: a saved input is durable at 2t+1 parties, and is not lost.
 
-use super::availability::list_fault_periods;
+use super::availability::list_unlocatable_periods;
 use super::job_record::Jobs;
-use crate::history::{EventKind, FaultKind, History};
+use crate::history::{EventKind, History};
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let quorum_size = history.parameters.get_quorum_size();
@@ -20,9 +20,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
             ));
         }
     }
-    // A job fails after a bounded number of attempts that compute on corrupted values.
-    let may_exhaust_attempts =
-        !list_fault_periods(history, &[FaultKind::CorruptedMemory]).is_empty();
+    let unlocatable_periods = list_unlocatable_periods(history);
     for (id, job) in jobs {
         let saved_times = job.get_saved_times();
         for (banks, _) in &job.results {
@@ -33,6 +31,10 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
                 missing.map(|bank| format!("job {id}: the result omits the saved input of {bank}")),
             );
         }
+        // A job fails after a bounded number of attempts that compute on corrupted values.
+        let may_exhaust_attempts = unlocatable_periods
+            .iter()
+            .any(|period| Some(period.start) <= job.ended_at && job.created_at <= Some(period.end));
         if let Some(reason) = job.failure
             && saved_times.len() >= history.parameters.threshold + 2
             && !may_exhaust_attempts

@@ -124,6 +124,9 @@ impl Job {
         claim: CheckClaim,
         vote: CheckVote,
     ) -> Result<(), AttemptError> {
+        if self.is_excluded(context, shared, sender) {
+            return Ok(());
+        }
         let checks = self.run.as_mut().map(|run| &mut run.checks);
         let Some(checks) = checks.filter(|checks| claim.layer > checks.get_certified_layer())
         else {

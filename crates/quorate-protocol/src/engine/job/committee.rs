@@ -156,6 +156,9 @@ impl Job {
         if self.run.is_none() || has_peer_result || context.now < self.committee.listen_until {
             return;
         }
+        if self.is_locating_fault(shared) {
+            self.committee.size = shared.parameters.party_count;
+        }
         let now = context.now;
         let front_layer = self.get_front_layer(context.responsive_peers);
         if front_layer != self.committee.front.0 {

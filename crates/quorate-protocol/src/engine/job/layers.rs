@@ -168,7 +168,8 @@ impl Job {
         kind: PieceKind,
         payload: Bytes,
     ) -> Result<(), AttemptError> {
-        let Some(run) = &mut self.run else {
+        let is_excluded = kind != PieceKind::Value && self.is_excluded(context, shared, sender);
+        let Some(run) = self.run.as_mut().filter(|_| !is_excluded) else {
             return Ok(());
         };
         let layers = &mut run.layers;
@@ -268,6 +269,9 @@ impl Job {
     ) -> Result<(), AttemptError> {
         tracing::debug!(plan = ?self.assignment.plan, layer = header.layer, "shares sent");
         for (_, kind, payload) in shares.select_pieces(PartySet::from_iter([context.party])) {
+            if kind == PieceKind::Shares {
+                (shared.health.audit).add_shares(context.now, context.party, header, &payload);
+            }
             self.add_piece(context, shared, context.party, header, kind, payload)?;
         }
         let receivers = self.get_piece_receivers(shared) & context.responsive_peers;

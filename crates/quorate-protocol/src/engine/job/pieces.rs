@@ -186,7 +186,7 @@ impl Job {
         // A relay cannot drop what has become useless, so it carries pieces only to peers that keep up.
         let is_current = |peer: &Progress| peer.attempt == self.attempt;
         let finished_peers = self.find_peers(receivers, |peer| {
-            is_current(peer) && peer.layer > header.layer
+            is_current(peer) && peer.layer > header.layer && !self.is_locating_fault(shared)
         });
         let lagging_peers = self.find_peers(shared.relaying.relayed_peers, |peer| {
             is_current(peer) && peer.layer + 2 < header.layer

@@ -24,6 +24,8 @@ const MAX_REQUESTED_LAYER_COUNT: usize = 64;
 pub struct Recovery {
     /// The pieces of the layers before this one were missed, so their values are pulled without delay.
     pub missed_layer_count: u32,
+    /// Set once a repeated request has gone unanswered, so that no party is excluded any longer.
+    pub needs_all_parties: bool,
     gap_until: Timestamp,
     /// The peers whose pieces may have been lost in a reconnect, and until when that matters.
     reset_peers: PartySet,
@@ -235,6 +237,7 @@ impl Job {
                 .pieces
                 .poll_retry(context.now, is_blocked.then_some(next_layer), timeout)
         {
+            run.recovery.needs_all_parties |= run.recovery.pieces.retry_count > 1;
             let senders = run
                 .layers
                 .get_opening(layer)
@@ -300,6 +303,8 @@ impl Job {
                 .certificate
                 .poll_retry(context.now, pending_layer, timeout)
         {
+            run.recovery.needs_all_parties |=
+                run.recovery.certificate.retry_count > 1 && !is_certified_elsewhere;
             self.send_control(
                 context,
                 context.responsive_peers,

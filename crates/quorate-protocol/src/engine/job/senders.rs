@@ -34,6 +34,25 @@ impl Job {
         sender_count < (shared.committee_size).min(shared.parameters.get_quorum_size() + 2)
     }
 
+    /// Returns whether `peer` has faulty memory, and the job can do without its pieces and votes.
+    pub(super) fn is_excluded(&self, context: &Context, shared: &Shared, peer: PartyId) -> bool {
+        let responsive_parties = context.responsive_peers | PartySet::from_iter([context.party]);
+        (shared
+            .health
+            .faults
+            .select_excluded_parties(responsive_parties))
+        .contains(peer)
+            && peer != context.party
+            && (self.run.as_ref()).is_some_and(|run| !run.recovery.needs_all_parties)
+    }
+
+    /// Returns whether the attempt follows corrupted data that no known faulty party explains. Every
+    /// party then sends all its shares to all others, which can compare them.
+    pub(super) fn is_locating_fault(&self, shared: &Shared) -> bool {
+        self.count_retries(self.attempt)
+            > u32::from(!shared.health.faults.get_faulty_parties().is_empty())
+    }
+
     /// Returns the rank and size of `layer`, if it belongs to the current stage.
     pub(super) fn get_demand(&self, layer: u32) -> Option<LayerDemand> {
         Some(LayerDemand {
@@ -55,6 +74,9 @@ impl Job {
         shared
             .link_load
             .set_layer(self.assignment.plan, Some(demand));
+        if self.is_locating_fault(shared) {
+            return Coding::Direct;
+        }
         let senders = self.find_senders(context, layer);
         let is_degraded = self.is_degraded(context, shared, layer);
         let (quorum_size, committee_size) =

@@ -1,7 +1,14 @@
-//! Which parties are slow, and how long a hop normally takes under the current load.
+//! Which parties are slow or faulty, and how long a hop normally takes under the current load.
+
+mod audit;
+mod decoding;
+mod faults;
+mod reports;
 
 use std::time::Duration;
 
+use self::audit::ShareAudit;
+use self::reports::FaultReports;
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -17,6 +24,8 @@ const SMOOTHING_WEIGHT: u32 = 7;
 
 /// The local observations and the peers' reports.
 pub struct PeerHealth {
+    pub audit: ShareAudit,
+    pub faults: FaultReports,
     threshold: usize,
     hop_time: Duration,
     thawed_at: Timestamp,
@@ -28,6 +37,8 @@ impl PeerHealth {
     /// Creates the state with no suspects.
     pub fn new(party_count: usize, threshold: usize) -> Self {
         Self {
+            audit: ShareAudit::new(party_count, threshold),
+            faults: FaultReports::new(party_count, threshold),
             threshold,
             hop_time: INITIAL_HOP_TIME,
             thawed_at: Timestamp::default(),

@@ -1,0 +1,116 @@
+//! Whose shares each party has found wrong.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// A party is reported for this long after its last wrong share. A restart does not repair memory.
+const FINDING_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+
+/// This party's findings and the peers' reports.
+pub struct FaultReports {
+    threshold: usize,
+    /// When this party last found a wrong share of each party.
+    findings: BTreeMap<PartyId, Timestamp>,
+    reports: Vec<PartySet>,
+    faulty_parties: PartySet,
+}
+
+impl FaultReports {
+    /// Creates the state without reports.
+    pub fn new(party_count: usize, threshold: usize) -> Self {
+        Self {
+            threshold,
+            findings: BTreeMap::new(),
+            reports: vec![PartySet::default(); party_count],
+            faulty_parties: PartySet::default(),
+        }
+    }
+
+    /// Returns the parties that t+1 parties report. The memory of a single reporter may be at fault.
+    pub fn get_faulty_parties(&self) -> PartySet {
+        self.faulty_parties
+    }
+
+    /// Returns as many faulty parties as a quorum among `responsive_parties` can do without.
+    pub fn select_excluded_parties(&self, responsive_parties: PartySet) -> PartySet {
+        let spare_count = responsive_parties
+            .len()
+            .saturating_sub(2 * self.threshold + 1);
+        let responsive = (self.faulty_parties & responsive_parties).iter();
+        (self.faulty_parties - responsive_parties) | responsive.take(spare_count).collect()
+    }
+
+    /// Returns the parties whose shares `reporter` has found wrong.
+    pub fn get_report(&self, reporter: PartyId) -> PartySet {
+        self.reports[reporter.to_index()]
+    }
+
+    /// Adds `found_parties` to the findings of `party`, which is this party, and drops the expired
+    /// ones. Returns whether its report has changed.
+    pub fn update_findings(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        found_parties: PartySet,
+    ) -> bool {
+        self.findings
+            .extend(found_parties.iter().map(|found| (found, now)));
+        self.findings
+            .retain(|_, time| now - *time < FINDING_LIFETIME);
+        self.set_report(party, self.findings.keys().copied().collect())
+    }
+
+    /// Replaces the report of `reporter`. Returns whether it has changed.
+    pub fn set_report(&mut self, reporter: PartyId, report: PartySet) -> bool {
+        let is_changed =
+            std::mem::replace(&mut self.reports[reporter.to_index()], report) != report;
+        if is_changed {
+            let is_faulty = |&party: &PartyId| {
+                self.reports
+                    .iter()
+                    .filter(|report| report.contains(party))
+                    .count()
+                    > self.threshold
+            };
+            let parties = PartySet::with_all(self.reports.len())
+                .iter()
+                .filter(is_faulty)
+                .collect();
+            for party in (parties - std::mem::replace(&mut self.faulty_parties, parties)).iter() {
+                tracing::warn!(%party, "a party sends corrupted shares and is excluded");
+            }
+        }
+        is_changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exclusion_takes_t_plus_one_current_reports_and_leaves_a_quorum() {
+        let mut reports = FaultReports::new(11, 3);
+        let faulty_parties = PartySet::with_all(2);
+        for reporter in 2..5 {
+            reports.set_report(PartyId(reporter), faulty_parties);
+        }
+        assert!(reports.get_faulty_parties().is_empty());
+        assert!(reports.update_findings(Timestamp(0), PartyId(5), faulty_parties));
+        let count_excluded = |count| {
+            reports
+                .select_excluded_parties(PartySet::with_all(count))
+                .len()
+        };
+        assert_eq!([7, 8, 9, 11].map(count_excluded), [0, 1, 2, 2]);
+        assert!(reports.update_findings(
+            Timestamp(0) + FINDING_LIFETIME,
+            PartyId(5),
+            PartySet::default()
+        ));
+        assert!(reports.get_faulty_parties().is_empty());
+    }
+}
