@@ -65,13 +65,8 @@ pub struct JobStatus {
     #[serde(serialize_with = "serialize_time")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub finished_at: Option<Timestamp>,
-}
-
-impl JobStatus {
-    /// Returns whether this is the job `id`, or an occurrence of the series `id`.
-    pub fn belongs_to(&self, id: &JobId) -> bool {
-        self.id == *id || self.id.with_occurrence(None) == *id
-    }
+    /// Whether 2t+1 parties answered. If not, the other fields may be outdated.
+    pub has_quorum: bool,
 }
 
 fn serialize_time<S: Serializer>(
@@ -154,8 +149,20 @@ impl<E: Environment> Client<E> {
 
     /// Returns the most recently opened jobs, newest first.
     pub async fn list_jobs(&self, deadline: Timestamp) -> Result<Vec<JobStatus>, ClientError> {
-        let mut exchange =
-            Exchange::start_request(self, "listing the jobs", RequestBody::ListJobs, deadline);
+        self.list_matching_jobs(None, deadline).await
+    }
+
+    /// Like [`Self::list_jobs`], but `id` selects one job, or the occurrences of one series.
+    pub async fn list_matching_jobs(
+        &self,
+        id: Option<&JobId>,
+        deadline: Timestamp,
+    ) -> Result<Vec<JobStatus>, ClientError> {
+        let request = RequestBody::ListJobs {
+            id: id.cloned(),
+            is_last_finished: false,
+        };
+        let mut exchange = Exchange::start_request(self, "listing the jobs", request, deadline);
         let accept = |answer| match answer {
             ResponseBody::Jobs(views) => Some(views),
             _ => None,
@@ -176,10 +183,22 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobId, ClientError> {
-        let mut statuses = self.list_jobs(deadline).await?.into_iter();
-        let newest =
-            statuses.find(|status| status.state == JobState::Finished && status.belongs_to(id));
-        Ok(newest.map_or_else(|| id.clone(), |status| status.id))
+        let request = RequestBody::ListJobs {
+            id: Some(id.clone()),
+            is_last_finished: true,
+        };
+        // A result is released by 2t+1 parties, so every quorum has a party that knows of it.
+        let answers = Exchange::start_request(self, "finding the last result", request, deadline)
+            .collect_quorum(|_, answer| match answer {
+                ResponseBody::Jobs(views) => Some(views),
+                _ => None,
+            })
+            .await?;
+        let views = answers.into_iter().flat_map(|(_, views)| views);
+        Ok(views
+            .map(|view| view.id)
+            .max()
+            .unwrap_or_else(|| id.clone()))
     }
 
     /// Returns one status per job ID in `views`, newest first.
@@ -252,6 +271,7 @@ impl<E: Environment> Client<E> {
             deadline_at: latest.deadline_at,
             due_at: latest.due_at,
             finished_at: trusted.filter_map(|view| view.finished_at).min(),
+            has_quorum: answer_count >= self.get_quorum_size(),
         })
     }
 }

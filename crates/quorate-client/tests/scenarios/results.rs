@@ -1,5 +1,7 @@
 //! Deadlines, status, recipients and certificates.
 
+mod status;
+
 use std::sync::Arc;
 
 use quorate_client::{ClientError, JobOptions, JobState};

@@ -89,7 +89,12 @@ pub enum RequestBody {
     /// Answered with `ResultShare` or `Failed`, preceded by `Unfinished` if the job has not ended.
     GetResult(JobId),
     /// Answered with `Jobs`: the most recently opened ones, also below quorum.
-    ListJobs,
+    ListJobs {
+        /// Selects one job, or the occurrences of one series.
+        id: Option<JobId>,
+        /// Selects only the newest job that has a result.
+        is_last_finished: bool,
+    },
     /// Answered with `PartyStatus`, also below quorum.
     GetPartyStatus,
     /// Passes a request on to parties that the client cannot reach. Answered with `Relayed`.

@@ -47,8 +47,17 @@ impl Directory {
                 send_outcome(context, requester, outcome);
                 return;
             }
-            RequestBody::ListJobs => {
-                return requester.send_response(context, self.list_jobs(context, engine));
+            RequestBody::ListJobs { .. } | RequestBody::GetStatus(_)
+                if !self.registers.has_intact_state() =>
+            {
+                return requester.send_response(context, ResponseBody::Busy);
+            }
+            RequestBody::ListJobs {
+                id,
+                is_last_finished,
+            } => {
+                let jobs = self.list_jobs(context, engine, id.as_ref(), *is_last_finished);
+                return requester.send_response(context, jobs);
             }
             RequestBody::GetPartyStatus => {
                 return requester.send_response(context, self.get_party_status(context));

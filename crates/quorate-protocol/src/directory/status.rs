@@ -41,13 +41,33 @@ impl Directory {
         Ok(job.map(|job| ResponseBody::Status(Box::new(self.build_view(context, engine, job)))))
     }
 
-    pub(super) fn list_jobs(&self, context: &Context, engine: &Engine) -> ResponseBody {
-        let mut jobs: Vec<&Job> = self.jobs.values().collect();
-        jobs.retain(|job| {
-            job.instance.occurrence <= Some(1) || job.instance.get_opening_time() <= context.now
-        });
-        jobs.sort_by_key(|job| std::cmp::Reverse(job.instance.get_opening_time()));
-        let newest = jobs.into_iter().take(MAX_LISTED_JOB_COUNT);
+    pub(super) fn list_jobs(
+        &self,
+        context: &Context,
+        engine: &Engine,
+        id: Option<&JobId>,
+        is_last_finished: bool,
+    ) -> ResponseBody {
+        let candidates = match id {
+            None => self.jobs.range::<JobId, _>(..),
+            Some(id) => {
+                let last = id.with_occurrence(id.get_occurrence().or(Some(u32::MAX)));
+                self.jobs.range(id.clone()..=last)
+            }
+        };
+        let is_listed = |job: &&Job| {
+            let has_opened = job.instance.occurrence <= Some(1)
+                || job.instance.get_opening_time() <= context.now;
+            (job.ended_at.is_some() && job.failure.is_none()) || (has_opened && !is_last_finished)
+        };
+        let mut jobs: Vec<&Job> = candidates.map(|(_, job)| job).filter(is_listed).collect();
+        jobs.sort_by_cached_key(|job| std::cmp::Reverse(job.instance.get_opening_time()));
+        let max_count = if is_last_finished {
+            1
+        } else {
+            MAX_LISTED_JOB_COUNT
+        };
+        let newest = jobs.into_iter().take(max_count);
         ResponseBody::Jobs(
             newest
                 .map(|job| self.build_view(context, engine, job))

@@ -196,6 +196,11 @@ impl Registers {
         (self.open_registers.range(keys)).all(|(_, register)| register.is_accepted)
     }
 
+    /// Returns whether the disk was intact at start, or the party has since recovered its state.
+    pub fn has_intact_state(&self) -> bool {
+        self.is_source
+    }
+
     /// Returns whether this party knows a proposal or a vote for `key`, but no decision.
     pub fn is_pending(&self, key: &RegisterKey) -> bool {
         self.open_registers.contains_key(key)

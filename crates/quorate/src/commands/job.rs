@@ -117,6 +117,7 @@ impl JobCommand {
             }
             Self::Status(query) => query.connection.run_with_client(async |client, deadline| {
                 let status = client.get_status(&query.id, deadline).await?;
+                report_missing_quorum(&status);
                 Ok(print_result(&format_record(&status, query.json)?)?)
             }),
             Self::Result(command) => command.run_command(),
@@ -171,8 +172,10 @@ impl ResultCommand {
 impl ListCommand {
     fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
-            let mut statuses = client.list_jobs(deadline).await?;
-            statuses.retain(|status| self.id.iter().all(|id| status.belongs_to(id)));
+            let statuses = client
+                .list_matching_jobs(self.id.as_ref(), deadline)
+                .await?;
+            statuses.iter().take(1).for_each(report_missing_quorum);
             let text = if self.json {
                 serde_json::to_string_pretty(&statuses)?
             } else {
@@ -188,6 +191,14 @@ impl ListCommand {
             };
             Ok(print_result(&text)?)
         })
+    }
+}
+
+fn report_missing_quorum(status: &JobStatus) {
+    if !status.has_quorum {
+        print_progress(
+            "No quorum answered; this is the view of the reachable parties, and may be outdated",
+        );
     }
 }
 
