@@ -13,6 +13,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use quorate_client::NetworkClient;
+use quorate_transport::compute_descriptor_share;
 use quorate_transport::membership::ConfigError;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -119,13 +120,14 @@ impl Server {
         tracing::info!(address = %self.address, "listening");
         // Each connection holds one receiver.
         let stop_signal = watch::Sender::new(());
+        let max_connection_count = MAX_CONNECTION_COUNT.min(compute_descriptor_share(2));
         tokio::pin!(shutdown);
         loop {
             let (stream, _) = tokio::select! {
                 accepted = Listener::accept(&mut self.listener) => accepted,
                 () = &mut shutdown => break,
             };
-            if stop_signal.receiver_count() < MAX_CONNECTION_COUNT {
+            if stop_signal.receiver_count() < max_connection_count {
                 tokio::spawn(serve_connection(
                     stream,
                     self.router.clone(),

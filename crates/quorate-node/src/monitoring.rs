@@ -1,5 +1,6 @@
 //! The HTTP endpoints `/metrics`, `/healthz` and `/readyz`.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use axum::Router;
@@ -7,28 +8,47 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use quorate_transport::compute_descriptor_share;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
 
 use crate::event::{Event, EventSender};
 use crate::metrics::Snapshot;
 
+const MAX_CONNECTION_COUNT: usize = 64;
 const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(5);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Failure = (StatusCode, &'static str);
 
-/// Serves the endpoints until the runtime stops.
-pub(crate) async fn serve_monitoring(
-    listener: TcpListener,
-    sender: EventSender,
-) -> std::io::Result<()> {
+/// Serves the endpoints until the runtime stops. A connection above the limit closes the oldest
+/// one, so idle connections neither use up the file descriptors nor lock out a scraper.
+pub(crate) async fn serve_monitoring(mut listener: TcpListener, sender: EventSender) {
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(get_health))
         .route("/readyz", get(get_readiness))
         .with_state(sender);
-    axum::serve(listener, router).await
+    let max_connection_count = MAX_CONNECTION_COUNT.min(compute_descriptor_share(32));
+    let mut connections = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        connections.retain(|connection| !connection.is_finished());
+        if connections.len() >= max_connection_count
+            && let Some(oldest) = connections.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        let service = TowerToHyperService::new(router.clone());
+        let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+        connections.push_back(tokio::spawn(connection));
+    }
 }
 
 async fn get_metrics(State(sender): State<EventSender>) -> Result<impl IntoResponse, Failure> {

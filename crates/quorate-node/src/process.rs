@@ -3,10 +3,13 @@
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::storage::{StorageError, WithPath, lock_file};
+
+const PANIC_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Keeps this process's memory, which holds keys, shares or amounts, out of core dumps.
 pub fn disable_core_dumps() -> io::Result<()> {
@@ -24,6 +27,11 @@ pub fn disable_core_dumps() -> io::Result<()> {
 pub(crate) fn configure_process() -> io::Result<()> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
+        // Printing blocks if nobody reads standard error.
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(PANIC_MESSAGE_TIMEOUT);
+            std::process::abort()
+        });
         print_panic(information);
         std::process::abort();
     }));

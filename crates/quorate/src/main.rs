@@ -24,11 +24,13 @@ struct Arguments {
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
     let outcome = quorate_node::disable_core_dumps().map_err(anyhow::Error::from);
-    match outcome.and_then(|()| command.run_command()) {
+    let exit_code = match outcome.and_then(|()| command.run_command()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             commands::print_progress(format_args!("error: {error}"));
             ExitCode::from(commands::get_exit_status(&error))
         }
-    }
+    };
+    commands::flush_logs();
+    exit_code
 }

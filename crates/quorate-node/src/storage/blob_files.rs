@@ -95,9 +95,14 @@ impl BlobFiles {
     }
 
     fn read_file(&self, name: BlobName) -> ReadResult {
-        match fs::read(self.get_path(name)) {
+        let path = self.get_path(name);
+        // Without the directory, the volume may only be unmounted.
+        let has_directory = || path.parent().is_some_and(Path::is_dir);
+        match fs::read(&path) {
             Ok(content) => Ok(content.into()),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(ReadError::Missing),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && has_directory() => {
+                Err(ReadError::Missing)
+            }
             Err(error) => Err(self.record_read_failure(name, error.to_string())),
         }
     }

@@ -17,6 +17,7 @@ use crate::channel::{Channel, Traffic, TrafficCounters};
 use crate::config::MAX_CLIENT_CONNECTIONS_PER_MEMBER;
 use crate::connection::Connection;
 use crate::connector::Stream;
+use crate::descriptors::compute_descriptor_share;
 use crate::frame::Header;
 use crate::inbound::InboundBudget;
 use crate::lock_mutex;
@@ -52,7 +53,7 @@ impl Clients {
         member: MemberId,
         stream: Stream,
     ) {
-        let Some((client, channel)) = self.register_client(member) else {
+        let Some((client, channel)) = self.register_client(member, state.peers.len()) else {
             tracing::warn!(
                 member = member.0,
                 MAX_CLIENT_CONNECTIONS_PER_MEMBER,
@@ -79,10 +80,21 @@ impl Clients {
         (state.handle_event)(PartyEvent::ClientClosed(client));
     }
 
-    fn register_client(&self, member: MemberId) -> Option<(ClientId, Arc<Channel>)> {
+    /// Any member may use one quarter of the file descriptors. A second quarter is divided evenly,
+    /// so that no member can lock out another.
+    fn register_client(
+        &self,
+        member: MemberId,
+        party_count: usize,
+    ) -> Option<(ClientId, Arc<Channel>)> {
         let mut channels = lock_mutex(&self.channels);
+        let total_count: usize = channels.values().map(HashMap::len).sum();
+        let member_count = channels.len().max(party_count);
         let channels = channels.entry(member).or_default();
-        (channels.len() < MAX_CLIENT_CONNECTIONS_PER_MEMBER).then(|| {
+        let shared_count = compute_descriptor_share(4);
+        let has_descriptor =
+            total_count < shared_count || channels.len() < shared_count.div_ceil(member_count);
+        (has_descriptor && channels.len() < MAX_CLIENT_CONNECTIONS_PER_MEMBER).then(|| {
             let connection = self.connection_count.fetch_add(1, Ordering::Relaxed);
             (
                 ClientId { member, connection },

@@ -19,6 +19,7 @@ use self::peer::Peer;
 use crate::channel::Traffic;
 use crate::config::TransportConfig;
 use crate::connector::Connector;
+use crate::descriptors::compute_descriptor_share;
 use crate::error::TransportError;
 use crate::inbound::{InboundBudget, InboundFrame};
 use crate::tls::{ConnectionKind, Lane};
@@ -202,7 +203,8 @@ fn register_listener(listener: std::net::TcpListener) -> std::io::Result<TcpList
 
 impl PartyState {
     async fn accept_sockets(self: Arc<Self>, listener: TcpListener) {
-        let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+        let max_count = MAX_PENDING_HANDSHAKES.min(compute_descriptor_share(8));
+        let handshake_permits = Arc::new(Semaphore::new(max_count));
         while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
             match listener.accept().await {
                 Ok((socket, _)) => self

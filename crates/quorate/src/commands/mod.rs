@@ -12,6 +12,7 @@ mod input;
 mod job;
 mod job_creation;
 mod key;
+mod log_queue;
 mod output;
 mod party;
 mod program;
@@ -20,7 +21,7 @@ mod serve;
 mod table;
 
 pub use exit_status::get_exit_status;
-pub use output::print_progress;
+pub use output::{flush_logs, print_progress};
 
 /// A group of commands.
 #[derive(clap::Subcommand)]
@@ -61,7 +62,7 @@ pub enum Command {
 impl Command {
     /// Runs the command to its end.
     pub fn run_command(self) -> anyhow::Result<()> {
-        output::initialize_logging(matches!(self, Self::Party(_) | Self::Serve(_)));
+        output::initialize_logging(matches!(self, Self::Party(_) | Self::Serve(_)))?;
         match self {
             Self::Demo(command) => command.run_command(),
             Self::Cluster(command) => command.run_command(),

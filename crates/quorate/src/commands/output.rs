@@ -2,9 +2,15 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::OnceLock;
 
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+
+use super::log_queue::LogQueue;
+
+/// Set in a party and in the HTTP server.
+static LOG_QUEUE: OnceLock<LogQueue> = OnceLock::new();
 
 /// Prints a result, with one final newline. A reader that has closed the pipe is not an error.
 pub fn print_result(text: &str) -> io::Result<()> {
@@ -20,12 +26,13 @@ pub fn print_result(text: &str) -> io::Result<()> {
 
 /// Prints a line of progress. A failure to do so does not affect the command.
 pub fn print_progress(line: impl Display) {
-    let _ = writeln!(io::stderr().lock(), "{line}");
+    let _ = get_error_output().write_all(format!("{line}\n").as_bytes());
 }
 
 /// Logs JSON lines, filtered by `QUORATE_LOG`. By default only a party and the HTTP server log.
-pub fn initialize_logging(is_service: bool) {
+pub fn initialize_logging(is_service: bool) -> io::Result<()> {
     let default_level = if is_service {
+        let _ = LOG_QUEUE.set(LogQueue::start_thread(io::stderr())?);
         LevelFilter::INFO
     } else {
         LevelFilter::OFF
@@ -37,8 +44,23 @@ pub fn initialize_logging(is_service: bool) {
         .json()
         .flatten_event(true)
         .with_env_filter(filter.from_env_lossy())
-        .with_writer(io::stderr)
+        .with_writer(get_error_output)
         // Reporting a failed write to standard error would panic, and end a party on a full disk.
         .log_internal_errors(false)
         .init();
+    Ok(())
+}
+
+/// Gives the queued log lines a short time to be written before the process exits.
+pub fn flush_logs() {
+    if let Some(queue) = LOG_QUEUE.get() {
+        queue.wait_until_written();
+    }
+}
+
+fn get_error_output() -> Box<dyn Write> {
+    match LOG_QUEUE.get() {
+        Some(queue) => Box::new(queue),
+        None => Box::new(io::stderr()),
+    }
 }

@@ -20,5 +20,6 @@ mod lifecycle;
 mod options;
 mod privacy;
 mod programs;
+mod resources;
 mod results;
 mod upgrade;

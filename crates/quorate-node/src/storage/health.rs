@@ -1,0 +1,57 @@
+//! Whether the disk would accept a write now.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use quorate_protocol::storage::WriteError;
+
+/// A disk counts as full unless it has room for the last refused blob, within these bounds.
+const MIN_HEADROOM_BYTES: u64 = 1 << 20;
+const MAX_HEADROOM_BYTES: u64 = 16 << 20;
+
+/// The outcomes of the latest record commit and of the latest probe of the blob directory.
+#[derive(Debug, Default)]
+pub struct DiskHealth {
+    commit_error: Mutex<Option<WriteError>>,
+    probe_error: Mutex<Option<WriteError>>,
+    /// The size of the last blob whose write failed, or 0 after a successful probe.
+    failed_blob_bytes: AtomicU64,
+    is_probing: AtomicBool,
+}
+
+impl DiskHealth {
+    /// Returns the error that a write would get.
+    pub fn get_error(&self) -> Option<WriteError> {
+        let commit_error = self.commit_error.lock().clone();
+        commit_error.or_else(|| self.probe_error.lock().clone())
+    }
+
+    pub(super) fn record_commit(&self, result: &Result<(), WriteError>) {
+        *self.commit_error.lock() = result.clone().err();
+    }
+
+    pub(super) fn record_failed_blob(&self, size_bytes: u64) {
+        let size_bytes = size_bytes.clamp(MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
+        self.failed_blob_bytes.store(size_bytes, Ordering::Relaxed);
+    }
+
+    /// Returns false if a probe is queued already.
+    pub(super) fn schedule_probe(&self) -> bool {
+        !self.is_probing.swap(true, Ordering::Relaxed)
+    }
+
+    /// Calls `probe` with the required free bytes, and with whether a write has failed.
+    pub(super) fn run_probe(&self, probe: impl FnOnce(u64, bool) -> Result<(), WriteError>) {
+        let failed_bytes = self.failed_blob_bytes.swap(0, Ordering::Relaxed);
+        let error = probe(failed_bytes.max(MIN_HEADROOM_BYTES), failed_bytes > 0).err();
+        if error.is_some() {
+            self.failed_blob_bytes.fetch_max(failed_bytes, Ordering::Relaxed);
+        }
+        match (std::mem::replace(&mut *self.probe_error.lock(), error.clone()), error) {
+            (None, Some(error)) => tracing::warn!(%error, "the disk does not accept blobs"),
+            (Some(_), None) => tracing::info!("the disk accepts blobs again"),
+            _ => {}
+        }
+        self.is_probing.store(false, Ordering::Relaxed);
+    }
+}

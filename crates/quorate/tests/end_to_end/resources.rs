@@ -1,0 +1,70 @@
+//! Parties that run out of disk space, file descriptors or room in their log pipe.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command, Stdio};
+
+use quorate_node::NodeConfig;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::command::{get_executable, wait_until};
+use crate::harness::{RISK_DESK, TestCluster, to_party};
+
+/// Restarts the party of `bank` with at most `file_count` open files. It ends with its `stdin`.
+fn restart_party(cluster: &TestCluster, bank: usize, file_count: usize, stderr: Stdio) -> Child {
+    cluster.kill_banks([bank]);
+    let script = r#"ulimit -n "$0" && exec "$1" party run --exit-on-stdin-close --config "$2""#;
+    let party = Command::new("sh")
+        .args(["-c", script, &file_count.to_string()])
+        .args([
+            get_executable(),
+            &cluster.get_party_config_path(to_party(bank)),
+        ])
+        .stdin(Stdio::piped())
+        .stderr(stderr)
+        .spawn()
+        .unwrap();
+    wait_until("the party listens", || {
+        cluster.fetch_metrics(to_party(bank)).is_ok()
+    });
+    (cluster.run_as(RISK_DESK, "cluster status --wait --min-slack 1")).expect_success();
+    party
+}
+
+#[test]
+fn a_party_whose_log_is_not_read_runs_jobs_and_stops() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 64]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let mut party = restart_party(&cluster, 1, 256, OwnedFd::from(writer).into());
+    cluster.kill_banks([4]);
+    let job = cluster.create_generated_job("report", 300, "");
+    job.submit_all_inputs().verify_complete_result();
+    kill_process(Pid::from_child(&party), Signal::TERM).unwrap();
+    wait_until("the party stops", || party.try_wait().unwrap().is_some());
+    assert!(party.wait().unwrap().success());
+}
+
+#[test]
+fn idle_connections_leave_file_descriptors_for_jobs_and_for_a_scraper() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let mut party = restart_party(&cluster, 1, 100, Stdio::null());
+    let text = std::fs::read_to_string(cluster.get_party_config_path(to_party(1))).unwrap();
+    let config: NodeConfig = toml::from_str(&text).unwrap();
+    let open_connections =
+        |address| Vec::from_iter((0..110).map(|_| TcpStream::connect(address).unwrap()));
+    let _metrics_connections = open_connections(config.metrics_address.unwrap());
+    let party_connections = open_connections(config.listen_address);
+    let job = cluster.create_generated_job("report", 300, "");
+    job.submit_inputs(2..=4);
+    assert_eq!(cluster.get_metric(1, "is_ready"), 1.0);
+    drop(party_connections);
+    cluster.kill_banks([4]);
+    job.submit_inputs([1]).verify_complete_result();
+    assert_eq!(cluster.get_metric(1, "failed_writes_total"), 0.0);
+    party.wait().unwrap();
+}
