@@ -76,6 +76,7 @@ class JobStatus(TypedDict):
     deadline_at: str
     due_at: str | None
     finished_at: str | None
+    has_quorum: bool
 
 
 class ClusterStatus(TypedDict):
