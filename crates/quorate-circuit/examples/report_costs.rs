@@ -1,20 +1,21 @@
 //! Runs one report in cleartext and prints what each stage opens.
 //!
 //! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
-//! default), rounding unit, 1 for a ranks view, 1 for the radix select, and 1 for a preparation.
+//! default), rounding unit, 1 for a ranks view, 1 for the radix select, 1 for a preparation, and the
+//! number of bit inputs.
 
 use std::time::Instant;
 
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
-use quorate_circuit::stage::{InputId, Step};
+use quorate_circuit::stage::{InputSource, Step};
 use quorate_circuit::{CostEstimate, Phase, Program, ProgramContext};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let mut arguments = [40_000, 200, 11, 3, 0, 1, 0, 0, 0];
+    let mut arguments = [40_000, 200, 11, 3, 0, 1, 0, 0, 0, 0];
     for (argument, text) in arguments.iter_mut().zip(std::env::args().skip(1)) {
         *argument = text.parse()?;
     }
@@ -28,6 +29,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ranks,
         radix_select,
         preparation,
+        bit_input_count,
     ] = arguments;
     let parameters = ReportParameters {
         shuffle_stage_count: (stage_count > 0).then_some(stage_count as u8),
@@ -41,34 +43,46 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());
-    let mut context = ProgramContext::with_fresh_banks(threshold, 0..bank_count);
+    let mut context = ProgramContext::with_banks(threshold, 0..bank_count);
     let (mut rng, mut evaluator) = (ChaCha8Rng::seed_from_u64(1), CleartextEvaluator::default());
     for bank in 0..bank_count {
         let amounts: Vec<i64> = (0..row_count)
             .map(|_| rng.random_range(0..1 << 40))
             .collect();
+        let (layout, parts) = match bank < bit_input_count {
+            true => (
+                parameters.get_bit_input_layout(),
+                parameters.encode_bit_input(&amounts)?,
+            ),
+            false => (
+                parameters.get_input_layout(),
+                parameters.encode_input(&amounts)?,
+            ),
+        };
+        evaluator.set_bundle(InputSource::Bank(bank), &layout, &parts);
+    }
+    context.bit_input_banks.extend(0..bit_input_count);
+    for &dealer in &context.dealers {
         let start = Instant::now();
-        let parts = parameters.encode_input(&amounts, &mut rng)?;
-        if bank == 0 {
+        let parts = parameters.draw_dealer_parts(&mut rng);
+        if dealer == 0 {
             let size_bytes: usize = parts.iter().map(|part| part.len()).sum();
             println!(
-                "input: {size_bytes} bytes, encoded in {:.1?}",
+                "bundle: {size_bytes} bytes, drawn in {:.1?}",
                 start.elapsed()
             );
         }
-        for (part, layout) in program.get_input_layout(bank).iter().enumerate() {
-            evaluator.set_input(InputId { bank, part }, layout.kind, &parts[part]);
-        }
+        evaluator.set_bundle(
+            InputSource::Dealer(dealer),
+            &parameters.get_dealer_layout(),
+            &parts,
+        );
     }
     if preparation == 1 {
-        let early = ProgramContext {
-            phase: Phase::Preparation,
-            ..ProgramContext::with_fresh_banks(threshold, 0..bank_count - 1)
-        };
-        print_stages(&program, &early, &mut evaluator)?;
+        context.phase = Phase::Preparation;
+        print_stages(&program, &context, &mut evaluator)?;
         evaluator.start_remainder();
-        (context.fresh_banks, context.phase) =
-            (early.fresh_banks, Phase::Remainder(early.included_banks));
+        context.phase = Phase::Remainder;
     }
     print_stages(&program, &context, &mut evaluator)
 }

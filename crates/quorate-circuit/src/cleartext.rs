@@ -14,8 +14,8 @@ use crate::machine::{
     Backend, BitInput, BitShares, CheckTerm, Machine, Secret, SecretSource, StageError, Subject,
     WireVector, evaluate_view,
 };
-use crate::stage::{Encoding, InputId, OpeningId, Release, Stage, Step, VariableId};
-use crate::{InputKind, Program, ProgramContext, ProgramError};
+use crate::stage::{Encoding, InputId, InputSource, OpeningId, Release, Stage, Step, VariableId};
+use crate::{InputKind, InputPart, Program, ProgramContext, ProgramError};
 
 /// Why a cleartext evaluation has no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +32,7 @@ pub enum CleartextError {
 }
 
 /// Runs `program` on `inputs`, the packed parts of each bank, and returns the elements of each view.
+/// The dealers' parts are drawn from a fixed seed.
 pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
     program: &Program,
     context: &ProgramContext,
@@ -40,8 +41,16 @@ pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
     program.validate_parameters()?;
     let mut evaluator = CleartextEvaluator::default();
     for (&bank, parts) in inputs {
-        for (part, (layout, data)) in program.get_input_layout(bank).iter().zip(parts).enumerate() {
-            evaluator.set_input(InputId { bank, part }, layout.kind, data.as_ref());
+        let bit_layout =
+            (program.get_bit_input_layout()).filter(|_| context.bit_input_banks.contains(&bank));
+        let layout = bit_layout.unwrap_or_else(|| program.get_input_layout(bank));
+        evaluator.set_bundle(InputSource::Bank(bank), &layout, parts);
+    }
+    if let Program::Report(parameters) = program {
+        let (layout, mut rng) = (parameters.get_dealer_layout(), StdRng::seed_from_u64(0));
+        for &dealer in &context.dealers {
+            let parts = parameters.draw_dealer_parts(&mut rng);
+            evaluator.set_bundle(InputSource::Dealer(dealer), &layout, &parts);
         }
     }
     loop {
@@ -73,9 +82,26 @@ impl CleartextEvaluator {
         self.inputs.insert(id, vector);
     }
 
+    /// Provides the packed `parts` of `source`, which have `layout`.
+    pub fn set_bundle(
+        &mut self,
+        source: InputSource,
+        layout: &[InputPart],
+        parts: &[impl AsRef<[u8]>],
+    ) {
+        for (part, (layout, data)) in layout.iter().zip(parts).enumerate() {
+            self.set_input(InputId { source, part }, layout.kind, data.as_ref());
+        }
+    }
+
     /// Returns the public output of each stage that has run.
     pub fn get_revealed(&self) -> &[Bytes] {
         &self.revealed
+    }
+
+    /// Returns the number of elements of the variable `id`, if there is one.
+    pub fn get_variable_length(&self, id: VariableId) -> Option<usize> {
+        Some(self.variables.get(&id)?.masked.length)
     }
 
     /// Ends a preparation. Its variables are those that the first stage of the remainder reads.
@@ -141,6 +167,9 @@ impl SecretSource for &CleartextEvaluator {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
             Secret::Variable { id, .. } => output.copy_from_slice(&self.variables[&id].elements),
             Secret::Permutation(_) => write_permutation_share(&PrssSeed::default(), 1, output),
+            Secret::SubsetRandomness(_, vector) => {
+                vector.write_share(&PrssSeed::default(), 1, output)
+            }
             Secret::PreparedMask { index, is_bits } => {
                 StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output);
                 if is_bits {

@@ -2,16 +2,19 @@
 
 use bytes::Bytes;
 use quorate_math::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, SharingParameters};
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use crate::custom::CustomProgram;
 use crate::report::{self, ReportParameters};
-use crate::stage::{Stage, Step};
+use crate::stage::{Release, Stage, Step, VariableId};
 
 /// What a job computes.
 ///
-/// The variant index is the version of the serialized form. A change to a variant's fields, input
-/// layout or stages takes a new variant, because all parties must build identical stages.
+/// The variant index is the version of the serialized form. A change to a variant's fields takes a
+/// new variant. A change to its stages takes a new wire version and new labels, because all parties
+/// must build identical stages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Program {
     /// The concentration report.
@@ -20,66 +23,101 @@ pub enum Program {
     Custom(CustomProgram),
 }
 
-/// The facts of a plan that the stages depend on. Banks are zero-based indices.
+/// The facts of a plan that the stages depend on. Banks and parties are zero-based indices.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProgramContext {
     /// The largest number of colluding parties.
     pub threshold: usize,
     /// Whether the randomness is dealt, so that the parties have no PRSS keys.
     pub is_dealt: bool,
+    /// The number of parties, and so the largest number of banks.
+    pub party_count: usize,
     /// The banks whose inputs are in the plan, in ascending order.
     pub included_banks: Vec<usize>,
-    /// The included banks whose inputs no other plan uses, in ascending order. Only these banks
-    /// supply permutations.
-    pub fresh_banks: Vec<usize>,
+    /// The included banks whose inputs have [`Program::get_bit_input_layout`], in ascending order.
+    pub bit_input_banks: Vec<usize>,
+    /// Any [`Program::get_dealer_count`] parties, in ascending order. Only one plan may read their
+    /// bundles after it is decided.
+    pub dealers: Vec<usize>,
     /// Which part of the program runs.
     pub phase: Phase,
 }
 
 /// A part of a program. Only one with a [`Program::estimate_preparation_bytes`] has parts.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// The whole program.
     Whole,
-    /// The work that the included banks' inputs allow before one more input arrives. Its result has
-    /// no view.
+    /// The work that needs only the dealers' bundles. It ignores the banks of the context, and its
+    /// result has no view.
     Preparation,
-    /// The rest, after the preparation with these included banks, which must be the fresh banks.
-    /// The first stage starts with the variables of the preparation's result.
-    Remainder(Vec<usize>),
+    /// The rest. The first stage starts with the variables of the preparation's result.
+    Remainder,
 }
 
 impl ProgramContext {
-    /// Returns the context of a plan that includes `banks`, none of them with a carried input. The
-    /// randomness is dealt only if PRSS does not support that many parties.
-    pub fn with_fresh_banks(threshold: usize, banks: impl IntoIterator<Item = usize>) -> Self {
-        let banks = Vec::from_iter(banks);
+    /// Returns the context of a whole run on the inputs of all banks of `cluster`, with the first
+    /// parties as dealers.
+    pub fn from_cluster(cluster: SharingParameters) -> Self {
+        Self {
+            is_dealt: cluster.is_dealt,
+            dealers: (0..report::count_dealers(cluster.threshold, cluster.is_dealt)).collect(),
+            ..Self::with_banks(cluster.threshold, 0..cluster.party_count)
+        }
+    }
+
+    /// Like [`Self::from_cluster`], for the smallest cluster that has `banks` and a plan that includes
+    /// only those. The randomness is dealt only if PRSS does not support that many parties.
+    pub fn with_banks(threshold: usize, banks: impl IntoIterator<Item = usize>) -> Self {
+        let included_banks = Vec::from_iter(banks);
+        let party_count = included_banks.iter().max().map_or(0, |bank| bank + 1);
+        let is_dealt = party_count > MAX_PRSS_PARTY_COUNT;
         Self {
             threshold,
-            is_dealt: banks.iter().any(|&bank| bank >= MAX_PRSS_PARTY_COUNT),
-            included_banks: banks.clone(),
-            fresh_banks: banks,
+            is_dealt,
+            party_count,
+            included_banks,
+            bit_input_banks: Vec::new(),
+            dealers: (0..report::count_dealers(threshold, is_dealt)).collect(),
             phase: Phase::Whole,
         }
+    }
+
+    /// Yields the included banks whose inputs have [`Program::get_input_layout`].
+    pub(crate) fn iter_ring_input_banks(&self) -> impl Iterator<Item = usize> {
+        (self.included_banks.iter().copied()).filter(|bank| !self.bit_input_banks.contains(bank))
+    }
+
+    pub(crate) fn has_ring_inputs(&self) -> bool {
+        self.iter_ring_input_banks().next().is_some()
+    }
+
+    /// Returns whether `parties` are in the cluster and in ascending order.
+    pub(crate) fn has_parties(&self, parties: &[usize]) -> bool {
+        self.party_count <= MAX_PARTY_COUNT
+            && parties.is_sorted_by(|left, right| left < right)
+            && parties.iter().all(|&party| party < self.party_count)
     }
 
     /// Checks the number and the order of the banks.
     pub(crate) fn validate_banks(&self) -> Result<(), ProgramError> {
         let Self {
+            party_count,
             included_banks,
-            fresh_banks,
+            bit_input_banks,
             ..
         } = self;
-        let is_ascending = |banks: &[usize]| banks.is_sorted_by(|left, right| left < right);
         if included_banks.is_empty()
-            || included_banks.len() > MAX_PARTY_COUNT
-            || !is_ascending(included_banks)
-            || !is_ascending(fresh_banks)
-            || !fresh_banks.iter().all(|bank| included_banks.contains(bank))
+            || !self.has_parties(included_banks)
+            || !self.has_parties(bit_input_banks)
+            || !bit_input_banks
+                .iter()
+                .all(|bank| included_banks.contains(bank))
         {
             return Err(ProgramError::InvalidContext(format!(
-                "included_banks is {included_banks:?} and fresh_banks is {fresh_banks:?}, expected \
-                 1 to {MAX_PARTY_COUNT} banks and a subset of them, in ascending order"
+                "included_banks is {included_banks:?} and bit_input_banks is {bit_input_banks:?}, \
+                 expected at least one bank below party_count {party_count} (at most \
+                 {MAX_PARTY_COUNT}) and a subset of them, in ascending order"
             )));
         }
         Ok(())
@@ -95,15 +133,15 @@ pub enum InputKind {
     Integers,
 }
 
-/// The shape of one part of a bank's input.
+/// The shape of one part of a bank's input or of a dealer's bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputPart {
     /// The element type.
     pub kind: InputKind,
     /// Number of bits or integers.
     pub length: usize,
-    /// Whether the part holds only randomness that the bank drew. Such a part is hidden only from
-    /// the coalitions that rely on it, which takes fewer PRSS keys: see
+    /// Whether the part holds only randomness that the party of its source may know. Such a part is
+    /// hidden only from the coalitions without that party, which takes fewer PRSS keys: see
     /// [`quorate_math::PrssKeys::select_bank_keys`].
     pub is_bank_randomness: bool,
 }
@@ -166,6 +204,9 @@ pub enum ProgramError {
         /// Zero-based index of the stage.
         stage_index: usize,
     },
+    /// A release is requested before the last stage.
+    #[error("the checkpoint is not a result")]
+    Unfinished,
     /// A released view cannot be the result of a correct computation.
     #[error("the released result is malformed")]
     MalformedOutput,
@@ -188,7 +229,63 @@ impl Program {
         }
     }
 
-    /// Returns about the size of the result of the program's preparation, if it has one.
+    /// Returns the parts of an input in the bit encoding of [`ProgramContext::bit_input_banks`], if
+    /// the program has one. Only the first part is read.
+    pub fn get_bit_input_layout(&self) -> Option<Vec<InputPart>> {
+        Some(self.get_shuffle_report()?.get_bit_input_layout())
+    }
+
+    /// Returns the number of dealers that a plan needs, or zero if it needs none. A plan with inputs in
+    /// both encodings needs [`Self::get_mixed_dealer_count`].
+    pub fn get_dealer_count(&self, cluster: SharingParameters) -> usize {
+        match self.get_shuffle_report() {
+            Some(parameters) if parameters.has_comparisons() => {
+                self.get_mixed_dealer_count(cluster)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Returns the number of dealers of a plan in which some, but not all, of the included banks are
+    /// [`ProgramContext::bit_input_banks`]. Only the dealers' mask converts between the encodings.
+    pub fn get_mixed_dealer_count(&self, cluster: SharingParameters) -> usize {
+        (self.get_shuffle_report()).map_or(0, |_| {
+            report::count_dealers(cluster.threshold, cluster.is_dealt)
+        })
+    }
+
+    /// Returns the parts of a dealer's bundle.
+    pub fn get_dealer_layout(&self, _cluster: SharingParameters) -> Vec<InputPart> {
+        (self.get_shuffle_report()).map_or(Vec::new(), ReportParameters::get_dealer_layout)
+    }
+
+    /// Draws the packed cleartext of each part of [`Self::get_dealer_layout`].
+    pub fn draw_dealer_parts(
+        &self,
+        _cluster: SharingParameters,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Zeroizing<Vec<u8>>> {
+        (self.get_shuffle_report())
+            .map_or(Vec::new(), |parameters| parameters.draw_dealer_parts(rng))
+    }
+
+    /// Returns whether a stage after those with the outputs `revealed` may read a dealer's part.
+    pub fn needs_dealers(&self, context: &ProgramContext, revealed: &[Bytes]) -> bool {
+        (self.get_shuffle_report()).is_some_and(|parameters| {
+            revealed.len() < report::count_dealer_stages(parameters, context)
+        })
+    }
+
+    fn get_shuffle_report(&self) -> Option<&ReportParameters> {
+        match self {
+            Self::Report(parameters) if parameters.algorithm == report::TopKAlgorithm::Shuffle => {
+                Some(parameters)
+            }
+            Self::Report(_) | Self::Custom(_) => None,
+        }
+    }
+
+    /// Returns about the size of the result of the preparation, if every plan of the program has one.
     pub fn estimate_preparation_bytes(&self, cluster: SharingParameters) -> Option<usize> {
         match self {
             Self::Report(parameters) if !cluster.is_dealt => {
@@ -216,15 +313,38 @@ impl Program {
         }
     }
 
+    /// Builds the release of a result with the public outputs `revealed`, whose variables have
+    /// `get_variable_length` elements.
+    ///
+    /// Unlike [`Self::build_step`], it does not depend on the stages that made the result, nor on the
+    /// phase, the dealers or the encodings in `context`. So it serves stored results of any version.
+    pub fn build_release(
+        &self,
+        context: &ProgramContext,
+        revealed: &[Bytes],
+        get_variable_length: impl Fn(VariableId) -> Option<usize>,
+    ) -> Result<Release, ProgramError> {
+        if let Some(parameters) = self.get_shuffle_report() {
+            self.validate_parameters()?;
+            return report::build_stored_release(
+                parameters,
+                context,
+                revealed,
+                &get_variable_length,
+            );
+        }
+        match self.build_step(context, revealed)? {
+            Step::Release(release) => Ok(release),
+            Step::Stage(_) => Err(ProgramError::Unfinished),
+        }
+    }
+
     /// Returns the public outputs of the stages in a typical run, up to the last one that reveals
     /// anything. The program must have passed [`Self::validate_parameters`].
     pub fn estimate_reveals(&self, context: &ProgramContext) -> Vec<Bytes> {
-        match self {
-            Self::Report(parameters) if parameters.algorithm == report::TopKAlgorithm::Shuffle => {
-                report::estimate_reveals(parameters, context)
-            }
-            Self::Report(_) | Self::Custom(_) => Vec::new(),
-        }
+        (self.get_shuffle_report()).map_or(Vec::new(), |parameters| {
+            report::estimate_reveals(parameters, context)
+        })
     }
 
     /// Returns the typical cost of one run. It takes as long as building all stages of that run.

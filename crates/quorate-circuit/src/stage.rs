@@ -6,6 +6,9 @@ use bytes::Bytes;
 use quorate_math::{Field, MatrixShape, PermutationShape, Subset};
 use serde::{Deserialize, Serialize};
 
+/// The number of bits of an element of the prime field.
+pub const PRIME_BIT_COUNT: usize = 61;
+
 /// Index into [`Stage::nodes`] or [`Release::nodes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId(pub u32);
@@ -71,7 +74,7 @@ pub enum Operation {
     Constant(u64),
     /// A public vector.
     Literal(Bytes),
-    /// Secret elements of a bank's input, starting at element `offset` of the part.
+    /// Secret elements of an input, starting at element `offset` of the part.
     Input {
         /// The input part that holds the elements.
         source: InputId,
@@ -87,6 +90,17 @@ pub enum Operation {
     },
     /// The public result of the opening that a variable of the previous checkpoint keeps.
     PublicVariable(VariableId),
+    /// One bit of each element of an [`Operation::PublicVariable`] of the prime field, for a stage of
+    /// the binary field.
+    PublicBitPlane {
+        /// The variable that is read.
+        id: VariableId,
+        /// Index of the bit, below [`PRIME_BIT_COUNT`].
+        bit: usize,
+    },
+    /// Randomness that is hidden from this t-subset only. It has the dependencies of an
+    /// [`Operation::Permutation`].
+    SubsetRandomness(Subset, RandomVector),
     /// A uniform permutation that is hidden from this t-subset only, as the second operand of
     /// [`Term::Permuted`]. It depends on nothing but the subset and the plan, or the plan's
     /// preparation if it has one, and needs PRSS.
@@ -148,13 +162,60 @@ pub enum PublicFunction {
     },
 }
 
-/// One part of one bank's input bundle.
+/// A vector that the PRSS key of one subset determines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RandomVector {
+    /// Uniform integers of [`PRIME_BIT_COUNT`] bits, in the prime field.
+    Integers,
+    /// The bit with this index of each of those integers, in the binary field.
+    BitPlane(u8),
+    /// Uniform digits as a one-hot array `[digit][radix]`, in the binary field.
+    OneHotDigits {
+        /// Distinguishes independent arrays.
+        index: u8,
+        /// The number of values of a digit.
+        radix: usize,
+    },
+}
+
+/// One part of one bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct InputId {
-    /// Zero-based index of the bank.
-    pub bank: usize,
-    /// Index of the part in the bank's input layout.
+    /// Who shared the bundle.
+    pub source: InputSource,
+    /// Index of the part in the layout of the bundle.
     pub part: usize,
+}
+
+/// Who shared a bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum InputSource {
+    /// The client of the bank with this zero-based index. The bundle holds its values.
+    Bank(usize),
+    /// This entry of [`crate::ProgramContext::dealers`]. The bundle holds only randomness.
+    Dealer(usize),
+}
+
+impl InputId {
+    /// Names a part of the input of `bank`.
+    pub const fn from_bank(bank: usize, part: usize) -> Self {
+        let source = InputSource::Bank(bank);
+        Self { source, part }
+    }
+
+    /// Names a part of the bundle of `dealer`.
+    pub const fn from_dealer(dealer: usize, part: usize) -> Self {
+        let source = InputSource::Dealer(dealer);
+        Self { source, part }
+    }
+}
+
+impl InputSource {
+    /// Returns the zero-based index of the bank or of the dealer.
+    pub fn get_party(self) -> usize {
+        let (Self::Bank(party) | Self::Dealer(party)) = self;
+        party
+    }
 }
 
 /// The source indices of a [`Operation::Gather`].

@@ -61,7 +61,7 @@ impl ProgramSummary {
     /// Summarizes `program`. It builds every stage, so it blocks for up to seconds.
     pub fn new(program: &CustomProgram) -> Result<Self, ProgramError> {
         let definition = program.get_definition();
-        let context = ProgramContext::with_fresh_banks(1, 0..definition.banks.len());
+        let context = ProgramContext::with_banks(1, 0..definition.banks.len());
         let cost = Program::Custom(program.clone()).estimate_cost(&context)?;
         let inputs = definition.operations.iter().filter_map(|operation| {
             let Operation::Input(input) = operation else {

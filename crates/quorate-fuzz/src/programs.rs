@@ -70,6 +70,6 @@ fn generate_programs() -> impl Iterator<Item = CustomProgram> {
 fn build_stages(program: &Program) {
     let parts = (0..BANK_COUNT).flat_map(|bank| program.get_input_layout(bank));
     if parts.map(|part| part.get_size_bytes()).sum::<usize>() <= MAX_BUILT_INPUT_BYTES {
-        let _ = program.estimate_cost(&ProgramContext::with_fresh_banks(1, 0..BANK_COUNT));
+        let _ = program.estimate_cost(&ProgramContext::with_banks(1, 0..BANK_COUNT));
     }
 }

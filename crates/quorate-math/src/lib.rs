@@ -8,6 +8,7 @@
 #[allow(unsafe_code)]
 pub mod allocator;
 mod binary;
+mod bit_planes;
 mod dealing;
 mod field;
 mod kernel;
@@ -24,6 +25,7 @@ mod shamir;
 mod square_root;
 mod vector;
 
+pub use bit_planes::{join_bit_planes, split_bit_planes};
 pub use dealing::{Dealing, SharingKind, extract_sharings};
 pub use field::{Field, MatrixShape};
 pub use kernel::{SimdLevel, get_simd_level};

@@ -316,9 +316,7 @@ fn bank_keys_hide_their_secrets_from_the_coalitions_that_rely_on_them() {
             let mut seeds = seeds.clone();
             seeds[index][0] ^= 1;
             let changed = compute_secrets(&PrssDealer::new(parameters, &seeds).unwrap());
-            let is_relying = !coalition.contains(bank)
-                && (bank > 2 || (0..bank).all(|party| coalition.contains(party)));
-            assert_eq!(changed != secrets, is_relying);
+            assert_eq!(changed != secrets, !coalition.contains(bank));
         }
     }
 }

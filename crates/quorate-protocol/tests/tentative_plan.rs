@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::report::ReportParameters;
-use quorate_circuit::stage::{InputId, Stage, Step};
+use quorate_circuit::stage::{InputId, InputSource, Stage, Step};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
 use quorate_protocol::action::{Action, Outbox, TaskOutput};
@@ -29,7 +29,6 @@ use rand_chacha::ChaCha8Rng;
 const PARTY_COUNT: usize = 4;
 const THRESHOLD: usize = 1;
 const COUNTERPARTY_COUNT: usize = 64;
-const EARLY_BANKS: [usize; 3] = [0, 1, 2];
 const JOB: Digest = Digest([1; 32]);
 const PLAN: Digest = Digest([2; 32]);
 const PREPARATION: Digest = Digest([3; 32]);
@@ -75,8 +74,8 @@ fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
         program: Arc::new(Program::Report(get_report_parameters())),
         program_context: ProgramContext {
             is_dealt: mode == Mode::Dealt,
-            fresh_banks: EARLY_BANKS.into(),
-            ..ProgramContext::with_fresh_banks(THRESHOLD, 0..PARTY_COUNT)
+            dealers: (0..THRESHOLD + usize::from(mode == Mode::Dealt)).collect(),
+            ..ProgramContext::with_banks(THRESHOLD, 0..PARTY_COUNT)
         },
         randomness,
         preparation: None,
@@ -86,7 +85,7 @@ fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
         plan: PREPARATION,
         program_context: ProgramContext {
             phase: Phase::Preparation,
-            ..ProgramContext::with_fresh_banks(THRESHOLD, EARLY_BANKS)
+            ..whole.program_context.clone()
         },
         is_final: true,
         ..whole.clone()
@@ -142,21 +141,37 @@ impl Cluster {
             sent_layers: BTreeSet::new(),
             messages: VecDeque::new(),
         };
-        (0..PARTY_COUNT).for_each(|bank| cluster.share_input(parameters, bank, random));
+        let banks = (0..PARTY_COUNT).map(InputSource::Bank);
+        for source in banks.chain((0..=THRESHOLD).map(InputSource::Dealer)) {
+            cluster.share_input(parameters, source, random);
+        }
         cluster
     }
 
-    fn share_input(&mut self, parameters: SharingParameters, bank: usize, random: &mut ChaCha8Rng) {
+    fn share_input(
+        &mut self,
+        parameters: SharingParameters,
+        source: InputSource,
+        random: &mut ChaCha8Rng,
+    ) {
         let report = get_report_parameters();
         let amounts = Vec::from_iter(0..COUNTERPARTY_COUNT as i64);
-        let parts = (report.encode_input(&amounts, random)).expect("valid amounts");
-        for (part, (layout, data)) in report.get_input_layout().iter().zip(parts).enumerate() {
+        let (layout, parts) = match source {
+            InputSource::Bank(_) => (
+                report.get_input_layout(),
+                report.encode_input(&amounts).expect("valid amounts"),
+            ),
+            InputSource::Dealer(_) => {
+                (report.get_dealer_layout(), report.draw_dealer_parts(random))
+            }
+        };
+        for (part, (layout, data)) in layout.iter().zip(parts).enumerate() {
             let dealer = PrssDealer::generate_seeds(parameters, random).expect("a small cluster");
             let masked = Bytes::from(mask_input(layout.kind, &data, &dealer, 0));
             for (index, party) in self.parties.iter_mut().enumerate() {
                 let keys = Arc::new(dealer.build_party_keys(index).expect("a valid party"));
                 let shares = InputShares::new(layout.kind, masked.clone(), keys, 0);
-                (party.inputs).insert(InputId { bank, part }, Arc::new(shares));
+                (party.inputs).insert(InputId { source, part }, Arc::new(shares));
             }
         }
     }
@@ -314,7 +329,7 @@ fn a_tentative_plan_sends_only_the_layers_before_its_first_reveal() {
 fn a_tentative_plan_sends_no_layer_with_a_prepared_mask() {
     let mut cluster = Cluster::new(Mode::Prepared);
     cluster.run_plan(false);
-    let sum = build_stage(&cluster, Phase::Remainder(EARLY_BANKS.into()), 0);
+    let sum = build_stage(&cluster, Phase::Remainder, 0);
     // The outputs of this stage are its values under prepared masks.
     let rounds = (sum.outputs.iter()).map(|(_, id)| sum.openings[id.0 as usize].round);
     let first_round = rounds.min().unwrap();

@@ -9,8 +9,6 @@ use quorate_sim::history::{FaultKind, InputSeed};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::planted::{CleartextSearcher, PLANTED_AMOUNT, generate_planted_amounts};
 use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 
 const PARTY_COUNT: usize = 7;
 const COUNTERPARTY_COUNT: usize = 1500;
@@ -90,8 +88,8 @@ fn the_search_finds_unmasked_inputs_and_logged_totals() {
             algorithm,
             ..ReportParameters::new(COUNTERPARTY_COUNT, 10)
         };
-        let parts = parameters.encode_input(&amounts, &mut ChaCha8Rng::seed_from_u64(0));
-        leaks.push(parts.unwrap()[0].to_vec());
+        leaks.push(parameters.encode_input(&amounts).unwrap()[0].to_vec());
+        leaks.push(parameters.encode_bit_input(&amounts).unwrap()[0].to_vec());
     }
     for (index, leak) in leaks.iter().enumerate() {
         assert!(searcher.find_cleartext(leak).is_some(), "leak {index}");

@@ -2,7 +2,8 @@
 //!
 //! A label names a mask by plan, attempt, stage and opening. Two releases that compile one program
 //! differently would cover two values with one mask, during a rolling upgrade or when a job resumes
-//! after one. Once a release is published, a change of these digests needs a new `Program` variant.
+//! after one. Once a release is published, a change of these digests needs a new `Program` variant, or a
+//! new wire version and new labels for the unfinished jobs.
 
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Step;
@@ -23,7 +24,7 @@ fn compute_steps_digest(programs: impl Iterator<Item = Program>) -> String {
 fn compute_phase_digest(programs: impl Iterator<Item = Program>, phase: Phase) -> String {
     let context = ProgramContext {
         phase,
-        ..ProgramContext::with_fresh_banks(2, 0..BANK_COUNT)
+        ..ProgramContext::with_banks(2, 0..BANK_COUNT)
     };
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut digests = Vec::new();
@@ -72,7 +73,7 @@ fn the_stages_of_a_shuffled_report_match_their_snapshot() {
 
 #[test]
 fn the_stages_of_a_prepared_report_match_their_snapshot() {
-    let phases = [Phase::Preparation, Phase::Remainder(vec![0, 1, 3, 4])];
+    let phases = [Phase::Preparation, Phase::Remainder];
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [

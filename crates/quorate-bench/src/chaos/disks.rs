@@ -120,7 +120,7 @@ mod tests {
             top_count: 20,
         };
         let values = shape.generate_values(quorate_protocol::ids::PartyId(0), InputSeed(7));
-        let parts = ReportParameters::new(300, 20).encode_input(&values, &mut rand::rng());
+        let parts = ReportParameters::new(300, 20).encode_input(&values);
         let searcher = CleartextSearcher::new(11);
         let is_match = |data: &[u8]| searcher.find_cleartext(data).is_some();
         assert!(is_match(&parts.unwrap()[0][..]));

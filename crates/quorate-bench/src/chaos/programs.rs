@@ -60,7 +60,7 @@ impl JobShape {
                 counterparty_count, ..
             } => counterparty_count,
             Self::Custom(program) => {
-                let context = ProgramContext::with_fresh_banks(1, 0..program.bank_count);
+                let context = ProgramContext::with_banks(1, 0..program.bank_count);
                 let cost = Program::Custom(program.build_program()).estimate_cost(&context);
                 FIRST_PROGRAM_CLASS + cost.unwrap_or_default().round_count
             }

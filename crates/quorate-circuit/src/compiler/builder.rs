@@ -9,7 +9,8 @@ use quorate_math::{Field, MatrixShape, PermutationShape, Subset};
 use super::graph::{Expression, Graph, Vertex, get_expansion};
 use super::{fusion, lowering::Lowering, pruning};
 use crate::stage::{
-    Encoding, Indices, InputId, NodeId, Operation, PublicFunction, Release, Stage, Term, VariableId,
+    Encoding, Indices, InputId, NodeId, Operation, PublicFunction, RandomVector, Release, Stage,
+    Term, VariableId,
 };
 
 /// Records vector operations and compiles them.
@@ -92,6 +93,33 @@ impl Builder {
     /// Returns a variable of the previous checkpoint that holds a result of [`Self::publish_masked`].
     pub fn read_published(&mut self, variable: VariableId, length: usize) -> NodeId {
         self.push_leaf(Operation::PublicVariable(variable), length, true, false)
+    }
+
+    /// Returns the bit with index `bit` of each integer that a stage of the prime field has published
+    /// in `variable`.
+    pub fn read_published_bits(
+        &mut self,
+        variable: VariableId,
+        bit: usize,
+        length: usize,
+    ) -> NodeId {
+        let operation = Operation::PublicBitPlane { id: variable, bit };
+        self.push_leaf(operation, length, true, true)
+    }
+
+    /// Returns randomness that only `subset` does not know.
+    pub fn read_subset_randomness(
+        &mut self,
+        subset: Subset,
+        vector: RandomVector,
+        length: usize,
+    ) -> NodeId {
+        self.push_leaf(
+            Operation::SubsetRandomness(subset, vector),
+            length,
+            false,
+            true,
+        )
     }
 
     /// Returns the prepared mask with `index`: uniform bytes, or uniform bits if `is_bits`.
@@ -241,8 +269,28 @@ impl Builder {
     /// `mask` must be uniform, prepared or made of bits that this stage samples, and hide no other
     /// value.
     pub fn publish_masked(&mut self, value: NodeId, mask: NodeId) -> NodeId {
+        self.push_publication(value, mask, None)
+    }
+
+    /// Like [`Self::publish_masked`], for a `mask` that is intact only if the one element of `residual`
+    /// is zero. Otherwise the result is independent of `value`, and the integrity check fails.
+    pub fn publish_if_zero(&mut self, value: NodeId, mask: NodeId, residual: NodeId) -> NodeId {
+        self.assert_zero(residual);
+        let residual = self.gather_strided(residual, 0, &[(self.get_length(value), 0)]);
+        self.push_publication(value, mask, Some(residual))
+    }
+
+    fn push_publication(
+        &mut self,
+        value: NodeId,
+        mask: NodeId,
+        residual: Option<NodeId>,
+    ) -> NodeId {
         let terms = vec![Term::Scaled(1, value), Term::Scaled(1, mask)];
-        self.push_expression(Expression::Publish(terms), self.get_length(value))
+        self.push_expression(
+            Expression::Publish { terms, residual },
+            self.get_length(value),
+        )
     }
 
     /// Returns `value`, whose products are opened no earlier than in the zero-based `round`. By

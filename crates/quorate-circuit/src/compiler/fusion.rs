@@ -62,7 +62,7 @@ fn count_usages(graph: &mut Graph, roots: &[NodeId]) -> Vec<Usage> {
         let terms = reader.expression.get_terms().unwrap_or_default();
         let is_opened = matches!(
             reader.expression,
-            Expression::Open { .. } | Expression::Publish(_)
+            Expression::Open { .. } | Expression::Publish { .. }
         ) || graph.get_product_layer(terms).is_some();
         for &term in terms {
             if let Term::Scaled(scalar, id) = term {

@@ -16,7 +16,11 @@ pub(super) enum Expression {
         is_revealed: bool,
     },
     /// A sum that has a uniformly random summand, and so becomes public without a further mask.
-    Publish(Vec<Term>),
+    /// The opening's own mask, times `residual`, is one more summand.
+    Publish {
+        terms: Vec<Term>,
+        residual: Option<NodeId>,
+    },
     /// Secret random integers that are 0 or 1.
     RandomBits,
     /// A value that its readers use no earlier than after this many rounds.
@@ -65,7 +69,7 @@ impl Expression {
         match self {
             Self::Operation(Operation::Sum(terms))
             | Self::Open { terms, .. }
-            | Self::Publish(terms) => Some(terms),
+            | Self::Publish { terms, .. } => Some(terms),
             Self::Operation(_) | Self::RandomBits | Self::Delay { .. } => None,
         }
     }
@@ -74,7 +78,7 @@ impl Expression {
         match self {
             Self::Operation(Operation::Sum(terms))
             | Self::Open { terms, .. }
-            | Self::Publish(terms) => Some(terms),
+            | Self::Publish { terms, .. } => Some(terms),
             Self::Operation(_) | Self::RandomBits | Self::Delay { .. } => None,
         }
     }
@@ -82,7 +86,11 @@ impl Expression {
     pub fn visit_operands(&mut self, visit: &mut impl FnMut(&mut NodeId)) {
         match self {
             Self::Operation(operation) => visit_operation(operation, visit),
-            Self::Open { terms, .. } | Self::Publish(terms) => visit_terms(terms, visit),
+            Self::Open { terms, .. } => visit_terms(terms, visit),
+            Self::Publish { terms, residual } => {
+                visit_terms(terms, visit);
+                residual.iter_mut().for_each(visit);
+            }
             Self::Delay { source, .. } => visit(source),
             Self::RandomBits => {}
         }
@@ -103,6 +111,8 @@ pub(crate) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         | Operation::Variable { .. }
         | Operation::Permutation(_)
         | Operation::PublicVariable(_)
+        | Operation::PublicBitPlane { .. }
+        | Operation::SubsetRandomness(..)
         | Operation::PreparedMask { .. }
         | Operation::Mask(_)
         | Operation::Opened(_) => {}
@@ -189,7 +199,7 @@ impl Graph {
                 layer = (layer + 1) | 1;
             }
             // Functions of these values are not linear in the round's result, so the layer is even.
-            Expression::Publish(_) => (is_public, layer) = (true, ((layer + 1) | 1) + 1),
+            Expression::Publish { .. } => (is_public, layer) = (true, ((layer + 1) | 1) + 1),
             Expression::RandomBits => (is_public, layer) = (false, 2),
             Expression::Delay { round_count, .. } => {
                 layer = layer.next_multiple_of(2).max(2 * round_count)

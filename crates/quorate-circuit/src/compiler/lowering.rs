@@ -76,7 +76,9 @@ impl<'a> Lowering<'a> {
                     encoding,
                     is_revealed,
                 } => lowering.lower_open(vertex, terms, *encoding, *is_revealed),
-                Expression::Publish(terms) => lowering.lower_publication(vertex, terms),
+                Expression::Publish { terms, residual } => {
+                    lowering.lower_publication(vertex, terms, *residual)
+                }
                 Expression::Delay { source, .. } => Forms::from_node(lowering.get_node(*source)),
                 Expression::RandomBits => lowering.lower_random_bits(vertex),
             };
@@ -160,7 +162,13 @@ impl<'a> Lowering<'a> {
     }
 
     /// The opening's own mask is one of its terms, negated, which leaves the sum and `Z`.
-    fn lower_publication(&mut self, vertex: &Vertex, terms: &[Term]) -> Forms {
+    fn lower_publication(
+        &mut self,
+        vertex: &Vertex,
+        terms: &[Term],
+        residual: Option<NodeId>,
+    ) -> Forms {
+        let residual = residual.map(|id| self.get_node(id));
         let terms = terms
             .iter()
             .map(|&term| map_term(term, |id| self.get_node(id)));
@@ -169,6 +177,7 @@ impl<'a> Lowering<'a> {
         let opening = OpeningId(self.openings.len() as u32);
         let [_, opened] = self.push_self_referring_opening(vertex, |mask| {
             terms.push(Term::Scaled(minus_one, mask));
+            terms.extend(residual.map(|residual| Term::Product(residual, mask)));
             terms
         });
         Forms {

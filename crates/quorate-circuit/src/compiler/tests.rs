@@ -7,7 +7,7 @@ use crate::InputKind;
 use crate::stage::{Encoding, InputId, NodeId, Term};
 use crate::testing::evaluate_value;
 
-const SOURCE: InputId = InputId { bank: 0, part: 0 };
+const SOURCE: InputId = InputId::from_bank(0, 0);
 
 /// Every vector of a random program is a 2 x 2 matrix.
 const LENGTH: usize = 4;
@@ -186,7 +186,7 @@ fn sum_of_products_is_one_opening_and_unused_products_are_none() {
 
 #[test]
 fn a_delayed_value_is_multiplied_in_the_given_round_with_the_same_result() {
-    let (mut builder, source) = (Builder::new(Field::Prime), InputId { bank: 0, part: 0 });
+    let (mut builder, source) = (Builder::new(Field::Prime), InputId::from_bank(0, 0));
     let input = builder.read_input(source, 0, 2);
     let square = builder.multiply_values(input, input);
     let delayed = builder.delay_value(input, 1);

@@ -218,7 +218,9 @@ impl<'a> Lowering<'a> {
                     self.planner
                         .add_source(length, false, move |builder, context| {
                             match context.included_banks.contains(&bank) {
-                                true => builder.read_input(InputId { bank, part }, 0, length),
+                                true => {
+                                    builder.read_input(InputId::from_bank(bank, part), 0, length)
+                                }
                                 false => builder.create_constant(default, length),
                             }
                         }),

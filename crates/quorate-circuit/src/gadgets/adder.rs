@@ -24,6 +24,17 @@ pub fn sum_columns(
     length: usize,
     reader: SumReader,
 ) -> Vec<NodeId> {
+    sum_columns_with_carry(builder, columns, None, length, reader)
+}
+
+/// Like [`sum_columns`], plus the bits `carry_in`, which cost less than one more plane in a column.
+pub fn sum_columns_with_carry(
+    builder: &mut Builder,
+    columns: Vec<Vec<NodeId>>,
+    carry_in: Option<NodeId>,
+    length: usize,
+    reader: SumReader,
+) -> Vec<NodeId> {
     let mut carries = Vec::new();
     let compress = |mut column: Vec<NodeId>| {
         column.append(&mut carries);
@@ -35,18 +46,14 @@ pub fn sum_columns(
         .zip(&late)
         .map(|(&a, &b)| builder.add_values(&[a, b]))
         .collect();
-    let mut chain = build_carry_chain(builder, &early, &propagates, None);
+    let mut chain = build_carry_chain(builder, &early, &propagates, carry_in);
     chain.truncate(late.len());
     let (layer, depth) = measure_chain(builder, &chain);
     let max_layer = match reader {
         SumReader::NextLayer => (layer + depth).next_multiple_of(2),
         SumReader::PlaneOpenings => (layer + depth) | 1,
     };
-    let states = PrefixNetwork {
-        chain,
-        ranges: BTreeMap::new(),
-    }
-    .compute_states(builder, max_layer);
+    let states = compute_chain_states(builder, chain, max_layer);
     late.iter()
         .zip(states)
         .map(|(&b, state)| builder.add_values(&[b, state]))
@@ -86,8 +93,7 @@ pub fn divide_by_constant(
 
 /// Reduces a column to two planes, the earlier one first.
 ///
-/// Each full adder takes the three earliest planes. Its sum is linear and costs no layer, and its
-/// carry is the single product `(a + b)(a + c) + a`. A zero plane makes the first one a half adder.
+/// Each full adder takes the three earliest planes. A zero plane makes the first one a half adder.
 fn compress_column(
     builder: &mut Builder,
     mut planes: Vec<NodeId>,
@@ -102,11 +108,28 @@ fn compress_column(
         let [a, b, c, ..] = planes[..] else {
             return (planes[0], planes[1]);
         };
-        let (left, right) = (builder.add_values(&[a, b]), builder.add_values(&[a, c]));
-        carries.push(builder.multiply_and_add(left, right, a));
+        let (sum, carry) = add_three_planes(builder, [a, b, c]);
+        carries.push(carry);
         planes.drain(..3);
-        planes.push(builder.add_values(&[left, c]));
+        planes.push(sum);
     }
+}
+
+/// A full adder. Returns the sum, which is linear, and the carry `(a + b)(a + c) + a`.
+pub(super) fn add_three_planes(builder: &mut Builder, [a, b, c]: [NodeId; 3]) -> (NodeId, NodeId) {
+    let (left, right) = (builder.add_values(&[a, b]), builder.add_values(&[a, c]));
+    let carry = builder.multiply_and_add(left, right, a);
+    (builder.add_values(&[left, c]), carry)
+}
+
+/// Returns the image of zero under each prefix of `chain`, in `max_layer` at most if its depth allows.
+pub(super) fn compute_chain_states(
+    builder: &mut Builder,
+    chain: Vec<AffineMap>,
+    max_layer: usize,
+) -> Vec<NodeId> {
+    let ranges = BTreeMap::new();
+    PrefixNetwork { chain, ranges }.compute_states(builder, max_layer)
 }
 
 /// Computes every prefix of a chain, with Brent-Kung nodes where the depth allows and Sklansky

@@ -5,11 +5,13 @@
 mod adder;
 mod carry;
 mod comparator;
+mod mersenne;
 #[cfg(test)]
 mod tests;
 
-pub use adder::{SumReader, divide_by_constant, sum_columns};
+pub use adder::{SumReader, divide_by_constant, sum_columns, sum_columns_with_carry};
 pub use comparator::{combine_digit_orders, compare_greater, extend_comparison};
+pub use mersenne::{ReducedMask, compress_difference};
 
 use crate::Builder;
 use crate::stage::{NodeId, Term};
@@ -44,6 +46,31 @@ pub fn encode_one_hot(builder: &mut Builder, planes: &[NodeId]) -> NodeId {
         &[(high_count, length), (low_count, 0), (length, 1)],
     );
     builder.multiply_values(low, high)
+}
+
+/// Returns the product of each subset of `bits`, at the index whose bits name the subset.
+pub fn compute_monomials(builder: &mut Builder, bits: &[NodeId], length: usize) -> Vec<NodeId> {
+    let one = builder.create_constant(1, length);
+    combine_subsets(one, bits, |left, right| {
+        builder.multiply_values(left, right)
+    })
+}
+
+fn combine_subsets(
+    one: NodeId,
+    bits: &[NodeId],
+    mut multiply: impl FnMut(NodeId, NodeId) -> NodeId,
+) -> Vec<NodeId> {
+    let mut monomials = vec![one];
+    for subset in 1..1usize << bits.len() {
+        // Two halves of equal degree make the depth logarithmic.
+        let high = (0..subset.count_ones() / 2).fold(subset, |rest, _| rest & (rest - 1));
+        monomials.push(match high == subset {
+            true => bits[subset.trailing_zeros() as usize],
+            false => multiply(monomials[high], monomials[subset ^ high]),
+        });
+    }
+    monomials
 }
 
 /// Returns the number of binary digits of `value`.

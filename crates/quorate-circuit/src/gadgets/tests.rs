@@ -15,7 +15,7 @@ fn evaluate_gadget(
     bit_count: usize,
     build: impl FnOnce(&mut Builder, Vec<Vec<NodeId>>) -> Vec<NodeId>,
 ) -> ([u128; LENGTH], Stage) {
-    let source = InputId { bank: 0, part: 0 };
+    let source = InputId::from_bank(0, 0);
     let (mut builder, mut data) = (Builder::new(Field::Binary), Vec::new());
     let mut read_plane = |operand: &[u128; LENGTH], bit: usize| {
         data.extend(

@@ -100,7 +100,7 @@ mod tests {
             let values: Vec<u64> = (0..240)
                 .map(|index| bases[index % 2] - 1 + index as u64 % 3)
                 .collect();
-            let (mut builder, source) = (Builder::new(Field::Prime), InputId { bank: 0, part: 0 });
+            let (mut builder, source) = (Builder::new(Field::Prime), InputId::from_bank(0, 0));
             let input = builder.read_input(source, 0, values.len());
             let quotients =
                 MaskedCounts::open_value(&mut builder, input).shift_right(&mut builder, shift);

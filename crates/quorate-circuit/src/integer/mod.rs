@@ -11,6 +11,7 @@ mod search;
 use quorate_math::{MatrixShape, PRIME_MODULUS};
 
 use crate::Builder;
+use crate::gadgets::compute_monomials;
 use crate::stage::{NodeId, Term};
 
 pub(crate) use arithmetic::{MAX_DIFFERENCE, MAX_SPAN};
@@ -90,20 +91,6 @@ fn multiply_matrix(
         column_count: builder.get_length(right) / inner_count,
     };
     builder.multiply_matrices(left, right, shape)
-}
-
-/// Returns the product of each subset of `bits`, at the index whose bits name the subset.
-fn compute_monomials(builder: &mut Builder, bits: &[NodeId], length: usize) -> Vec<NodeId> {
-    let mut monomials = vec![builder.create_constant(1, length)];
-    for subset in 1..1usize << bits.len() {
-        // Two halves of equal degree make the depth logarithmic.
-        let high = (0..subset.count_ones() / 2).fold(subset, |rest, _| rest & (rest - 1));
-        monomials.push(match high == subset {
-            true => bits[subset.trailing_zeros() as usize],
-            false => builder.multiply_values(monomials[high], monomials[subset ^ high]),
-        });
-    }
-    monomials
 }
 
 /// Returns the coefficient of each monomial in the polynomial that equals `function` on all

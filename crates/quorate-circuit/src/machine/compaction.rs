@@ -31,7 +31,9 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             .iter_operands()
             .all(|id| is_in_subfield[id.0 as usize]);
         let is_member = match &value.kind {
-            Kind::Secret(Secret::Input { .. }) | Kind::Unpack(_) => true,
+            Kind::Secret(Secret::Input { .. } | Secret::SubsetRandomness(..)) | Kind::Unpack(_) => {
+                true
+            }
             Kind::Secret(Secret::Mask(id)) => {
                 stage.openings[id.0 as usize].encoding != Encoding::Elements
             }
@@ -41,6 +43,7 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             Kind::Secret(Secret::Permutation(_))
             | Kind::Literal(_)
             | Kind::PublicVariable(_)
+            | Kind::PublicPlanes(_)
             | Kind::Map(..)
             | Kind::Wire { .. }
             | Kind::Pack(_) => false,

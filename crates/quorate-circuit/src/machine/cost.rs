@@ -8,7 +8,9 @@ use super::BitShares;
 use super::graph::iter_term_operands;
 use super::schedule::Schedule;
 use crate::compiler::visit_operation;
-use crate::stage::{Encoding, InputId, NodeId, Opening, OpeningId, Operation, Stage, Term};
+use crate::stage::{
+    Encoding, InputId, InputSource, NodeId, Opening, OpeningId, Operation, Stage, Term,
+};
 
 /// Allowance for the tiles of fused values.
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -70,11 +72,17 @@ impl Stage {
     }
 
     /// Returns whether `round` or an earlier one opens a function of a mask that other plans of the
-    /// job could read too.
+    /// job could read too: a prepared mask, or the dealers' mask in the prime field.
     pub fn has_prepared_mask(&self, round: usize) -> bool {
         let mut dependents = BTreeSet::new();
         for (id, node) in (0..).map(NodeId).zip(&self.nodes) {
-            let mut is_dependent = matches!(node.operation, Operation::PreparedMask { .. });
+            let mut is_dependent = match node.operation {
+                Operation::PreparedMask { .. } => true,
+                Operation::Input { source: id, .. } => {
+                    self.field == Field::Prime && matches!(id.source, InputSource::Dealer(_))
+                }
+                _ => false,
+            };
             if !dependents.is_empty() {
                 let mut visit = |operand: &mut NodeId| is_dependent |= dependents.contains(operand);
                 visit_operation(&mut node.operation.clone(), &mut visit);

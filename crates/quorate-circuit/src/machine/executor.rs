@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_math::{add_packed_bits, add_packed_nibbles, pack_nibbles};
+use quorate_math::{add_packed_bits, add_packed_nibbles, pack_nibbles, split_bit_planes};
 
 use super::buffer::{Buffer, BufferPool, Scratch};
 use super::factors::absorb_tile;
@@ -13,7 +13,7 @@ use super::reader::Reader;
 use super::schedule::{Instruction, Schedule};
 use super::stream::Stream;
 use super::{Backend, CheckTerm, Secret, SecretSource, Subject};
-use crate::stage::{Encoding, NodeId, OpeningId, Stage};
+use crate::stage::{Encoding, NodeId, OpeningId, PRIME_BIT_COUNT, Stage};
 
 /// The bits that one call of the keystream kernel yields.
 const SECRET_TILE_LENGTH: usize = 64 << 10;
@@ -95,6 +95,10 @@ impl Executor {
                         if let Some(opened) = source.get_variable(id) =>
                     {
                         opened.write_elements(0, &mut buffer);
+                    }
+                    (&Kind::PublicPlanes(id), _) if let Some(opened) = source.get_variable(id) => {
+                        let integers = &opened.data[..opened.length * size_of::<u64>()];
+                        split_bit_planes(&mut buffer, value.length / PRIME_BIT_COUNT, integers);
                     }
                     _ => self.get_reader().write_value(id, &mut buffer),
                 }

@@ -10,8 +10,8 @@ use super::Secret;
 use super::gather::StridedView;
 use super::index_list::IndexList;
 use crate::stage::{
-    Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term,
-    VariableId,
+    Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PRIME_BIT_COUNT,
+    PublicFunction, Term, VariableId,
 };
 
 /// A tile has whole bytes of bits, which takes at most this many matrices.
@@ -25,6 +25,8 @@ pub(super) struct Graph {
     node_values: Vec<NodeId>,
     /// The values of each opening of the stage.
     pub opening_values: Vec<OpeningValues>,
+    /// The [`Kind::PublicPlanes`] of each variable.
+    public_planes: BTreeMap<VariableId, NodeId>,
 }
 
 pub(super) struct OpeningValues {
@@ -58,6 +60,8 @@ pub(super) enum Kind {
         offset_bytes: usize,
     },
     PublicVariable(VariableId),
+    /// The packed bit planes of a public variable of the prime field, each padded to whole words.
+    PublicPlanes(VariableId),
     Secret(Secret),
     /// One element per bit of the source.
     Unpack(NodeId),
@@ -83,6 +87,7 @@ impl Kind {
             | Self::Literal(_)
             | Self::Wire { .. }
             | Self::PublicVariable(_)
+            | Self::PublicPlanes(_)
             | Self::Secret(_) => (None, &[], &[]),
             Self::Unpack(source)
             | Self::Pack(source)
@@ -115,6 +120,7 @@ impl Graph {
             values: Vec::new(),
             node_values: Vec::with_capacity(nodes.len()),
             opening_values: Vec::with_capacity(openings.len()),
+            public_planes: BTreeMap::new(),
         };
         let (mut round, mut offset_bytes) = (0, 0);
         for (index, opening) in openings.iter().enumerate() {
@@ -240,6 +246,17 @@ impl Graph {
         });
     }
 
+    /// All bit planes of a variable are slices of one transposition.
+    fn lower_bit_plane(&mut self, id: VariableId, bit: usize, length: usize) -> Kind {
+        let stride_bytes = length.next_multiple_of(64) / 8;
+        let planes = (self.public_planes.get(&id).copied()).unwrap_or_else(|| {
+            self.push_value(PRIME_BIT_COUNT * stride_bytes, Kind::PublicPlanes(id))
+        });
+        self.public_planes.insert(id, planes);
+        let view = StridedView::new(bit * stride_bytes, &[(stride_bytes, 1)]);
+        Kind::Unpack(self.push_value(stride_bytes, Kind::Strided(planes, view)))
+    }
+
     fn lower_node(&mut self, node: &Node, lists: &mut BTreeMap<*const u32, IndexList>) -> NodeId {
         let kind = match node.operation {
             Operation::Mask(id) => return self.opening_values[id.0 as usize].mask,
@@ -250,6 +267,10 @@ impl Graph {
             Operation::Variable { id, is_bits } => Kind::Secret(Secret::Variable { id, is_bits }),
             Operation::Permutation(subset) => Kind::Secret(Secret::Permutation(subset)),
             Operation::PublicVariable(id) => Kind::PublicVariable(id),
+            Operation::PublicBitPlane { id, bit } => self.lower_bit_plane(id, bit, node.length),
+            Operation::SubsetRandomness(subset, vector) => {
+                Kind::Secret(Secret::SubsetRandomness(subset, vector))
+            }
             Operation::PreparedMask { index, is_bits } => {
                 Kind::Secret(Secret::PreparedMask { index, is_bits })
             }

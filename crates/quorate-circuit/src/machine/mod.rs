@@ -18,6 +18,7 @@ mod index_list;
 mod packed_reader;
 mod pass;
 mod placement;
+mod random_vector;
 mod reader;
 mod schedule;
 mod secret;

@@ -76,7 +76,10 @@ fn place_value(graph: &Graph, index: usize, usages: &mut [Usage]) {
     };
     usage.is_stored |= is_gathered || usage.fusion_depth >= MAX_FUSION_DEPTH;
     usage.is_stored |= match &value.kind {
-        Kind::Secret(_) | Kind::PublicVariable(_) | Kind::SumAxis { .. } => true,
+        Kind::Secret(_)
+        | Kind::PublicVariable(_)
+        | Kind::PublicPlanes(_)
+        | Kind::SumAxis { .. } => true,
         Kind::Map(_, PublicFunction::InverseSquareRoot) => true,
         Kind::Literal(_) | Kind::Wire { .. } => false,
         Kind::Strided(_, view) if view.is_contiguous() => false,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Defect, StageError};
 use crate::InputKind;
-use crate::stage::{InputId, Node, OpeningId, Operation, VariableId};
+use crate::stage::{InputId, Node, OpeningId, Operation, RandomVector, VariableId};
 
 /// A secret vector that the machine does not compute itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub enum Secret {
     },
     /// The permutation that is hidden from this subset.
     Permutation(Subset),
+    /// An [`Operation::SubsetRandomness`].
+    SubsetRandomness(Subset, RandomVector),
     /// An [`Operation::PreparedMask`].
     PreparedMask {
         /// Distinguishes the masks of one preparation.
@@ -160,7 +162,9 @@ pub(super) fn validate_secrets(
                 offset.saturating_add(node.length)..=usize::MAX,
                 Defect::MissingInput(id),
             ),
-            Operation::Variable { id, .. } | Operation::PublicVariable(id) => (
+            Operation::Variable { id, .. }
+            | Operation::PublicVariable(id)
+            | Operation::PublicBitPlane { id, .. } => (
                 source
                     .get_variable(id)
                     .filter(|vector| vector.is_packed || !requires_bits),
@@ -168,6 +172,10 @@ pub(super) fn validate_secrets(
                 Defect::MissingVariable(id.0),
             ),
             _ => continue,
+        };
+        let field = match node.operation {
+            Operation::PublicBitPlane { .. } => Field::Prime,
+            _ => field,
         };
         if !vector.is_some_and(|vector| {
             vector.is_valid_in(field) && allowed_lengths.contains(&vector.length)

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorate_math::Field;
 
 use crate::stage::{
-    Encoding, Indices, InputId, Node, NodeId, Opening, OpeningId, Operation, Release, Stage, Term,
+    Encoding, Indices, InputId, Node, NodeId, Opening, OpeningId, Operation, PRIME_BIT_COUNT,
+    Release, Stage, Term,
 };
 
 /// Why a [`Stage`] or a [`Release`] is malformed.
@@ -72,6 +73,9 @@ pub enum Defect {
     /// A permutation is applied in the prime field.
     #[error("a permutation requires the binary field")]
     PermutationField,
+    /// A bit plane or a random vector does not exist in the field of the stage, or with that length.
+    #[error("the vector is not defined for this field, bit index or length")]
+    UndefinedVector,
     /// A checkpoint would have two variables with this ID.
     #[error("variable {0} is kept twice")]
     DuplicateVariable(u32),
@@ -114,6 +118,7 @@ impl Release {
                 node.operation,
                 Operation::Input { .. }
                     | Operation::Permutation(_)
+                    | Operation::SubsetRandomness(..)
                     | Operation::PreparedMask { .. }
             )
         };
@@ -191,6 +196,17 @@ impl<'a> Validator<'a> {
             | Operation::Permutation(_)
             | Operation::PreparedMask { .. } => facts.degree = 1,
             Operation::PublicVariable(_) => {}
+            Operation::PublicBitPlane { bit, .. } => {
+                if self.field != Field::Binary || *bit >= PRIME_BIT_COUNT {
+                    return Err(Defect::UndefinedVector);
+                }
+            }
+            Operation::SubsetRandomness(_, vector) => {
+                if vector.get_field() != self.field || !vector.is_valid(node.length) {
+                    return Err(Defect::UndefinedVector);
+                }
+                facts.degree = 1;
+            }
             Operation::Mask(id) => {
                 require_length(node.length, self.get_masked_opening(*id)?.get_mask_length())?;
                 facts.degree = 1;

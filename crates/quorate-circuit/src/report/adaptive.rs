@@ -5,34 +5,40 @@ use quorate_math::Field;
 
 use super::digits::DigitTable;
 use super::keys::{KeyTable, StoredKeys, compare_rows};
+use super::parameters::ReportParameters;
 use super::query::Query;
 use super::selection::Selection;
 use super::stages::{OrderedReport, Report};
 use super::variables::{DIGITS, KEY_BITS, ROUNDED_BITS, SAMPLE_BITS};
-use crate::gadgets::{compare_greater, count_bits, divide_by_constant, pack_planes};
-use crate::stage::{NodeId, Step};
+use crate::gadgets::{compare_greater, count_bits, divide_by_constant};
+use crate::stage::Step;
 use crate::{Builder, ProgramError};
 
 /// A correct run exceeds this only with negligible probability.
 const MAX_COMPARISON_STAGE_COUNT: usize = 96;
 
+/// Returns the state before any comparison of `row_count` shuffled rows.
+pub(super) fn start_selection(parameters: &ReportParameters, row_count: usize) -> Selection {
+    Selection::new(
+        row_count,
+        parameters.get_result_row_count(),
+        parameters.is_sorted_by_parties(),
+    )
+}
+
 impl OrderedReport<'_> {
     pub fn start_selection(&self) -> Selection {
-        let parameters = self.report.parameters;
-        Selection::new(
-            self.get_row_count(),
-            parameters.get_result_row_count(),
-            parameters.is_sorted_by_parties(),
-        )
+        start_selection(self.report.parameters, self.get_row_count())
     }
 
     /// Replays the revealed comparisons, and builds the step after them.
     pub fn build_adaptive_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
         let mut selection = self.start_selection();
         if let Some(sample) = &self.shuffle.layout.sample {
-            let error = ProgramError::InconsistentReveal { stage_index: 1 };
+            let stage_index = self.get_sample_stage_index();
+            let error = ProgramError::InconsistentReveal { stage_index };
             selection
-                .apply_sample(sample.plan, &revealed[1])
+                .apply_sample(sample.plan, &revealed[stage_index])
                 .ok_or(error)?;
         }
         let mut stage_index = self.get_fixed_stage_count();
@@ -56,7 +62,13 @@ impl OrderedReport<'_> {
         if self.report.parameters.rounding_unit_hundredths > 1 && stage_index == revealed.len() {
             return Ok(self.build_rounding_stage(selection.get_top_rows()));
         }
-        Ok(self.build_release(selection.get_top_rows()))
+        let format = self.report.get_release_format();
+        let (rows, (_, rounded_bit_count)) = (selection.get_top_rows(), self.get_rounding());
+        Ok(Step::Release(format.release_rows(
+            self.tables,
+            rows,
+            rounded_bit_count,
+        )))
     }
 
     /// Starts a step after the shuffle, and returns the shuffled keys.
@@ -108,13 +120,14 @@ impl OrderedReport<'_> {
         let Report {
             parameters,
             layout,
-            banks,
+            context,
             key_bit_count,
             ..
         } = self.report;
         let unit = parameters.rounding_unit_hundredths;
-        let addend = layout.get_total_offset(banks.len(), unit)
-            - layout.get_total_offset(banks.len(), 1)
+        let bank_count = context.included_banks.len();
+        let addend = layout.get_total_offset(bank_count, unit)
+            - layout.get_total_offset(bank_count, 1)
             + unit / 2;
         let max_total = (1 << (key_bit_count - layout.index_bit_count)) - 1;
         (addend, count_bits(((max_total + addend) / unit).into()))
@@ -129,34 +142,5 @@ impl OrderedReport<'_> {
         let quotients = builder.concatenate_values(&quotients);
         builder.store_variable(ROUNDED_BITS, quotients);
         Step::Stage(builder.compile_stage())
-    }
-
-    fn build_release(&self, rows: &[u32]) -> Step {
-        let Report {
-            parameters, layout, ..
-        } = self.report;
-        let (mut builder, keys) = self.start_step();
-        let mut planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
-        if parameters.rounding_unit_hundredths > 1 {
-            let (_, bit_count) = self.get_rounding();
-            let quotients = builder.read_bits(ROUNDED_BITS, bit_count * rows.len());
-            planes.truncate(layout.index_bit_count);
-            planes.extend((0..bit_count).map(|bit| {
-                builder.gather_strided(quotients, bit * rows.len(), &[(rows.len(), 1)])
-            }));
-        }
-        let ranks_planes = parameters
-            .has_ranks_view
-            .then_some(&planes[..layout.index_bit_count]);
-        let format_planes = |planes| {
-            let byte_planes = pack_planes(&mut builder, planes);
-            let keys = builder.concatenate_values(&byte_planes);
-            self.report.format_view(&mut builder, keys)
-        };
-        let views: Vec<NodeId> = std::iter::once(&planes[..])
-            .chain(ranks_planes)
-            .map(format_planes)
-            .collect();
-        Step::Release(builder.compile_release(&views))
     }
 }

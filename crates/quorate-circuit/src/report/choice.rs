@@ -10,15 +10,15 @@ use crate::{InputKind, Program, ProgramContext};
 /// one byte per bit.
 const INTEGER_TRAFFIC_PERCENT: u64 = 550;
 const BINARY_TRAFFIC_PERCENT: u64 = 1100;
-/// An input byte is uploaded once, before the job is due. It counts more because it is also written
-/// to disk, and kept for the retention period.
-const INPUT_WEIGHT_PERCENT: u64 = 150;
+/// A byte of a dealer's bundle is sent once, before the job is due. It counts more because it is held
+/// until then, and because spare dealers send bundles too.
+const BUNDLE_WEIGHT_PERCENT: u64 = 150;
 /// What a round counts as. Overlapping jobs hide latency, so this is well below what a link
 /// carries in that time.
 const ROUND_BYTES: u64 = 2 << 20;
-/// The input shares per counterparty that all parties together should store at most. With this
-/// limit, 30 jobs of 40,000 counterparties take under 50 GB.
-const MAX_STORED_BYTES_PER_ROW: usize = 40 << 10;
+/// The bundle shares per counterparty that all parties together should hold at most. With this
+/// limit, 30 jobs of 40,000 counterparties take under 30 GB.
+const MAX_STORED_BYTES_PER_ROW: usize = 24 << 10;
 /// A shorter list may store as much as one of this length. Padding dominates its shares, and the
 /// radix select would take several times its rounds.
 const MIN_LIMITED_ROW_COUNT: usize = 40_000;
@@ -27,13 +27,13 @@ const MIN_LIMITED_ROW_COUNT: usize = 40_000;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct DealtCost {
     exceeds_storage_limit: bool,
-    /// A party's traffic, with its inputs and the rounds converted to bytes.
+    /// A party's traffic, with the bundles and the rounds converted to bytes.
     weighted_bytes: u64,
 }
 
 impl ReportParameters {
     /// Selects the algorithm, and the shuffle network, with the least traffic for `cluster` among
-    /// those whose input shares are within the storage limit, or among all if none is. It keeps what
+    /// those whose bundle shares are within the storage limit, or among all if none is. It keeps what
     /// the caller has chosen. With PRSS the result is always the default shuffle.
     pub fn select_algorithm(&mut self, cluster: SharingParameters) {
         let is_chosen =
@@ -59,28 +59,23 @@ impl ReportParameters {
 
     /// Returns `None` if the parameters are invalid.
     fn estimate_dealt_cost(&self, cluster: SharingParameters) -> Option<DealtCost> {
-        let context = ProgramContext {
-            is_dealt: true,
-            ..ProgramContext::with_fresh_banks(cluster.threshold, 0..cluster.party_count)
-        };
         let program = Program::Report(self.clone());
-        let cost = program.estimate_cost(&context).ok()?;
-        let share_sizes = program
-            .get_input_layout(0)
-            .into_iter()
-            .map(|part| match part.kind {
-                InputKind::Bits => part.length,
-                InputKind::Integers => part.get_size_bytes(),
-            });
-        let input_bytes = share_sizes.sum::<usize>() * (cluster.party_count - cluster.threshold);
+        let cost = program
+            .estimate_cost(&ProgramContext::from_cluster(cluster))
+            .ok()?;
+        let share_sizes = (self.get_dealer_layout().into_iter()).map(|part| match part.kind {
+            InputKind::Bits => part.length,
+            InputKind::Integers => part.get_size_bytes(),
+        });
+        let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
             TopKAlgorithm::Shuffle => BINARY_TRAFFIC_PERCENT,
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
         let weighted_bytes =
-            input_bytes as u64 * INPUT_WEIGHT_PERCENT + cost.opened_bytes * traffic_percent;
+            bundle_bytes as u64 * BUNDLE_WEIGHT_PERCENT + cost.opened_bytes * traffic_percent;
         Some(DealtCost {
-            exceeds_storage_limit: input_bytes * cluster.party_count
+            exceeds_storage_limit: bundle_bytes * cluster.party_count
                 > MAX_STORED_BYTES_PER_ROW * self.counterparty_count.max(MIN_LIMITED_ROW_COUNT),
             weighted_bytes: weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES,
         })

@@ -56,8 +56,9 @@ fn simulate_reveals(
     if let Some(sample) = &ordered.shuffle.layout.sample {
         sample_keys = draw_keys(&row_keys, sample.plan.sample_size);
         let query = Query::Partitions(Partitions::list_all_pairs(sample_keys.len()));
-        revealed[1] = query.evaluate_cleartext(&sample_keys, &[]).into();
-        selection.apply_sample(sample.plan, &revealed[1]);
+        let output = &mut revealed[ordered.get_sample_stage_index()];
+        *output = query.evaluate_cleartext(&sample_keys, &[]).into();
+        selection.apply_sample(sample.plan, output);
     }
     while !selection.is_finished() {
         let results = selection
@@ -96,7 +97,7 @@ mod tests {
         plan: Option<FilterPlan>,
         run_count: u64,
     ) -> Vec<CostEstimate> {
-        let context = ProgramContext::with_fresh_banks(3, 0..11);
+        let context = ProgramContext::with_banks(3, 0..11);
         let mut layout = Layout::new(parameters);
         if let Some(plan) = plan {
             layout
@@ -138,7 +139,7 @@ mod tests {
     fn main_job_takes_22_rounds_and_the_estimate_is_typical() {
         let parameters = ReportParameters::new(40_000, 200);
         let costs = simulate_runs(&parameters, None, 40);
-        let context = ProgramContext::with_fresh_banks(3, 0..11);
+        let context = ProgramContext::with_banks(3, 0..11);
         let estimate = estimate_cost(&parameters, &context).unwrap();
         assert_eq!(
             [
@@ -235,14 +236,14 @@ mod tests {
             .count();
         let mean_bytes = costs.iter().map(|cost| cost.opened_bytes).sum::<u64>() / run_count;
         let layout = Layout::new(parameters);
-        let input_bytes: usize = layout
-            .get_parts()
+        let bundle_bytes: usize = layout
+            .get_dealer_parts()
             .iter()
             .map(|part| part.get_size_bytes())
             .sum();
         let plan = plan.or_else(|| Some(layout.shuffle?.sample?.plan));
         println!(
-            "{parameters:?} {plan:?}: rounds p50, p99, max {rounds:?}, {slow_count} of {run_count} above p50, mean {mean_bytes} bytes, input {input_bytes} bytes"
+            "{parameters:?} {plan:?}: rounds p50, p99, max {rounds:?}, {slow_count} of {run_count} above p50, mean {mean_bytes} bytes, bundle {bundle_bytes} bytes"
         );
     }
 }

@@ -1,91 +1,15 @@
-//! Keys: how the amounts become keys, and how stored keys are read and compared.
+//! Keys: how the totals become keys, and how stored keys are read and compared.
 //!
 //! A key is the offset total above the complemented row index. So keys are distinct, and the
 //! earlier row wins a tie. Padding rows have the total zero and later indices, so they rank last.
 
 use std::sync::Arc;
 
-use super::layout::{AMOUNT_PART, Layout};
+use super::layout::Layout;
 use super::query::Partitions;
-use super::variables::VariableArray;
 use crate::Builder;
-use crate::gadgets::{SumReader, count_bits, extend_comparison, pack_planes, sum_columns};
-use crate::stage::{InputId, NodeId, VariableId};
-
-/// A vector of amounts, as bit planes.
-#[derive(Clone, Copy)]
-pub(super) enum Addend {
-    /// The input of this bank.
-    Bank(usize),
-    /// The prepared sum of this many banks' inputs.
-    Prepared(usize),
-}
-
-impl Addend {
-    /// Returns the addends of `banks`, of which a preparation has summed `prepared_banks`.
-    pub fn list_addends(banks: &[usize], prepared_banks: &[usize]) -> Vec<Self> {
-        let prepared = (!prepared_banks.is_empty()).then_some(Self::Prepared(prepared_banks.len()));
-        let others = banks.iter().filter(|bank| !prepared_banks.contains(bank));
-        prepared
-            .into_iter()
-            .chain(others.map(|&bank| Self::Bank(bank)))
-            .collect()
-    }
-
-    fn get_bank_count(self) -> usize {
-        match self {
-            Self::Bank(_) => 1,
-            Self::Prepared(bank_count) => bank_count,
-        }
-    }
-
-    fn read_planes(self, builder: &mut Builder, layout: &Layout, length: usize) -> Vec<NodeId> {
-        let bits = 0..count_total_bits(layout, self.get_bank_count());
-        match self {
-            Self::Bank(bank) => {
-                let source = InputId {
-                    bank,
-                    part: AMOUNT_PART,
-                };
-                bits.map(|bit| builder.read_input(source, bit * layout.plane_stride_bits, length))
-                    .collect()
-            }
-            Self::Prepared(_) => bits
-                .map(|bit| builder.read_bits(VariableArray::PartialSum.get_id(bit), length))
-                .collect(),
-        }
-    }
-}
-
-/// Returns the number of bits of a total. No combination of input bits overflows it.
-fn count_total_bits(layout: &Layout, bank_count: usize) -> usize {
-    count_bits(bank_count as u128 * ((1 << layout.amount_bit_count) - 1))
-}
-
-/// Returns the number of bits of a key.
-pub(super) fn count_key_bits(layout: &Layout, bank_count: usize) -> usize {
-    layout.index_bit_count + count_total_bits(layout, bank_count)
-}
-
-/// Returns the bit planes of the sum of `addends`.
-pub(super) fn add_amounts(
-    builder: &mut Builder,
-    layout: &Layout,
-    addends: &[Addend],
-    counterparty_count: usize,
-    reader: SumReader,
-) -> Vec<NodeId> {
-    let bank_count = addends.iter().map(|addend| addend.get_bank_count()).sum();
-    let mut columns = vec![Vec::new(); count_total_bits(layout, bank_count)];
-    for addend in addends {
-        let planes = addend.read_planes(builder, layout, counterparty_count);
-        (columns.iter_mut().zip(planes)).for_each(|(column, plane)| column.push(plane));
-    }
-    match addends {
-        [_] => columns.concat(),
-        _ => sum_columns(builder, columns, counterparty_count, reader),
-    }
-}
+use crate::gadgets::{extend_comparison, pack_planes};
+use crate::stage::{NodeId, VariableId};
 
 /// Returns one plane per byte of the keys of `row_count` rows, padding included, from the bit planes
 /// of the counterparties' `totals`.

@@ -1,19 +1,31 @@
-//! The positions of the bits in a bank's input and in a key.
+//! The positions of the bits in a bank's input, in a dealer's bundle and in a key.
 
+use quorate_math::Field;
+
+use super::checksum::count_checksum_elements;
 use super::clos::ClosNetwork;
+use super::keys::KeyTable;
 use super::parameters::ReportParameters;
 use super::tuning::{self, FilterPlan};
 use crate::gadgets::count_bits;
+use crate::stage::PRIME_BIT_COUNT;
 use crate::{InputKind, InputPart};
 
-/// The input part with the amounts: one plane per bit, the least significant first.
+/// The part of a bank's input with the amounts: integers, or in a bit input one plane per bit, the
+/// least significant first.
 pub(super) const AMOUNT_PART: usize = 0;
 
-/// The input part with the one-hot matrices of each stage.
-pub(super) const SHUFFLE_PART: usize = 1;
+/// The part of a dealer's bundle with one uniform integer per row, followed by their checksum.
+pub(super) const MASK_INTEGER_PART: usize = 0;
 
-/// The input part with the sample's digits. An earlier stage reads them than the matrices.
-pub(super) const SAMPLE_PART: usize = 2;
+/// The part with the bit planes of the same integers, followed by the checksum of their bytes.
+pub(super) const MASK_BIT_PART: usize = 1;
+
+/// The part with the one-hot matrices of each stage.
+pub(super) const SHUFFLE_PART: usize = 2;
+
+/// The part with the sample's digits.
+pub(super) const SAMPLE_PART: usize = 3;
 
 /// Bits of the absolute value of an amount.
 const MAGNITUDE_BIT_COUNT: usize = 50;
@@ -24,11 +36,12 @@ const ALIGNMENT_BITS: usize = 128;
 /// Everything that banks, parties and recipients derive from the parameters alone.
 #[derive(Clone, Debug)]
 pub(super) struct Layout {
-    /// Bits of an encoded amount.
+    pub counterparty_count: usize,
+    /// Bits of an offset amount.
     pub amount_bit_count: usize,
     /// The constant that makes an amount non-negative.
     pub amount_offset: u64,
-    /// Distance between two bit planes of the amounts.
+    /// Distance between two bit planes of the amounts or of a mask.
     pub plane_stride_bits: usize,
     /// Bits of the complemented index, the low part of a key. No row's field is zero.
     pub index_bit_count: usize,
@@ -48,7 +61,7 @@ pub(super) struct ShuffleLayout {
     pub bit_count: usize,
 }
 
-/// A bank's contribution to the sample: per draw, a uniform row index as three one-hot digits.
+/// A dealer's contribution to the sample: per draw, a uniform row index as three one-hot digits.
 #[derive(Clone, Debug)]
 pub(super) struct SampleLayout {
     pub plan: FilterPlan,
@@ -62,8 +75,7 @@ pub(super) struct SampleLayout {
 
 impl Layout {
     pub fn new(parameters: &ReportParameters) -> Self {
-        let is_compared = !parameters.has_all_rows() || parameters.is_sorted_by_parties();
-        let shuffle = is_compared.then(|| ShuffleLayout::new(parameters));
+        let shuffle = (parameters.has_comparisons()).then(|| ShuffleLayout::new(parameters));
         let row_count = shuffle
             .as_ref()
             .map_or(parameters.counterparty_count, |shuffle| {
@@ -71,6 +83,7 @@ impl Layout {
             });
         let is_signed = !parameters.is_floored;
         Self {
+            counterparty_count: parameters.counterparty_count,
             amount_bit_count: MAGNITUDE_BIT_COUNT + usize::from(is_signed),
             amount_offset: u64::from(is_signed) << MAGNITUDE_BIT_COUNT,
             plane_stride_bits: parameters
@@ -91,26 +104,73 @@ impl Layout {
         (bank_count as u64 * self.amount_offset).next_multiple_of(unit)
     }
 
-    pub fn get_parts(&self) -> Vec<InputPart> {
-        let sample = self
-            .shuffle
-            .as_ref()
-            .and_then(|shuffle| shuffle.sample.as_ref());
+    /// Returns the number of bits of a total, which `bank_count` amounts in range cannot overflow.
+    pub fn count_total_bits(&self, bank_count: usize) -> usize {
+        count_bits(bank_count as u128 * ((1 << self.amount_bit_count) - 1))
+    }
+
+    /// Returns the number of bits of a key.
+    pub fn count_key_bits(&self, bank_count: usize) -> usize {
+        self.index_bit_count + self.count_total_bits(bank_count)
+    }
+
+    /// Returns the offset of the checksum in [`MASK_BIT_PART`].
+    pub fn get_bit_checksum_offset(&self) -> usize {
+        PRIME_BIT_COUNT * self.plane_stride_bits
+    }
+
+    /// Returns the parts of a bit input. Matrices and digits follow the amounts, and are not read.
+    pub fn get_bit_input_parts(&self) -> Vec<InputPart> {
         std::iter::once(self.amount_bit_count * self.plane_stride_bits)
-            .chain(self.shuffle.as_ref().map(|shuffle| shuffle.bit_count))
-            .chain(sample.map(|sample| sample.bit_count))
-            .enumerate()
-            .map(|(index, length)| InputPart {
+            .chain(self.iter_shuffle_lengths())
+            .zip([false, true, false])
+            .map(|(length, is_bank_randomness)| InputPart {
                 kind: InputKind::Bits,
                 length,
-                // Any fresh bank can supply the digits, so they are hidden from every coalition.
-                is_bank_randomness: index == SHUFFLE_PART,
+                is_bank_randomness,
             })
             .collect()
+    }
+
+    pub fn get_dealer_parts(&self) -> Vec<InputPart> {
+        let integer_count = self.counterparty_count + count_checksum_elements(Field::Prime);
+        let bit_count = self.get_bit_checksum_offset() + 8 * count_checksum_elements(Field::Binary);
+        [
+            (InputKind::Integers, integer_count),
+            (InputKind::Bits, bit_count),
+        ]
+        .into_iter()
+        .chain(
+            self.iter_shuffle_lengths()
+                .map(|length| (InputKind::Bits, length)),
+        )
+        .map(|(kind, length)| InputPart {
+            kind,
+            length,
+            is_bank_randomness: true,
+        })
+        .collect()
+    }
+
+    /// Yields the lengths of [`SHUFFLE_PART`] and [`SAMPLE_PART`], as far as they exist.
+    fn iter_shuffle_lengths(&self) -> impl Iterator<Item = usize> {
+        self.shuffle.iter().flat_map(|shuffle| {
+            let sample_length = shuffle.sample.as_ref().map(|sample| sample.bit_count);
+            std::iter::once(shuffle.bit_count).chain(sample_length)
+        })
     }
 }
 
 impl ShuffleLayout {
+    /// Returns the shape of `key_bit_count` bits of the shuffled keys.
+    pub fn get_table(&self, key_bit_count: usize) -> KeyTable {
+        KeyTable {
+            row_count: self.network.get_row_count(),
+            block_size: self.network.get_block_size(0),
+            key_bit_count,
+        }
+    }
+
     fn new(parameters: &ReportParameters) -> Self {
         let network = match parameters.shuffle_stage_count {
             Some(stage_count) => ClosNetwork::new(parameters.counterparty_count, stage_count),

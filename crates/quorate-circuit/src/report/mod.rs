@@ -3,23 +3,28 @@
 //! `docs/report.md` describes the algorithm.
 
 mod adaptive;
+mod bundle;
+mod checksum;
 mod choice;
 mod clos;
+mod contributors;
 mod cost;
 mod digits;
 mod input;
 mod keys;
 mod layout;
+mod one_hot;
 mod output;
 mod parameters;
-mod permuters;
 mod preparation;
 mod query;
 mod radix;
+mod release;
 mod sample;
 mod selection;
 mod shuffle;
 mod stages;
+mod totals;
 mod tuning;
 mod variables;
 
@@ -28,7 +33,10 @@ pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,
 };
 
+pub(crate) use contributors::count_dealers;
 pub(crate) use cost::estimate_reveals;
+pub(crate) use release::build_stored_release;
+pub(crate) use stages::count_dealer_stages;
 
 use crate::stage::Step;
 use crate::{CostEstimate, ProgramContext, ProgramError};

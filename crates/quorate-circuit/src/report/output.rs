@@ -2,14 +2,17 @@
 //!
 //! A view of the shuffle algorithm is one byte with the number of included banks, followed by one little-endian key per
 //! row. The low field of a key is the complemented index. The high field is the offset total in
-//! rounding units, and the ranks view omits it.
+//! rounding units, and the ranks view omits it. All exact totals of ring inputs are instead elements of
+//! the prime field: a zero, which is no number of banks, followed by the totals in list order.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::layout::Layout;
 use super::parameters::{ReportParameters, ReportView, TopKAlgorithm};
 use super::radix;
 use crate::ProgramError;
+use crate::integer::decode_integers;
 
 /// One row of the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,8 +38,23 @@ impl ReportParameters {
         rows.ok_or(ProgramError::MalformedOutput)
     }
 
+    fn decode_ring_totals(&self, elements: &[u8]) -> Option<Vec<ReportRow>> {
+        let integers = decode_integers(elements)?;
+        let totals = integers.strip_prefix(&[0])?;
+        let create_row = |(counterparty_index, &total)| ReportRow {
+            counterparty_index,
+            total_hundredths: Some(total),
+        };
+        let mut rows = Vec::from_iter(totals.iter().enumerate().map(create_row));
+        rows.sort_by_key(|row| Reverse(row.total_hundredths));
+        (!self.has_comparisons() && rows.len() == self.counterparty_count).then_some(rows)
+    }
+
     fn decode_rows(&self, view: ReportView, elements: &[u8]) -> Option<Vec<ReportRow>> {
         let (&bank_count, key_bytes) = elements.split_first()?;
+        if bank_count == 0 {
+            return self.decode_ring_totals(elements);
+        }
         let key_size_bytes = key_bytes.len() / self.get_result_row_count();
         if !(1..=16).contains(&key_size_bytes)
             || key_size_bytes * self.get_result_row_count() != key_bytes.len()

@@ -12,7 +12,7 @@ pub const MAX_COUNTERPARTY_COUNT: usize = 1_000_000;
 /// The exclusive limit of the absolute value of a bank's net amount per counterparty.
 pub const AMOUNT_LIMIT_HUNDREDTHS: i64 = 1_000_000_000_000_000;
 
-/// The limit of one bank's permutation matrices, which only `shuffle_stage_count` can exceed.
+/// The limit of one dealer's permutation matrices, which only `shuffle_stage_count` can exceed.
 const MAX_MATRIX_BIT_COUNT: u64 = 1 << 30;
 
 /// What a report computes and discloses.
@@ -25,11 +25,11 @@ pub struct ReportParameters {
     /// Totals are rounded to the nearest multiple of this unit, halves upward, before they are
     /// released. Ranks follow the exact totals. With 1, the totals are exact.
     pub rounding_unit_hundredths: u64,
-    /// Whether each bank's negative net amounts count as zero. The input then has no sign bit.
+    /// Whether each bank's negative net amounts count as zero. The bank's client floors them.
     pub is_floored: bool,
     /// Whether the result has the view [`ReportView::Ranks`].
     pub has_ranks_view: bool,
-    /// Stages of each Clos network: 1, 3, 5 or 7. More stages make inputs smaller, and cost rounds
+    /// Stages of each Clos network: 1, 3, 5 or 7. More stages make bundles smaller, and cost rounds
     /// and opened bytes. `None` uses a cost model, so set it only to measure (`journal/top-k.md`).
     pub shuffle_stage_count: Option<u8>,
     /// How the largest totals are found. The result is the same.
@@ -39,7 +39,7 @@ pub struct ReportParameters {
 /// How a report finds the largest totals. `journal/top-k.md` compares the algorithms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TopKAlgorithm {
-    /// Bits: a shuffle by t+1 banks, then revealed comparisons. It is cheaper for few parties.
+    /// Bits: a shuffle by t+1 permutations, then revealed comparisons. It is cheaper for few parties.
     Shuffle,
     /// Integers: an oblivious radix select, whose cost does not depend on the threshold. With
     /// rounded totals or a ranks view, it releases at most 1,024 rows.
@@ -89,6 +89,11 @@ impl ReportParameters {
     /// Returns whether some view lacks the exact totals, so that the parties must order the rows.
     pub(super) fn is_sorted_by_parties(&self) -> bool {
         self.has_ranks_view || self.rounding_unit_hundredths > 1
+    }
+
+    /// Returns whether the parties compare totals, which they do unless all exact totals are released.
+    pub(crate) fn has_comparisons(&self) -> bool {
+        !self.has_all_rows() || self.is_sorted_by_parties()
     }
 
     /// Checks the parameters against the limits.

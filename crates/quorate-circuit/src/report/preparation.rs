@@ -1,12 +1,13 @@
-//! The preparation of a report: what its early inputs allow before the last one arrives.
+//! The preparation of a report: the work that needs the dealers' bundles, but no input.
 //!
-//! It adds the early amounts, and does the part of the shuffle and the sample that does not depend on
-//! the totals. The due job publishes the totals under prepared masks, and applies linear maps to public
-//! values whose masks have passed through the same maps here.
+//! It adds the summands of the conversion mask, checks the permutations, and does the part of the
+//! shuffle and the sample that does not depend on the totals. The due job publishes the totals under
+//! prepared masks, and applies linear maps to public values whose masks have passed through the same
+//! maps here.
 
 use quorate_math::Field;
 
-use super::keys::{Addend, add_amounts, count_key_bits, create_index_plane, pack_totals};
+use super::keys::{create_index_plane, pack_totals};
 use super::layout::{Layout, SampleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use super::shuffle::Shuffle;
@@ -15,18 +16,18 @@ use super::variables::{
     KEY_BITS, SAMPLE_BITS, SAMPLE_LOW_RESULTS, SAMPLE_MASK, SELECTORS, VariableArray,
 };
 use crate::Builder;
-use crate::gadgets::SumReader;
+use crate::gadgets::{ReducedMask, SumReader};
 use crate::stage::{NodeId, Step};
 
 /// Bounds the mask products, which every party holds and the first checkpoint carries. The shuffle
 /// computes the others itself. One product of the largest report fits.
 const MAX_PRODUCTS_BYTES: usize = 16 << 20;
 
-/// Bounds the multiplications that merge the matrices of two banks.
+/// Bounds the multiplications that merge the matrices of two dealers.
 const MAX_MERGE_MULTIPLICATION_COUNT: u64 = 1 << 30;
 
 /// The indices are shuffled in the preparation up to this layer count, at which they take no more rounds
-/// than the sum beside them.
+/// than the conversion mask beside them.
 const MAX_INDEX_LAYER_COUNT: usize = 10;
 
 /// How much of a shuffle is prepared. The default is nothing.
@@ -34,7 +35,7 @@ const MAX_INDEX_LAYER_COUNT: usize = 10;
 pub(super) struct PreparationPlan {
     /// The number of low key bytes, all of the index, that are shuffled and drawn.
     pub index_size_bytes: usize,
-    /// The number of pairs of adjacent banks whose outer matrices are multiplied.
+    /// The number of pairs of adjacent dealers whose outer matrices are multiplied.
     pub merge_count: usize,
     /// The number of masks that are multiplied with the layer after them.
     pub product_count: usize,
@@ -43,21 +44,21 @@ pub(super) struct PreparationPlan {
 }
 
 impl PreparationPlan {
-    /// Returns the plan for `permuter_count` permuting banks, after the permutation of a PRSS key.
-    pub fn new(layout: &Layout, permuter_count: usize, key_bit_count: usize) -> Self {
+    /// Returns the plan for `dealer_count` dealers, after the permutation of a PRSS key.
+    pub fn new(layout: &Layout, dealer_count: usize, key_bit_count: usize) -> Self {
         let Some(network) = layout.shuffle.as_ref().map(|shuffle| &shuffle.network) else {
             return Self::default();
         };
         let (row_count, block_size) = (network.get_row_count(), network.get_block_size(0));
-        let layer_count = 1 + permuter_count * network.get_stage_count();
+        let layer_count = 1 + dealer_count * network.get_stage_count();
         let index_size_bytes = match layer_count <= MAX_INDEX_LAYER_COUNT {
             true => layout.index_bit_count / 8,
             false => 0,
         };
-        // In a network of one stage, a bank's first matrices are also its last.
+        // In a network of one stage, a dealer's first matrices are also its last.
         let is_merged = network.get_stage_count() > 1
             && row_count as u64 * (block_size as u64).pow(2) <= MAX_MERGE_MULTIPLICATION_COUNT;
-        let merge_count = usize::from(is_merged) * permuter_count.saturating_sub(1);
+        let merge_count = usize::from(is_merged) * dealer_count.saturating_sub(1);
         let product_bytes = (key_bit_count.div_ceil(8) - index_size_bytes) * row_count;
         let pair_count = (layer_count - merge_count).min(1 + MAX_SHUFFLE_LAYER_COUNT) / 2;
         let product_count = pair_count.min(MAX_PRODUCTS_BYTES / product_bytes).max(1);
@@ -72,15 +73,18 @@ impl PreparationPlan {
 }
 
 impl ReportParameters {
-    /// Returns about the size of the preparation's result for `bank_count` banks in a cluster with
-    /// `threshold`, or `None` if the algorithm has no preparation.
-    pub fn estimate_preparation_bytes(&self, threshold: usize, bank_count: usize) -> Option<usize> {
-        (self.algorithm == TopKAlgorithm::Shuffle).then(|| {
+    /// Returns about the size of the preparation's result in a cluster of `party_count` parties with
+    /// `threshold`, or `None` if the report needs no dealers.
+    pub fn estimate_preparation_bytes(
+        &self,
+        threshold: usize,
+        party_count: usize,
+    ) -> Option<usize> {
+        (self.algorithm == TopKAlgorithm::Shuffle && self.has_comparisons()).then(|| {
             let layout = Layout::new(self);
-            let key_bit_count = count_key_bits(&layout, bank_count);
-            let sum_bytes =
-                (key_bit_count - layout.index_bit_count) * self.counterparty_count.div_ceil(8);
-            sum_bytes + PreparationPlan::new(&layout, threshold, key_bit_count).size_bytes
+            let plane_count = ReducedMask::count_planes(layout.count_total_bits(party_count));
+            let plan = PreparationPlan::new(&layout, threshold, layout.count_key_bits(party_count));
+            plane_count * self.counterparty_count.div_ceil(8) + plan.size_bytes
         })
     }
 }
@@ -92,42 +96,40 @@ impl Report<'_> {
         if stage_index > 0 {
             return Step::Release(builder.compile_release(&[]));
         }
-        let addends = Addend::list_addends(self.banks, &[]);
-        let row_count = self.parameters.counterparty_count;
-        let planes = add_amounts(
-            &mut builder,
-            self.layout,
-            &addends,
-            row_count,
-            SumReader::PlaneOpenings,
-        );
-        for (bit, &plane) in planes.iter().enumerate() {
-            builder.store_variable(VariableArray::PartialSum.get_id(bit), plane);
-        }
+        self.get_totals().prepare_mask(&mut builder);
         if let Some(ordered) = OrderedReport::new(self) {
             ordered.prepare_shuffle(&mut builder);
         }
         Step::Stage(builder.compile_stage())
     }
 
+    /// Passes all variables of the preparation on to the next stage.
+    pub(super) fn retain_prepared_variables(&self, builder: &mut Builder) {
+        for variable in self.get_totals().iter_prepared_variables() {
+            builder.retain_variable(variable);
+        }
+        if let Some(ordered) = OrderedReport::new(self) {
+            ordered.retain_shuffle_variables(builder);
+        }
+    }
+
     /// Returns the prepared mask of each bit plane of the totals.
     fn read_total_masks(&self, builder: &mut Builder) -> Vec<NodeId> {
         let length = self.parameters.counterparty_count;
-        (0..self.count_total_bits() as u32)
+        (0..self.get_totals().get_bit_count() as u32)
             .map(|bit| builder.read_prepared_mask(bit, length, true))
             .collect()
     }
 }
 
 impl OrderedReport<'_> {
-    /// Builds the first stage after a preparation, which publishes the totals under prepared masks.
+    /// Builds the stage that publishes the bits of the totals under prepared masks.
     ///
     /// All of them are in the last round, because only a decided plan may send that round.
-    pub(super) fn build_prepared_sum_stage(&self) -> Step {
+    pub(super) fn build_prepared_key_stage(&self) -> Step {
         let mut builder = Builder::new(Field::Binary);
-        let totals = self
-            .report
-            .compute_totals(&mut builder, SumReader::PlaneOpenings);
+        let totals =
+            (self.report.get_totals()).compute_planes(&mut builder, SumReader::PlaneOpenings);
         let last_round = totals
             .iter()
             .fold(0, |round, &plane| round.max(builder.get_layer(plane) / 2));
@@ -137,11 +139,11 @@ impl OrderedReport<'_> {
             let published = builder.publish_masked(total, mask);
             builder.store_published(VariableArray::MaskedTotals.get_id(bit), published);
         }
-        self.retain_prepared_variables(&mut builder);
+        self.retain_shuffle_variables(&mut builder);
         Step::Stage(builder.compile_stage())
     }
 
-    /// The products join the sum's first round, which is large enough for the coded form anyway.
+    /// The products join the conversion mask's first round, which is large enough for the coded form anyway.
     fn prepare_shuffle(&self, builder: &mut Builder) {
         let (report, plan, row_count) = (self.report, self.preparation, self.get_row_count());
         let masks = report.read_total_masks(builder);
@@ -152,15 +154,16 @@ impl OrderedReport<'_> {
             let product = self.shuffle.compute_product(builder, first_mask, index);
             builder.store_variable(VariableArray::MaskProducts.get_id(index), product);
         }
-        for (index, &banks) in (0..plan.merge_count).zip(report.permuters.banks.array_windows()) {
-            let matrices = self.shuffle.merge_matrices(builder, banks);
+        for (index, &dealers) in (0..plan.merge_count).zip(report.context.dealers.array_windows()) {
+            let matrices = self.shuffle.merge_matrices(builder, dealers);
             builder.store_variable(VariableArray::MergedMatrices.get_id(index), matrices);
         }
         let index_planes: Vec<NodeId> = (0..plan.index_size_bytes)
             .map(|byte| create_index_plane(builder, report.layout, byte, row_count))
             .collect();
+        let mut shuffle = Shuffle::new(self.shuffle.layout, &report.contributors);
+        shuffle.assert_permutations(builder);
         if !index_planes.is_empty() {
-            let shuffle = Shuffle::new(self.shuffle.layout, &report.permuters);
             let indices = shuffle.arrange_blocks(builder, &index_planes);
             let indices = shuffle.apply_layers(builder, indices, 0..shuffle.get_layer_count());
             let bits = builder.unpack_bytes(indices);
@@ -178,7 +181,7 @@ impl OrderedReport<'_> {
         mask_planes: &[NodeId],
         index_planes: &[NodeId],
     ) {
-        let selectors = sample.compute_selectors(builder, self.report.sample_banks);
+        let selectors = sample.compute_selectors(builder, &self.report.contributors);
         let selectors = selectors.map(|selector| builder.open_sum(selector));
         for (variable, selector) in SELECTORS.into_iter().zip(selectors) {
             builder.store_variable(variable, selector);
@@ -194,7 +197,7 @@ impl OrderedReport<'_> {
     }
 
     /// Passes the variables of [`Self::prepare_shuffle`] on to the next stage.
-    fn retain_prepared_variables(&self, builder: &mut Builder) {
+    fn retain_shuffle_variables(&self, builder: &mut Builder) {
         let plan = self.preparation;
         let (has_indices, has_sample) = (
             plan.index_size_bytes > 0,

@@ -9,35 +9,19 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use quorate_math::Field;
-use zeroize::Zeroizing;
 
 use super::output::ReportRow;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
-use crate::integer::{decode_integers, encode_integers};
+use crate::integer::decode_integers;
 use crate::planner::{Planner, StagePlan, Vector};
 use crate::stage::InputId;
-use crate::{InputKind, InputPart, ProgramContext, ProgramError};
+use crate::{ProgramContext, ProgramError};
 
 /// Exceeds the absolute value of any total, so that a selected row is never zero.
 const SELECTED_BIAS: i64 = 1 << 59;
 
 /// The most inputs that one task adds, which bounds how many a stage holds at once.
 const MAX_SUMMAND_COUNT: usize = 8;
-
-pub(super) fn get_input_layout(parameters: &ReportParameters) -> Vec<InputPart> {
-    vec![InputPart {
-        kind: InputKind::Integers,
-        length: parameters.counterparty_count,
-        is_bank_randomness: false,
-    }]
-}
-
-pub(super) fn encode_amounts(parameters: &ReportParameters, amounts: &[i64]) -> Zeroizing<Vec<u8>> {
-    let least_amount = get_least_amount(parameters);
-    Zeroizing::new(encode_integers(
-        amounts.iter().map(|&amount| amount.max(least_amount)),
-    ))
-}
 
 pub(super) fn plan_stages(
     parameters: &ReportParameters,
@@ -51,7 +35,7 @@ pub(super) fn plan_stages(
         parameters.counterparty_count,
     );
     let bank_count = context.included_banks.len() as i64;
-    let range = [get_least_amount(parameters), AMOUNT_LIMIT_HUNDREDTHS - 1]
+    let range = [parameters.get_least_amount(), AMOUNT_LIMIT_HUNDREDTHS - 1]
         .map(|amount| amount * bank_count);
     let row_count = parameters.get_result_row_count();
     if !parameters.is_sorted_by_parties() {
@@ -129,20 +113,12 @@ fn decode_ranked_rows(
     rows.into_iter().collect()
 }
 
-fn get_least_amount(parameters: &ReportParameters) -> i64 {
-    if parameters.is_floored {
-        0
-    } else {
-        1 - AMOUNT_LIMIT_HUNDREDTHS
-    }
-}
-
 fn sum_amounts(planner: &mut Planner, banks: &[usize], length: usize) -> Vector {
     let mut totals = planner.create_constant(0, length);
     for group in banks.chunks(MAX_SUMMAND_COUNT) {
         let mut summands = vec![(1, totals)];
         for &bank in group {
-            let source = InputId { bank, part: 0 };
+            let source = InputId::from_bank(bank, 0);
             summands.push((
                 1,
                 planner.add_source(length, false, move |builder, _| {

@@ -1,19 +1,20 @@
 //! The sample: keys at secret, uniform and independent row indices.
 //!
 //! The sample is drawn from the unshuffled rows, so its comparisons share the rounds of the shuffle.
-//! Each digit of an index combines the uniform digits of t+1 banks. A coalition lacks the digits of
+//! Each digit of an index combines the uniform digits of t+1 contributors. A coalition lacks the digits of
 //! one of them, so the ranks of the drawn keys do not depend on the inputs. An index past the last row
 //! draws the key zero, which is below every row's.
 
 use quorate_math::MatrixShape;
 
+use super::contributors::Contributor;
 use super::keys::{KeyTable, compare_rows};
 use super::layout::{SAMPLE_PART, SampleLayout};
+use super::one_hot::assert_one_hot;
 use super::query::Partitions;
-use super::shuffle::assert_odd_weight;
 use super::variables::SELECTORS;
 use crate::Builder;
-use crate::stage::{InputId, NodeId, VariableId};
+use crate::stage::{InputId, NodeId, RandomVector, VariableId};
 
 impl SampleLayout {
     /// Returns the shape of the bits of the drawn keys.
@@ -31,8 +32,13 @@ impl SampleLayout {
     }
 
     /// Returns two one-hot arrays `[draw][radix]`, with the radices of the selectors.
-    pub fn compute_selectors(&self, builder: &mut Builder, banks: &[usize]) -> [NodeId; 2] {
-        let [low, middle, high] = [0, 1, 2].map(|digit| self.combine_digits(builder, banks, digit));
+    pub fn compute_selectors(
+        &self,
+        builder: &mut Builder,
+        contributors: &[Contributor],
+    ) -> [NodeId; 2] {
+        let [low, middle, high] =
+            [0, 1, 2].map(|digit| self.combine_digits(builder, contributors, digit));
         let shape = MatrixShape {
             batch_count: self.plan.sample_size,
             row_count: self.radices[1],
@@ -120,20 +126,31 @@ impl SampleLayout {
         compare_rows(builder, &planes, &pairs, low_results)
     }
 
-    /// Combines the one-hot digits of `banks` by a tree of subtractions modulo the radix.
-    fn combine_digits(&self, builder: &mut Builder, banks: &[usize], digit: usize) -> NodeId {
+    /// Combines the one-hot digits of `contributors` by a tree of subtractions modulo the radix.
+    fn combine_digits(
+        &self,
+        builder: &mut Builder,
+        contributors: &[Contributor],
+        digit: usize,
+    ) -> NodeId {
         let (draw_count, radix) = (self.plan.sample_size, self.radices[digit]);
-        if let [bank] = *banks {
-            let source = InputId {
-                bank,
-                part: SAMPLE_PART,
-            };
-            let digits = builder.read_input(source, self.offsets[digit], draw_count * radix);
-            assert_odd_weight(builder, digits, radix, 1);
-            return digits;
+        match *contributors {
+            [Contributor::Key(subset)] => {
+                let index = digit as u8;
+                let vector = RandomVector::OneHotDigits { index, radix };
+                return builder.read_subset_randomness(subset, vector, draw_count * radix);
+            }
+            [Contributor::Dealer(dealer)] => {
+                let source = InputId::from_dealer(dealer, SAMPLE_PART);
+                let digits = builder.read_input(source, self.offsets[digit], draw_count * radix);
+                assert_one_hot(builder, digits, radix);
+                return digits;
+            }
+            _ => {}
         }
-        let (first, second) = banks.split_at(banks.len() / 2);
-        let [left, right] = [first, second].map(|banks| self.combine_digits(builder, banks, digit));
+        let (first, second) = contributors.split_at(contributors.len() / 2);
+        let [left, right] =
+            [first, second].map(|contributors| self.combine_digits(builder, contributors, digit));
         // The cyclic correlation: result[d] = sum over i of left[i] * right[(i + d) % radix].
         let doubled = builder.gather_strided(right, 0, &[(draw_count, radix), (2, 0), (radix, 1)]);
         let rotations = builder.gather_strided(

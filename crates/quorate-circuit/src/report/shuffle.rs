@@ -1,12 +1,13 @@
 //! The shuffle: one layer for the permutation of a PRSS key, if there is one, then one layer of
-//! matrix products per permuting bank and network stage.
+//! matrix products per dealer and network stage.
 
 use std::ops::Range;
 
 use quorate_math::{MatrixShape, PermutationShape, Subset};
 
+use super::contributors::Contributor;
 use super::layout::{SHUFFLE_PART, ShuffleLayout};
-use super::permuters::Permuters;
+use super::one_hot::{assert_odd_lines, assert_orthogonal};
 use super::preparation::PreparationPlan;
 use super::variables::VariableArray;
 use crate::Builder;
@@ -17,9 +18,9 @@ use crate::stage::{InputId, NodeId};
 enum Layer {
     /// The permutation that is hidden from this subset.
     Permutation(Subset),
-    /// The matrices of one network stage of a bank.
-    Matrices { bank: usize, stage: usize },
-    /// The prepared product of the last matrices of the permuting bank with this index and the first
+    /// The matrices of one network stage of a dealer.
+    Matrices { dealer: usize, stage: usize },
+    /// The prepared product of the last matrices of the dealer with this index and the first
     /// matrices of the next one, which have the same blocks.
     MergedMatrices(usize),
 }
@@ -35,21 +36,22 @@ pub(super) struct Shuffle<'a> {
     /// published as `c = x + r` for a prepared mask `r`, and that layer with the factor `M` is the
     /// local `cM + rM`. Without it, the compiler opens `rM` in the round of `c`.
     product_count: usize,
-    /// Whether the shuffle of the indices in the preparation asserts the parities of all matrices.
+    /// Whether [`Self::assert_permutations`] covers the matrices, so that the layers need not.
     has_checked_matrices: bool,
 }
 
 impl<'a> Shuffle<'a> {
     /// Returns the shuffle that reads nothing of a preparation.
-    pub fn new(layout: &'a ShuffleLayout, permuters: &Permuters) -> Self {
-        let list_layers = |&bank| {
-            (0..layout.network.get_stage_count()).map(move |stage| Layer::Matrices { bank, stage })
+    pub fn new(layout: &'a ShuffleLayout, contributors: &[Contributor]) -> Self {
+        let list_layers = |&contributor: &Contributor| match contributor {
+            Contributor::Key(subset) => vec![Layer::Permutation(subset)],
+            Contributor::Dealer(dealer) => (0..layout.network.get_stage_count())
+                .map(|stage| Layer::Matrices { dealer, stage })
+                .collect(),
         };
-        let layers = (permuters.subset.map(Layer::Permutation).into_iter())
-            .chain(permuters.banks.iter().flat_map(list_layers));
         Self {
             layout,
-            layers: layers.collect(),
+            layers: contributors.iter().flat_map(list_layers).collect(),
             product_count: 0,
             has_checked_matrices: false,
         }
@@ -63,8 +65,21 @@ impl<'a> Shuffle<'a> {
                 .splice(layer..layer + 2, [Layer::MergedMatrices(index)]);
         }
         self.product_count = plan.product_count;
-        self.has_checked_matrices = plan.index_size_bytes > 0;
+        self.has_checked_matrices = true;
         self
+    }
+
+    /// Asserts that the matrices of all layers are permutations.
+    pub fn assert_permutations(&mut self, builder: &mut Builder) {
+        self.has_checked_matrices = true;
+        for &layer in &self.layers {
+            if let Layer::Matrices { dealer, stage } = layer {
+                let size = self.layout.network.get_block_size(stage);
+                let matrices = self.read_matrices(builder, dealer, stage);
+                assert_odd_lines(builder, matrices, size);
+                assert_orthogonal(builder, matrices, size);
+            }
+        }
     }
 
     pub fn get_layer_count(&self) -> usize {
@@ -123,11 +138,11 @@ impl<'a> Shuffle<'a> {
         self.apply_layer(builder, mask, 2 * index)
     }
 
-    /// Returns the last matrices of the first of `banks` times the first matrices of the second.
-    pub fn merge_matrices(&self, builder: &mut Builder, banks: [usize; 2]) -> NodeId {
+    /// Returns the last matrices of the first of `dealers` times the first matrices of the second.
+    pub fn merge_matrices(&self, builder: &mut Builder, dealers: [usize; 2]) -> NodeId {
         let last_stage = self.layout.network.get_stage_count() - 1;
-        let left = self.read_matrices(builder, banks[0], last_stage);
-        let right = self.read_matrices(builder, banks[1], 0);
+        let left = self.read_matrices(builder, dealers[0], last_stage);
+        let right = self.read_matrices(builder, dealers[1], 0);
         self.multiply_blocks(builder, left, right, 0)
     }
 
@@ -143,7 +158,9 @@ impl<'a> Shuffle<'a> {
                 };
                 return builder.permute_rows(keys, subset, shape);
             }
-            Layer::Matrices { bank, stage } => (self.read_matrices(builder, bank, stage), stage),
+            Layer::Matrices { dealer, stage } => {
+                (self.read_matrices(builder, dealer, stage), stage)
+            }
             Layer::MergedMatrices(index) => {
                 let variable = VariableArray::MergedMatrices.get_id(index);
                 (
@@ -152,23 +169,23 @@ impl<'a> Shuffle<'a> {
                 )
             }
         };
-        // A bank's first stage has the blocks of the previous bank's last stage.
+        // A dealer's first stage has the blocks of the previous dealer's last stage.
         let previous_digit = network.get_digit(stage.saturating_sub(1));
         let keys = self.transpose_blocks(builder, keys, previous_digit, network.get_digit(stage));
         self.multiply_blocks(builder, keys, matrices, stage)
     }
 
-    fn read_matrices(&self, builder: &mut Builder, bank: usize, stage: usize) -> NodeId {
+    fn read_matrices(&self, builder: &mut Builder, dealer: usize, stage: usize) -> NodeId {
         let size = self.layout.network.get_block_size(stage);
-        let source = InputId {
-            bank,
-            part: SHUFFLE_PART,
-        };
+        let source = InputId::from_dealer(dealer, SHUFFLE_PART);
+        let offset = self.layout.matrix_offsets[stage];
         let length = self.layout.network.get_row_count() * size;
-        let matrices = builder.read_input(source, self.layout.matrix_offsets[stage], length);
+        let matrices = builder.read_input(source, offset, length);
         if !self.has_checked_matrices {
-            assert_odd_weight(builder, matrices, size, 1);
-            assert_odd_weight(builder, matrices, size, size);
+            assert_odd_lines(builder, matrices, size);
+            // This test runs in the first round. With a node of its own, it frees the shares at once.
+            let copy = builder.read_input(source, offset, length);
+            assert_orthogonal(builder, copy, size);
         }
         matrices
     }
@@ -226,12 +243,4 @@ impl<'a> Shuffle<'a> {
             .collect();
         builder.gather_strided(keys, 0, &axes)
     }
-}
-
-/// Asserts that `bits`, as an array `[outer][count][inner]`, sums to one over the middle axis.
-pub(super) fn assert_odd_weight(builder: &mut Builder, bits: NodeId, count: usize, inner: usize) {
-    let sums = builder.sum_axis(bits, count, inner);
-    let ones = builder.create_constant(1, builder.get_length(sums));
-    let difference = builder.add_values(&[sums, ones]);
-    builder.assert_zero(difference);
 }

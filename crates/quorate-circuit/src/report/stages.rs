@@ -3,16 +3,18 @@
 use bytes::Bytes;
 use quorate_math::Field;
 
-use super::keys::{Addend, KeyTable, add_amounts, count_key_bits, pack_keys};
+use super::contributors::{Contributor, list_contributors};
+use super::keys::{KeyTable, pack_keys};
 use super::layout::{Layout, SampleLayout};
 use super::parameters::ReportParameters;
-use super::permuters::Permuters;
 use super::preparation::PreparationPlan;
+use super::release::ReleaseFormat;
 use super::shuffle::Shuffle;
+use super::totals::Totals;
 use super::tuning::count_pairs;
 use super::variables::{
-    KEY_BITS, KEY_BYTES, SAMPLE_BITS, SAMPLE_CANDIDATES, SAMPLE_LOW_RESULTS, SAMPLE_MASK,
-    SELECTORS, VariableArray,
+    KEY_BITS, KEY_BYTES, RING_TOTALS, SAMPLE_BITS, SAMPLE_CANDIDATES, SAMPLE_LOW_RESULTS,
+    SAMPLE_MASK, SELECTORS, VariableArray,
 };
 use crate::gadgets::SumReader;
 use crate::stage::{NodeId, Step};
@@ -31,15 +33,29 @@ pub(crate) fn build_step(
     Report::new(parameters, &layout, context)?.build_step(revealed)
 }
 
-/// A report with the banks of one plan.
+/// Returns the number of stages up to the last one that may read a dealer's part.
+pub(crate) fn count_dealer_stages(
+    parameters: &ReportParameters,
+    context: &ProgramContext,
+) -> usize {
+    let layout = Layout::new(parameters);
+    match Report::new(parameters, &layout, context) {
+        Ok(_) if context.phase == Phase::Preparation => 1,
+        Ok(report) if !report.contributors.is_empty() => OrderedReport::new(&report)
+            .map_or(report.get_key_stage_index() + 1, |ordered| {
+                ordered.get_fixed_stage_count()
+            }),
+        _ => 0,
+    }
+}
+
+/// A report with the banks and the dealers of one plan.
 pub(super) struct Report<'a> {
     pub parameters: &'a ReportParameters,
     pub layout: &'a Layout,
-    pub banks: &'a [usize],
-    pub permuters: Permuters,
-    /// The t+1 fresh banks whose digits select the sample.
-    pub sample_banks: &'a [usize],
-    phase: &'a Phase,
+    pub context: &'a ProgramContext,
+    /// Empty if the plan neither compares nor converts totals.
+    pub contributors: Vec<Contributor>,
     pub key_bit_count: usize,
 }
 
@@ -49,92 +65,105 @@ impl<'a> Report<'a> {
         layout: &'a Layout,
         context: &'a ProgramContext,
     ) -> Result<Self, ProgramError> {
-        context.validate_banks()?;
-        let included_banks = &context.included_banks;
-        // The keys after a preparation have room for the late bank even if it is absent.
-        let bank_count = match &context.phase {
-            Phase::Whole => included_banks.len(),
-            Phase::Preparation => included_banks.len() + 1,
-            Phase::Remainder(early_banks) => early_banks.len() + 1,
-        };
-        let key_bit_count = count_key_bits(layout, bank_count);
+        if context.phase != Phase::Preparation {
+            context.validate_banks()?;
+        }
+        if context.is_dealt && context.phase != Phase::Whole {
+            return Err(ProgramError::InvalidContext(format!(
+                "phase is {:?}, expected Whole with dealt randomness",
+                context.phase
+            )));
+        }
+        let has_contributors = parameters.has_comparisons()
+            || context.phase == Phase::Preparation
+            || context.has_ring_inputs() && !context.bit_input_banks.is_empty();
         Ok(Self {
             parameters,
             layout,
-            banks: included_banks,
-            permuters: Permuters::select_banks(context)?,
-            sample_banks: &context.fresh_banks[..=context.threshold],
-            phase: &context.phase,
-            key_bit_count,
+            context,
+            contributors: match has_contributors {
+                true => list_contributors(context)?,
+                false => Vec::new(),
+            },
+            key_bit_count: layout.count_key_bits(context.party_count),
         })
     }
 
     pub fn build_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
-        if *self.phase == Phase::Preparation {
+        if self.context.phase == Phase::Preparation {
             return Ok(self.build_preparation_step(revealed.len()));
         }
-        let Some(ordered) = OrderedReport::new(self) else {
-            return Ok(self.build_unordered_step(revealed.len()));
+        let Some(binary_index) = revealed.len().checked_sub(self.get_key_stage_index()) else {
+            return Ok(self.build_ring_stage());
         };
-        match revealed.len() {
-            0 if self.is_prepared() => Ok(ordered.build_prepared_sum_stage()),
-            0 => Ok(ordered.build_sum_stage()),
-            index if index < ordered.get_fixed_stage_count() => {
-                Ok(ordered.build_shuffle_stage(index))
+        let Some(ordered) = OrderedReport::new(self) else {
+            return Ok(self.build_unordered_step(binary_index));
+        };
+        match binary_index {
+            0 if self.is_prepared() => Ok(ordered.build_prepared_key_stage()),
+            0 => Ok(ordered.build_key_stage()),
+            _ if revealed.len() < ordered.get_fixed_stage_count() => {
+                Ok(ordered.build_shuffle_stage(binary_index))
             }
             _ => ordered.build_adaptive_step(revealed),
         }
     }
 
     fn is_prepared(&self) -> bool {
-        *self.phase != Phase::Whole
+        self.context.phase != Phase::Whole
     }
 
-    pub fn count_total_bits(&self) -> usize {
-        self.key_bit_count - self.layout.index_bit_count
+    /// Returns the index of the first stage of the binary field, which computes the bits of the totals.
+    pub fn get_key_stage_index(&self) -> usize {
+        usize::from(self.context.has_ring_inputs())
     }
 
-    /// Returns the bit planes of the totals.
-    pub fn compute_totals(&self, builder: &mut Builder, reader: SumReader) -> Vec<NodeId> {
-        let prepared_banks = match self.phase {
-            Phase::Remainder(banks) => &banks[..],
-            Phase::Whole | Phase::Preparation => &[],
-        };
-        let addends = Addend::list_addends(self.banks, prepared_banks);
-        let length = self.parameters.counterparty_count;
-        let mut totals = add_amounts(builder, self.layout, &addends, length, reader);
-        totals.resize(self.count_total_bits(), builder.create_constant(0, length));
-        totals
+    pub fn get_totals(&self) -> Totals<'_> {
+        Totals::new(self.layout, self.context, &self.contributors)
+    }
+
+    pub fn get_release_format(&self) -> ReleaseFormat<'_> {
+        ReleaseFormat::new(self.parameters, self.layout, self.context)
     }
 
     /// Returns one plane per byte of the keys of `row_count` rows.
     fn compute_keys(&self, builder: &mut Builder, row_count: usize) -> Vec<NodeId> {
-        let totals = self.compute_totals(builder, SumReader::NextLayer);
+        let totals = self
+            .get_totals()
+            .compute_planes(builder, SumReader::NextLayer);
         pack_keys(builder, self.layout, &totals, row_count)
     }
 
-    /// Builds a step of a report that releases all exact keys, and so compares nothing.
-    fn build_unordered_step(&self, stage_index: usize) -> Step {
-        let mut builder = Builder::new(Field::Binary);
-        let row_count = self.parameters.counterparty_count;
-        if stage_index == 0 {
-            let byte_planes = self.compute_keys(&mut builder, row_count);
-            let keys = builder.concatenate_values(&byte_planes);
-            builder.store_variable(KEY_BYTES, keys);
-            return Step::Stage(builder.compile_stage());
+    /// Builds the one stage of the prime field, which adds the ring inputs.
+    fn build_ring_stage(&self) -> Step {
+        let mut builder = Builder::new(Field::Prime);
+        if self.contributors.is_empty() {
+            let totals = self.get_totals().sum_ring_inputs(&mut builder, 0);
+            builder.store_variable(RING_TOTALS, totals);
+        } else {
+            self.get_totals().publish_masked_sum(&mut builder);
+            if self.is_prepared() {
+                self.retain_prepared_variables(&mut builder);
+            }
         }
-        let keys = builder.read_elements(KEY_BYTES, self.key_bit_count.div_ceil(8) * row_count);
-        let view = self.format_view(&mut builder, keys);
-        Step::Release(builder.compile_release(&[view]))
+        Step::Stage(builder.compile_stage())
     }
 
-    /// Converts key bytes `[byte][row]` to the format that `output` decodes.
-    pub fn format_view(&self, builder: &mut Builder, keys: NodeId) -> NodeId {
-        let row_count = self.parameters.get_result_row_count();
-        let key_size_bytes = builder.get_length(keys) / row_count;
-        let rows = builder.gather_strided(keys, 0, &[(row_count, 1), (key_size_bytes, row_count)]);
-        let header = builder.create_constant(self.banks.len() as u64, 1);
-        builder.concatenate_values(&[header, rows])
+    /// Builds the step after `binary_index` stages of the binary field, for a report that releases
+    /// all exact totals and so compares nothing.
+    fn build_unordered_step(&self, binary_index: usize) -> Step {
+        let format = self.get_release_format();
+        if self.context.bit_input_banks.is_empty() {
+            return Step::Release(format.release_ring_totals());
+        }
+        if binary_index > 0 {
+            return Step::Release(format.release_all_keys(self.key_bit_count.div_ceil(8)));
+        }
+        let mut builder = Builder::new(Field::Binary);
+        let byte_planes = self.compute_keys(&mut builder, self.parameters.counterparty_count);
+        let keys = builder.concatenate_values(&byte_planes);
+        builder.store_variable(KEY_BYTES, keys);
+        Step::Stage(builder.compile_stage())
     }
 }
 
@@ -151,25 +180,26 @@ impl<'a> OrderedReport<'a> {
     /// Returns `None` if the report compares nothing.
     pub fn new(report: &'a Report<'a>) -> Option<Self> {
         let layout = report.layout.shuffle.as_ref()?;
-        let permuters = &report.permuters;
-        let preparation = match report.is_prepared() {
-            true => {
-                PreparationPlan::new(report.layout, permuters.banks.len(), report.key_bit_count)
-            }
-            false => PreparationPlan::default(),
-        };
+        let mut shuffle = Shuffle::new(layout, &report.contributors);
+        let mut preparation = PreparationPlan::default();
+        if report.is_prepared() {
+            let dealer_count = report.context.dealers.len();
+            preparation = PreparationPlan::new(report.layout, dealer_count, report.key_bit_count);
+            shuffle = shuffle.with_preparation(preparation);
+        }
         let low_bit_count = 8 * preparation.index_size_bytes;
-        let create_table = |key_bit_count| KeyTable {
-            row_count: layout.network.get_row_count(),
-            block_size: layout.network.get_block_size(0),
-            key_bit_count,
-        };
         Some(Self {
             report,
-            shuffle: Shuffle::new(layout, permuters).with_preparation(preparation),
+            shuffle,
             preparation,
-            tables: [low_bit_count, report.key_bit_count - low_bit_count].map(create_table),
+            tables: [low_bit_count, report.key_bit_count - low_bit_count]
+                .map(|bit_count| layout.get_table(bit_count)),
         })
+    }
+
+    /// Returns the index of the stage that reveals the order of the sample.
+    pub fn get_sample_stage_index(&self) -> usize {
+        self.report.get_key_stage_index() + 1
     }
 
     /// Returns the number of rows, padding included.
@@ -179,20 +209,21 @@ impl<'a> OrderedReport<'a> {
 
     /// Returns the number of stages up to the end of the shuffle.
     pub fn get_fixed_stage_count(&self) -> usize {
-        1 + (self.shuffle.get_layer_count() - 1)
-            .div_ceil(MAX_SHUFFLE_LAYER_COUNT)
-            .max(1)
+        self.get_sample_stage_index()
+            + (self.shuffle.get_layer_count() - 1)
+                .div_ceil(MAX_SHUFFLE_LAYER_COUNT)
+                .max(1)
     }
 
     /// The sum ends in an even layer, so the first shuffle layer is the opening that stores it.
-    fn build_sum_stage(&self) -> Step {
+    fn build_key_stage(&self) -> Step {
         let mut builder = Builder::new(Field::Binary);
         let byte_planes = self.report.compute_keys(&mut builder, self.get_row_count());
         let keys = self.shuffle.arrange_blocks(&mut builder, &byte_planes);
         let keys = self.shuffle.apply_layers(&mut builder, keys, 0..1);
         builder.store_variable(KEY_BYTES, keys);
         if let Some(sample) = &self.shuffle.layout.sample {
-            let selectors = sample.compute_selectors(&mut builder, self.report.sample_banks);
+            let selectors = sample.compute_selectors(&mut builder, &self.report.contributors);
             let candidates = sample.select_candidates(&mut builder, &byte_planes, selectors[0]);
             builder.store_variable(SAMPLE_CANDIDATES, candidates);
             builder.store_variable(SELECTORS[1], selectors[1]);
@@ -200,19 +231,20 @@ impl<'a> OrderedReport<'a> {
         Step::Stage(builder.compile_stage())
     }
 
-    /// Continues the shuffle. Stage 1 also draws the sample and reveals its order.
-    fn build_shuffle_stage(&self, stage_index: usize) -> Step {
+    /// Continues the shuffle after `binary_index` stages of the binary field. The first such stage also
+    /// draws the sample and reveals its order.
+    fn build_shuffle_stage(&self, binary_index: usize) -> Step {
         let mut builder = Builder::new(Field::Binary);
-        let masked_keys = (stage_index == 1 && self.report.is_prepared())
+        let masked_keys = (binary_index == 1 && self.report.is_prepared())
             .then(|| self.read_masked_keys(&mut builder));
         let (keys, start) = match &masked_keys {
             Some(byte_planes) => (self.shuffle.arrange_blocks(&mut builder, byte_planes), 0),
             None => (
                 builder.read_elements(KEY_BYTES, self.tables[1].get_length() / 8),
-                1 + (stage_index - 1) * MAX_SHUFFLE_LAYER_COUNT,
+                1 + (binary_index - 1) * MAX_SHUFFLE_LAYER_COUNT,
             ),
         };
-        let end = (self.shuffle.get_layer_count()).min(1 + stage_index * MAX_SHUFFLE_LAYER_COUNT);
+        let end = (self.shuffle.get_layer_count()).min(1 + binary_index * MAX_SHUFFLE_LAYER_COUNT);
         let shuffled = self.shuffle.apply_layers(&mut builder, keys, start..end);
         if end == self.shuffle.get_layer_count() {
             let bits = builder.unpack_bytes(shuffled);
@@ -222,7 +254,7 @@ impl<'a> OrderedReport<'a> {
         }
         let sample = self.shuffle.layout.sample.as_ref();
         match sample {
-            Some(sample) if stage_index == 1 => {
+            Some(sample) if binary_index == 1 => {
                 self.reveal_sample(&mut builder, sample, masked_keys.as_deref())
             }
             Some(_) => builder.retain_variable(SAMPLE_BITS[1]),
@@ -240,7 +272,7 @@ impl<'a> OrderedReport<'a> {
     /// Returns one public plane per masked key byte that the preparation has not shuffled.
     fn read_masked_keys(&self, builder: &mut Builder) -> Vec<NodeId> {
         let length = self.report.parameters.counterparty_count;
-        let totals: Vec<NodeId> = (0..self.report.count_total_bits())
+        let totals: Vec<NodeId> = (0..self.report.get_totals().get_bit_count())
             .map(|bit| builder.read_published(VariableArray::MaskedTotals.get_id(bit), length))
             .collect();
         pack_keys(builder, self.report.layout, &totals, self.get_row_count())

@@ -20,15 +20,19 @@ pub(super) const SAMPLE_LOW_RESULTS: VariableId = VariableId(9);
 pub(super) const ROUNDED_BITS: VariableId = VariableId(10);
 /// One-hot digits of the rows of the previous partition stage.
 pub(super) const DIGITS: VariableId = VariableId(11);
+/// The public sum of the ring inputs, their offsets and the conversion mask, in the prime field.
+pub(super) const MASKED_SUM: VariableId = VariableId(12);
+/// The totals in the prime field, if they are released without a conversion.
+pub(super) const RING_TOTALS: VariableId = VariableId(13);
 
 /// A numbered sequence of variables.
 #[derive(Clone, Copy)]
 pub(super) enum VariableArray {
-    /// Prepared: the bit planes of the sum of the early amounts.
-    PartialSum = 1,
+    /// Prepared: the planes of the reduced conversion mask.
+    ConversionMask = 1,
     /// Prepared: the product of each mask of the shuffle with the layer after it.
     MaskProducts,
-    /// Prepared: the product of each bank's last matrices with the next bank's first.
+    /// Prepared: the product of each dealer's last matrices with the next dealer's first.
     MergedMatrices,
     /// The public bit planes of the totals plus their prepared masks.
     MaskedTotals,

@@ -20,7 +20,7 @@ type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 const BANKS: [&str; 3] = ["bank-01", "bank-02", "bank-03"];
 
 fn create_context(included_banks: Vec<usize>) -> ProgramContext {
-    ProgramContext::with_fresh_banks(1, included_banks)
+    ProgramContext::with_banks(1, included_banks)
 }
 
 /// Runs the compiled stages, compares each view with the reference evaluator, and returns the

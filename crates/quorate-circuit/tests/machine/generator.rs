@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::reference::Reference;
 
-pub const INPUT: InputId = InputId { bank: 0, part: 0 };
+pub const INPUT: InputId = InputId::from_bank(0, 0);
 
 const MAX_LENGTH: usize = 100_000;
 

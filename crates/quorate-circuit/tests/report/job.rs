@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
-use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
-use quorate_circuit::stage::{InputId, Step};
-use quorate_circuit::{Phase, Program, ProgramContext, evaluate_cleartext};
+use quorate_circuit::report::{ReportParameters, ReportRow, ReportView, TopKAlgorithm};
+use quorate_circuit::stage::{InputSource, Step};
+use quorate_circuit::{Phase, Program, ProgramContext};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -16,7 +16,19 @@ pub struct Job {
     pub parameters: ReportParameters,
     pub context: ProgramContext,
     amounts: Vec<Vec<i64>>,
-    pub inputs: BTreeMap<usize, Vec<Vec<u8>>>,
+    /// The packed parts of each bank and of each dealer.
+    pub bundles: BTreeMap<InputSource, Vec<Vec<u8>>>,
+}
+
+/// The public output of every stage, and the elements of every view.
+#[derive(PartialEq)]
+pub struct Outcome {
+    pub revealed: Vec<Bytes>,
+    pub views: Vec<Vec<u8>>,
+}
+
+fn copy_parts(parts: &[impl AsRef<[u8]>]) -> Vec<Vec<u8>> {
+    parts.iter().map(|part| part.as_ref().to_vec()).collect()
 }
 
 impl Job {
@@ -34,18 +46,56 @@ impl Job {
                 .collect()
         };
         let amounts: Vec<Vec<i64>> = (0..bank_count).map(&mut draw_amounts).collect();
-        let mut inputs = BTreeMap::new();
+        let mut bundles = BTreeMap::new();
         for (bank, amounts) in amounts.iter().enumerate() {
-            let parts = parameters.encode_input(amounts, &mut rng)?;
-            inputs.insert(bank, parts.iter().map(|part| part.to_vec()).collect());
+            bundles.insert(
+                InputSource::Bank(bank),
+                copy_parts(&parameters.encode_input(amounts)?),
+            );
         }
-        let context = ProgramContext::with_fresh_banks(threshold, 0..bank_count);
-        Ok(Self {
+        let mut job = Self {
             parameters,
-            context,
+            context: ProgramContext::with_banks(threshold, 0..bank_count),
             amounts,
-            inputs,
-        })
+            bundles,
+        };
+        job.set_dealers(job.context.dealers.clone(), seed);
+        Ok(job)
+    }
+
+    /// Draws a bundle for each of `dealers`. More than t of them make the randomness dealt.
+    pub fn set_dealers(&mut self, dealers: Vec<usize>, seed: u64) {
+        let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+        for &dealer in &dealers {
+            let parts = self.parameters.draw_dealer_parts(&mut rng);
+            self.bundles
+                .insert(InputSource::Dealer(dealer), copy_parts(&parts));
+        }
+        self.context.is_dealt = dealers.len() > self.context.threshold;
+        self.context.dealers = dealers;
+    }
+
+    /// Gives the inputs of `banks` the bit encoding.
+    pub fn set_bit_input_banks(&mut self, banks: Vec<usize>) -> TestResult {
+        for &bank in &banks {
+            let parts = self.parameters.encode_bit_input(&self.amounts[bank])?;
+            self.bundles
+                .insert(InputSource::Bank(bank), copy_parts(&parts[..1]));
+        }
+        self.context.bit_input_banks = banks;
+        Ok(())
+    }
+
+    pub fn get_part_mut(&mut self, source: InputSource, part: usize) -> &mut [u8] {
+        &mut self.bundles.entry(source).or_default()[part]
+    }
+
+    /// Returns the phases in which the job can end.
+    pub fn list_phases(&self) -> Vec<Phase> {
+        match self.context.is_dealt || self.parameters.algorithm == TopKAlgorithm::RadixSelect {
+            true => vec![Phase::Whole],
+            false => vec![Phase::Whole, Phase::Remainder],
+        }
     }
 
     pub fn get_program(&self) -> Program {
@@ -79,9 +129,14 @@ impl Job {
         totals.into_iter().map(create_row).collect()
     }
 
-    /// Compares every view with the expected rows, and returns the views.
+    /// Compares every view with the expected rows, and returns the views. Asserts that a preparation
+    /// changes neither them nor the revealed bits.
     pub fn verify_result(&self) -> TestResult<Vec<Vec<u8>>> {
-        let views = evaluate_cleartext(&self.get_program(), &self.context, &self.inputs)?;
+        let Outcome { revealed, views } = self.run_phase(Phase::Whole)?;
+        for &phase in &self.list_phases()[1..] {
+            let outcome = self.run_phase(phase)?;
+            assert!(outcome.views == views && outcome.revealed.concat() == revealed.concat());
+        }
         assert_eq!(views.len(), 1 + usize::from(self.parameters.has_ranks_view));
         let mut expected = self.compute_expected_rows();
         for (view, elements) in [ReportView::Totals, ReportView::Ranks]
@@ -102,77 +157,77 @@ impl Job {
         Ok(views)
     }
 
-    /// Returns the rows of a run whose first stage reads the preparation of `early_banks`. Asserts
-    /// that a retry, which reads no preparation, reveals the same bits.
-    pub fn run_prepared(&self, early_banks: Vec<usize>) -> TestResult<Vec<ReportRow>> {
-        let preparation = ProgramContext {
-            phase: Phase::Preparation,
-            ..ProgramContext::with_fresh_banks(self.context.threshold, early_banks.clone())
-        };
-        let Step::Stage(stage) = self.get_program().build_step(&preparation, &[])? else {
-            return Err("the preparation has no stage".into());
-        };
-        let mut evaluator = self.create_evaluator();
-        evaluator.run_stage(stage)?;
-        evaluator.start_remainder();
-        let remainder = ProgramContext {
-            fresh_banks: early_banks.clone(),
-            phase: Phase::Remainder(early_banks),
-            ..self.context.clone()
-        };
-        let keep_output = |_, output: &Bytes| output.clone();
-        let (revealed, view) = self.run_evaluator(evaluator, &remainder, keep_output)?;
-        let retry = ProgramContext {
-            phase: Phase::Whole,
-            ..remainder
-        };
-        let (retry_revealed, _) =
-            self.run_evaluator(self.create_evaluator(), &retry, keep_output)?;
-        assert_eq!(revealed, retry_revealed);
-        Ok(self.parameters.decode_output(ReportView::Totals, &view)?)
+    /// Runs `phase`, after the preparation if it is the remainder.
+    pub fn run_phase(&self, phase: Phase) -> TestResult<Outcome> {
+        self.run_stages(phase, |_, output| output.clone())
     }
 
-    /// Returns the public output of every stage, and the totals view. The program sees each output
-    /// after `alter_output(stage_index, output)`.
+    /// Like [`Self::run_phase`]. The program sees each output after `alter_output(stage_index, output)`.
     pub fn run_stages(
         &self,
+        phase: Phase,
         alter_output: impl Fn(usize, &Bytes) -> Bytes,
-    ) -> TestResult<(Vec<Bytes>, Vec<u8>)> {
-        self.run_evaluator(self.create_evaluator(), &self.context, alter_output)
+    ) -> TestResult<Outcome> {
+        let (program, mut evaluator) = (self.get_program(), self.create_evaluator());
+        let context = ProgramContext {
+            phase,
+            ..self.context.clone()
+        };
+        if phase == Phase::Remainder {
+            let preparation = ProgramContext {
+                phase: Phase::Preparation,
+                included_banks: Vec::new(),
+                bit_input_banks: Vec::new(),
+                ..self.context.clone()
+            };
+            while let Step::Stage(stage) =
+                program.build_step(&preparation, evaluator.get_revealed())?
+            {
+                evaluator.run_stage(stage)?;
+            }
+            evaluator.start_remainder();
+        }
+        let mut revealed = Vec::new();
+        let release = loop {
+            let stage = match program.build_step(&context, &revealed)? {
+                Step::Stage(stage) => stage,
+                Step::Release(release) => break release,
+            };
+            let reads_dealer =
+                (stage.get_inputs().iter()).any(|id| matches!(id.source, InputSource::Dealer(_)));
+            assert!(!reads_dealer || program.needs_dealers(&context, &revealed));
+            evaluator.run_stage(stage)?;
+            let stage_index = revealed.len();
+            revealed.push(alter_output(
+                stage_index,
+                &evaluator.get_revealed()[stage_index],
+            ));
+        };
+        let views = evaluator.evaluate_release(&release)?;
+        let stored_release = program.build_release(&self.context, &revealed, |id| {
+            evaluator.get_variable_length(id)
+        })?;
+        assert!(evaluator.evaluate_release(&stored_release)? == views);
+        assert!(!program.needs_dealers(&context, &revealed));
+        Ok(Outcome { revealed, views })
     }
 
-    fn create_evaluator(&self) -> CleartextEvaluator {
-        let (program, mut evaluator) = (self.get_program(), CleartextEvaluator::default());
-        for (&bank, parts) in &self.inputs {
-            for (part, layout) in program.get_input_layout(bank).iter().enumerate() {
-                evaluator.set_input(InputId { bank, part }, layout.kind, &parts[part]);
-            }
+    pub fn create_evaluator(&self) -> CleartextEvaluator {
+        let mut evaluator = CleartextEvaluator::default();
+        for (&source, parts) in &self.bundles {
+            let layout = match source {
+                InputSource::Dealer(_) => self.parameters.get_dealer_layout(),
+                InputSource::Bank(bank) if self.context.bit_input_banks.contains(&bank) => {
+                    self.parameters.get_bit_input_layout()
+                }
+                InputSource::Bank(_) => self.parameters.get_input_layout(),
+            };
+            evaluator.set_bundle(source, &layout, parts);
         }
         evaluator
     }
 
-    fn run_evaluator(
-        &self,
-        mut evaluator: CleartextEvaluator,
-        context: &ProgramContext,
-        alter_output: impl Fn(usize, &Bytes) -> Bytes,
-    ) -> TestResult<(Vec<Bytes>, Vec<u8>)> {
-        let mut revealed = Vec::new();
-        loop {
-            match self.get_program().build_step(context, &revealed)? {
-                Step::Stage(stage) => evaluator.run_stage(stage)?,
-                Step::Release(release) => {
-                    return Ok((revealed, evaluator.evaluate_release(&release)?.remove(0)));
-                }
-            }
-            revealed.push(alter_output(
-                revealed.len(),
-                &evaluator.get_revealed()[revealed.len()],
-            ));
-        }
-    }
-
     pub fn collect_revealed(&self) -> TestResult<Vec<Bytes>> {
-        Ok(self.run_stages(|_, output| output.clone())?.0)
+        Ok(self.run_phase(Phase::Whole)?.revealed)
     }
 }

@@ -1,18 +1,18 @@
 //! The report against a cleartext sort.
 
+mod dealers;
 mod job;
 mod radix;
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use job::Job;
-use quorate_circuit::cleartext::CleartextError;
+use job::{Job, Outcome};
 use quorate_circuit::report::{
     AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView, TopKAlgorithm,
 };
 use quorate_circuit::stage::{Encoding, NodeId, Operation, Step, Term};
-use quorate_circuit::{Phase, Program, ProgramContext, ProgramError, evaluate_cleartext};
+use quorate_circuit::{InputKind, InputPart, Phase, Program, ProgramContext, ProgramError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -81,11 +81,10 @@ fn a_preparation_gives_the_same_rows_for_every_distribution() -> TestResult {
             (4, 1, 1, 1),
         ] {
             let parameters = ReportParameters::new(row_count, top_count);
-            let job = Job::new(parameters, bank_count, threshold, draw, seed)?;
-            let early_banks = (0..bank_count).filter(|&bank| bank != 2).collect();
-            assert_eq!(job.run_prepared(early_banks)?, job.compute_expected_rows());
-            let all_banks = (0..bank_count).collect();
-            assert_eq!(job.run_prepared(all_banks)?, job.compute_expected_rows());
+            let mut job = Job::new(parameters, bank_count, threshold, draw, seed)?;
+            job.verify_result()?;
+            job.context.included_banks.remove(2);
+            job.verify_result()?;
         }
     }
     Ok(())
@@ -103,13 +102,10 @@ fn a_preparation_gives_the_same_rows_with_a_sample_and_every_network() -> TestRe
             ..ReportParameters::new(if seed == 0 { 40_000 } else { 20_000 }, 200)
         };
         for draw in [DISTRIBUTIONS[0], DISTRIBUTIONS[1]] {
-            let job = Job::new(parameters.clone(), bank_count, threshold, draw, seed)?;
-            for early_banks in [1..bank_count, 0..bank_count] {
-                assert_eq!(
-                    job.run_prepared(early_banks.collect())?,
-                    job.compute_expected_rows()
-                );
-            }
+            let mut job = Job::new(parameters.clone(), bank_count, threshold, draw, seed)?;
+            job.verify_result()?;
+            job.context.included_banks.remove(0);
+            job.verify_result()?;
         }
     }
     Ok(())
@@ -118,9 +114,8 @@ fn a_preparation_gives_the_same_rows_with_a_sample_and_every_network() -> TestRe
 #[test]
 fn each_prepared_mask_covers_one_value() -> TestResult {
     let context = ProgramContext {
-        fresh_banks: (0..10).collect(),
-        phase: Phase::Remainder((0..10).collect()),
-        ..ProgramContext::with_fresh_banks(3, 0..11)
+        phase: Phase::Remainder,
+        ..ProgramContext::with_banks(3, 0..11)
     };
     for row_count in [10, 500, 40_000, 400_000] {
         let program = Program::Report(ReportParameters::new(row_count, 5));
@@ -152,20 +147,27 @@ fn each_prepared_mask_covers_one_value() -> TestResult {
 }
 
 #[test]
-fn the_sample_has_the_digits_of_more_banks_than_a_coalition_and_all_keys_mask_them() -> TestResult {
-    let program = Program::Report(ReportParameters::new(40_000, 200));
-    assert!(!program.get_input_layout(0)[2].is_bank_randomness);
-    for phase in [Phase::Whole, Phase::Preparation] {
-        let context = ProgramContext {
-            fresh_banks: vec![1, 2, 5, 6, 8],
-            phase,
-            ..ProgramContext::with_fresh_banks(3, 0..11)
-        };
-        let Step::Stage(stage) = program.build_step(&context, &[])? else {
-            return Err("step 0 is no stage".into());
-        };
-        let inputs = stage.get_inputs().into_iter().filter(|id| id.part == 2);
-        assert!(inputs.map(|id| id.bank).eq([1, 2, 5, 6]));
+fn bit_inputs_count_in_any_mix_with_ring_inputs() -> TestResult {
+    for (seed, draw) in (0..).zip(DISTRIBUTIONS) {
+        for (top_count, dealers) in [
+            (20, vec![1, 4]),
+            (20, vec![0, 2, 3]),
+            (300, vec![2, 3]),
+            (300, vec![0, 1, 2]),
+        ] {
+            let parameters = ReportParameters {
+                is_floored: seed % 3 == 0,
+                ..ReportParameters::new(300, top_count)
+            };
+            let mut job = Job::new(parameters, 5, 2, draw, seed)?;
+            job.set_dealers(dealers, seed);
+            for banks in [vec![], vec![3], vec![0, 1, 3, 4], vec![0, 1, 2, 3, 4]] {
+                job.set_bit_input_banks(banks)?;
+                job.verify_result()?;
+            }
+            (job.context.included_banks, job.context.bit_input_banks) = (vec![2], vec![2]);
+            job.verify_result()?;
+        }
     }
     Ok(())
 }
@@ -198,7 +200,7 @@ fn sample_survives_a_shuffle_of_several_stages() -> TestResult {
         ..ReportParameters::new(20_000, 10)
     };
     let revealed = Job::new(parameters.clone(), 7, 5, draw_heavy_tail, 1)?.collect_revealed()?;
-    assert!(!revealed[1].is_empty() && revealed[2].is_empty());
+    assert!(!revealed[2].is_empty() && revealed[3].is_empty());
     Job::new(parameters, 7, 5, draw_heavy_tail, 1)?.verify_result()?;
     Ok(())
 }
@@ -280,46 +282,6 @@ fn revealed_bits_depend_on_the_amounts_only_through_the_order_of_the_rows() -> T
 }
 
 #[test]
-fn stale_banks_supply_no_permutation() -> TestResult {
-    let mut job = Job::new(ReportParameters::new(20_000, 20), 6, 1, draw_heavy_tail, 1)?;
-    job.context.included_banks = vec![0, 2, 3, 4, 5];
-    job.context.fresh_banks = vec![2, 4, 5];
-    for bank in [0, 1, 3] {
-        job.inputs.entry(bank).or_default().truncate(1);
-    }
-    job.verify_result()?;
-    job.context.fresh_banks = vec![2];
-    let step = job.get_program().build_step(&job.context, &[]);
-    assert!(matches!(step, Err(ProgramError::InvalidContext(_))));
-    Ok(())
-}
-
-#[test]
-fn flipped_bit_in_a_shuffle_part_fails_the_check() -> TestResult {
-    let mut job = Job::new(ReportParameters::new(20_000, 20), 3, 1, draw_heavy_tail, 1)?;
-    let size_bytes = job.inputs[&0][1].len();
-    for (part, index) in [(1, 0), (1, size_bytes / 2), (1, size_bytes - 20), (2, 0)] {
-        let flip_bit = |job: &mut Job| job.inputs.entry(0).or_default()[part][index] ^= 1;
-        flip_bit(&mut job);
-        let result = evaluate_cleartext(&job.get_program(), &job.context, &job.inputs);
-        assert!(
-            matches!(result, Err(CleartextError::Check(..))),
-            "byte {index} of part {part}"
-        );
-        let error = job
-            .run_prepared(vec![0, 1])
-            .err()
-            .ok_or("no check failed")?;
-        assert!(matches!(
-            error.downcast_ref(),
-            Some(CleartextError::Check(0, _))
-        ));
-        flip_bit(&mut job);
-    }
-    Ok(())
-}
-
-#[test]
 fn arbitrary_revealed_bytes_give_valid_steps_or_an_error() -> TestResult {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for (has_ranks_view, fill) in [false, true]
@@ -347,11 +309,11 @@ fn arbitrary_revealed_bytes_give_valid_steps_or_an_error() -> TestResult {
             );
             assert!(revealed.len() < 110);
         }
-        revealed[2] = Bytes::new();
+        revealed[3] = Bytes::new();
         let step = program.build_step(&job.context, &revealed);
         assert!(matches!(
             step,
-            Err(ProgramError::InconsistentReveal { stage_index: 2 })
+            Err(ProgramError::InconsistentReveal { stage_index: 3 })
         ));
     }
     Ok(())
@@ -359,7 +321,6 @@ fn arbitrary_revealed_bytes_give_valid_steps_or_an_error() -> TestResult {
 
 #[test]
 fn values_outside_the_limits_are_refused() {
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
     let valid = ReportParameters::new(2, 1);
     for amounts in [
         &[0][..],
@@ -368,7 +329,7 @@ fn values_outside_the_limits_are_refused() {
         &[i64::MIN, 0],
     ] {
         assert!(matches!(
-            valid.encode_input(amounts, &mut rng),
+            valid.encode_input(amounts),
             Err(ProgramError::InvalidInput(_))
         ));
     }
@@ -410,12 +371,25 @@ fn serialized_program_and_input_layout_match_their_snapshots() -> TestResult {
         postcard::to_stdvec(&program)?,
         [0, 0xc0, 0xb8, 0x02, 0xc8, 0x01, 1, 0, 0, 0, 0]
     );
-    let lengths: Vec<usize> = program
-        .get_input_layout(0)
-        .iter()
-        .map(|part| part.length)
-        .collect();
-    assert_eq!(lengths, [2_043_264, 22_909_440, 17_152]);
+    let describe_parts = |parts: Vec<InputPart>| {
+        Vec::from_iter(
+            parts
+                .iter()
+                .map(|part| (part.kind, part.length, part.is_bank_randomness)),
+        )
+    };
+    assert_eq!(
+        describe_parts(program.get_input_layout(0)),
+        [(InputKind::Integers, 40_000, false)]
+    );
+    assert_eq!(
+        describe_parts(program.get_bit_input_layout().unwrap_or_default()),
+        [
+            (InputKind::Bits, 2_043_264, false),
+            (InputKind::Bits, 22_909_440, true),
+            (InputKind::Bits, 17_152, false)
+        ]
+    );
     Ok(())
 }
 
@@ -448,17 +422,18 @@ fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
         // The first pivot becomes the best draw, which this seed puts in the top 200, or a middle one.
         for (shift, expected_filter_count) in [(4, 2), (80, 1)] {
             let alter_output = |stage_index, output: &Bytes| match stage_index {
-                1 => rotate_sample_ranks(output, shift),
+                2 => rotate_sample_ranks(output, shift),
                 _ => output.clone(),
             };
-            let (revealed, view) = job.run_stages(alter_output)?;
+            let Outcome { revealed, views } = job.run_stages(Phase::Whole, alter_output)?;
             let filter_count = revealed
                 .iter()
-                .filter(|output| output.len() == revealed[2].len())
+                .filter(|output| output.len() == revealed[3].len())
                 .count();
             assert_eq!(filter_count, expected_filter_count);
             assert_eq!(
-                job.parameters.decode_output(ReportView::Totals, &view)?,
+                job.parameters
+                    .decode_output(ReportView::Totals, &views[0])?,
                 job.compute_expected_rows()
             );
         }

@@ -79,12 +79,6 @@ impl KeySet {
         self.select_keys(|subset| !subset.contains(party))
     }
 
-    /// Returns the keys that hide the randomness of `bank`.
-    pub(super) fn select_bank_keys(&self, bank: usize, threshold: usize) -> Arc<Self> {
-        let prerequisites = Subset::get_prerequisite_banks(bank, threshold);
-        self.select_keys(|subset| !subset.contains(bank) && subset.contains_all(prerequisites))
-    }
-
     fn select_keys(&self, is_selected: impl Fn(Subset) -> bool) -> Arc<Self> {
         let mut seeds = Vec::with_capacity(self.seeds.len());
         let mut subsets = Vec::new();

@@ -108,14 +108,11 @@ impl PrssKeys {
         }
     }
 
-    /// Returns the keys for the randomness of `bank`. Their secrets are hidden from the coalitions
-    /// of t parties that exclude `bank` and contain [`Subset::get_prerequisite_banks`]. They must
-    /// not be used for sharings of zero.
+    /// Returns the keys for randomness that the party of `bank` knows anyway. Their secrets are hidden
+    /// from every coalition of t other parties. They must not be used for sharings of zero.
     pub fn select_bank_keys(&self, bank: usize) -> Self {
         Self {
-            random: self
-                .random
-                .select_bank_keys(bank, self.parameters.threshold),
+            random: self.random.select_held_keys(bank),
             zero: OnceLock::new(),
             ..*self
         }
@@ -178,14 +175,24 @@ impl PrssKeys {
     ///
     /// Panics unless `subset` has t members.
     pub fn fill_permutation(&self, subset: Subset, output: &mut [u8]) {
-        let member_count = subset.iter_members().count();
-        assert_eq!(member_count, self.parameters.threshold, "subset size");
-        let point = Field::Binary.get_evaluation_point(self.party);
-        let factor = subset.compute_random_coefficient(Field::Binary, point);
-        match self.random.iter_seeds().find(|(held, _)| *held == subset) {
-            Some((_, seed)) => write_permutation_share(seed, factor, output),
+        match self.find_subset_seed(Field::Binary, subset) {
+            Some((seed, factor)) => write_permutation_share(seed, factor, output),
             None => output.fill(0),
         }
+    }
+
+    /// Returns the seed of `subset`, and the factor that turns any function of that seed into this
+    /// party's degree-t share of it. A member of `subset` has no seed, and its share is zero.
+    ///
+    /// Panics unless `subset` has t members.
+    pub fn find_subset_seed(&self, field: Field, subset: Subset) -> Option<(&PrssSeed, u64)> {
+        let member_count = subset.iter_members().count();
+        assert_eq!(member_count, self.parameters.threshold, "subset size");
+        let (_, seed) = self.random.iter_seeds().find(|(held, _)| *held == subset)?;
+        let [numerator, denominator] = [field.get_evaluation_point(self.party), 0]
+            .map(|point| subset.evaluate_vanishing_polynomial(field, point));
+        let factor = field.multiply_elements(numerator, field.invert_element(denominator));
+        Some((seed, factor))
     }
 
     /// Adds random degree-2t shares of zero, from index `offset` of `stream` on.
@@ -258,9 +265,7 @@ impl PrssDealer {
     pub fn select_bank_keys(&self, bank: usize) -> Self {
         Self {
             parameters: self.parameters,
-            random: self
-                .random
-                .select_bank_keys(bank, self.parameters.threshold),
+            random: self.random.select_held_keys(bank),
         }
     }
 

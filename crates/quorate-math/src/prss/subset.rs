@@ -13,15 +13,6 @@ impl Subset {
         Self(members.fold(0, |bits, party| bits | 1 << party))
     }
 
-    /// Returns the parties whose banks' randomness must accompany that of `bank`, because the
-    /// latter is hidden only from the coalitions that contain them all.
-    ///
-    /// Only two banks have any, so that t of any t+2 banks are usable together. The argument is in
-    /// `journal/shuffle-privacy.md`. With more than `threshold` of them, no key would remain.
-    pub fn get_prerequisite_banks(bank: usize, threshold: usize) -> Self {
-        Self::from_members(0..if bank <= threshold.min(2) { bank } else { 0 })
-    }
-
     /// Returns whether `party` is a member. The holders of a subset's key are the non-members.
     pub fn contains(self, party: usize) -> bool {
         party < 16 && self.0 >> party & 1 == 1

@@ -129,6 +129,9 @@ impl StageBackend {
                 shares.write_variable(id, is_compact, output);
             }
             Secret::Permutation(subset) => self.randomness.write_permutation(subset, output),
+            Secret::SubsetRandomness(subset, vector) => self
+                .randomness
+                .write_subset_randomness(subset, vector, output),
             Secret::PreparedMask { index, is_bits } => {
                 let length = match (is_compact, is_bits) {
                     (true, _) => 2 * output.len(),

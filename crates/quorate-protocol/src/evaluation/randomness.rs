@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use quorate_circuit::machine::Buffer;
+use quorate_circuit::stage::RandomVector;
 use quorate_math::{Field, PrssKeys, Subset};
 
 use super::checkpoint::Checkpoint;
@@ -169,18 +170,35 @@ impl JobRandomness {
 
     /// Overwrites `output` with the share of the plan's permutation that is hidden from `subset`.
     ///
-    /// It must not depend on the attempt. The banks' permutations do not, and the comparison results
+    /// It must not depend on the attempt. The dealers' permutations do not, and the comparison results
     /// of two shuffles that differ only in a known permutation would reveal the order of the inputs.
     /// A preparation and all attempts of the plans that name it have the same permutation.
     pub(super) fn write_permutation(&self, subset: Subset, output: &mut [u8]) {
+        (self.derive_subset_keys(b"permutation")).fill_permutation(subset, output);
+    }
+
+    /// Overwrites `output` with the share of the `vector` that is hidden from `subset`. Like the
+    /// permutation, it does not depend on the attempt.
+    pub(super) fn write_subset_randomness(
+        &self,
+        subset: Subset,
+        vector: RandomVector,
+        output: &mut [u8],
+    ) {
+        let keys = self.derive_subset_keys(b"random vectors");
+        match keys.find_subset_seed(vector.get_field(), subset) {
+            Some((seed, factor)) => vector.write_share(seed, factor, output),
+            None => output.fill(0),
+        }
+    }
+
+    /// Returns the keys for `purpose` of the preparation, or of the plan if it has none.
+    fn derive_subset_keys(&self, purpose: &[u8]) -> PrssKeys {
         let Source::Prss { plan_keys, .. } = &self.source else {
-            unreachable!("no stage for dealt randomness has a permutation");
+            unreachable!("no stage for dealt randomness reads the key of a subset");
         };
-        let keys = self
-            .preparation
-            .as_ref()
-            .map_or(plan_keys, |(_, keys)| keys);
-        (keys.derive_keys(b"permutation")).fill_permutation(subset, output);
+        let preparation = self.preparation.as_ref();
+        (preparation.map_or(plan_keys, |(_, keys)| keys)).derive_keys(purpose)
     }
 
     fn get_preparation_keys(&self) -> &PrssKeys {

@@ -115,13 +115,18 @@ impl Cluster {
     ) {
         let dealer = PrssDealer::generate_seeds(self.parameters, rng).expect("a PRSS cluster");
         let masked = Bytes::from(match is_bank_randomness {
-            true => mask_input(kind, part, &dealer.select_bank_keys(id.bank), 0),
+            true => mask_input(
+                kind,
+                part,
+                &dealer.select_bank_keys(id.source.get_party()),
+                0,
+            ),
             false => mask_input(kind, part, &dealer, 0),
         });
         for party in &mut self.parties {
             let mut keys = dealer.build_party_keys(party.index).expect("valid party");
             if is_bank_randomness {
-                keys = keys.select_bank_keys(id.bank);
+                keys = keys.select_bank_keys(id.source.get_party());
             }
             let shares = InputShares::new(kind, masked.clone(), Arc::new(keys), 0);
             party.inputs.insert(id, Arc::new(shares));

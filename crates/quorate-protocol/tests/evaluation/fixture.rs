@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::cluster::{Cluster, Hooks, derive_randomness};
 
 pub const FIELDS: [Field; 2] = [Field::Binary, Field::Prime];
-pub const INPUT: InputId = InputId { bank: 0, part: 0 };
+pub const INPUT: InputId = InputId::from_bank(0, 0);
 
 /// Not a multiple of eight, so that packed openings have padding.
 pub const LENGTH: usize = 12;

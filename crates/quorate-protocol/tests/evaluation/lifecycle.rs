@@ -128,7 +128,7 @@ fn missing_input_or_variable_is_an_error() {
     let party = &mut fixture.cluster.parties[0];
     party.inputs.clear();
     for (stage, cause) in fixture.stages.iter().zip([
-        "InputId { bank: 0, part: 0 } is missing",
+        "InputId { source: Bank(0), part: 0 } is missing",
         "variable 0 is missing",
     ]) {
         let error = party.try_start_stage(stage).err().expect("an error");

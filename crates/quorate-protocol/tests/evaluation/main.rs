@@ -2,6 +2,7 @@
 
 mod cluster;
 mod corruption;
+mod dealt_report;
 mod fixture;
 mod integrity;
 mod lifecycle;

@@ -19,7 +19,7 @@ use crate::report_job::{PREPARATION, ReportJob};
 
 /// Large enough for a sample and a network of several stages.
 const COUNTERPARTY_COUNT: usize = 20_000;
-const SAMPLE_PART: usize = 2;
+const SAMPLE_PART: usize = 3;
 const BLOCK_BYTES: usize = 16;
 
 /// Records the value of each round.
@@ -83,6 +83,8 @@ fn assert_corruption_is_caught(job: &mut ReportJob, plan: Digest, stage: &Arc<St
             Operation::Input { .. }
                 | Operation::Variable { .. }
                 | Operation::PublicVariable(_)
+                | Operation::PublicBitPlane { .. }
+                | Operation::SubsetRandomness(..)
                 | Operation::Permutation(_)
                 | Operation::PreparedMask { .. }
         );
@@ -114,7 +116,7 @@ fn assert_corruption_is_caught(job: &mut ReportJob, plan: Digest, stage: &Arc<St
 
 #[test]
 fn corrupted_operand_of_a_preparation_or_of_its_due_job_is_caught_or_harmless() {
-    // Exactly 2t+1 parties, and two permuting banks, whose matrices are merged.
+    // Exactly 2t+1 parties, and two dealers, whose matrices are merged.
     let mut job = ReportJob::new(5, COUNTERPARTY_COUNT, 0);
     let initial = job.cluster.clone();
     let preparation = job.run_preparation(&NoHooks);
@@ -125,7 +127,7 @@ fn corrupted_operand_of_a_preparation_or_of_its_due_job_is_caught_or_harmless() 
     job.cluster = initial;
     assert_corruption_is_caught(&mut job, PREPARATION, &preparation);
     job.cluster = prepared;
-    for stage in &stages[..3] {
+    for stage in &stages[..4] {
         assert_corruption_is_caught(&mut job, Digest::default(), stage);
     }
 }

@@ -70,10 +70,10 @@ fn run_program(
             .zip(parts.expect("valid input"))
             .enumerate()
         {
-            cluster.share_input(InputId { bank, part }, layout.kind, &data, rng);
+            cluster.share_input(InputId::from_bank(bank, part), layout.kind, &data, rng);
         }
     }
-    let context = ProgramContext::with_fresh_banks(sharing.threshold, inputs.keys().copied());
+    let context = ProgramContext::with_banks(sharing.threshold, inputs.keys().copied());
     loop {
         match job
             .build_step(&context, &cluster.parties[0].checkpoint.revealed)

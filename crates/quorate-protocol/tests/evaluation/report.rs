@@ -1,5 +1,8 @@
 //! The report on shares equals a cleartext sort.
 
+use quorate_circuit::ProgramContext;
+use quorate_circuit::report::ReportParameters;
+
 use crate::fixture::NoHooks;
 use crate::report_job::ReportJob;
 
@@ -7,6 +10,23 @@ use crate::report_job::ReportJob;
 fn small_reports_are_correct() {
     for (party_count, counterparty_count) in [(3, 1), (4, 150), (5, 201), (7, 3_001), (13, 700)] {
         ReportJob::new(party_count, counterparty_count, 0).run_job(&NoHooks);
+    }
+}
+
+#[test]
+fn any_dealers_and_any_mix_of_encodings_give_a_correct_prepared_report() {
+    for (dealers, bit_input_banks) in [([0, 6], 0..0), ([2, 3], 1..3), ([5, 6], 0..7)] {
+        for (counterparty_count, top_count) in [(2, 1), (777, 20), (50, 50)] {
+            let context = ProgramContext {
+                dealers: dealers.into(),
+                bit_input_banks: bit_input_banks.clone().collect(),
+                ..ProgramContext::with_banks(2, 0..7)
+            };
+            let parameters = ReportParameters::new(counterparty_count, top_count);
+            let mut job = ReportJob::with_context(context, parameters, 0);
+            job.run_preparation(&NoHooks);
+            job.run_job(&NoHooks);
+        }
     }
 }
 

@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
-use quorate_circuit::stage::{InputId, Stage, Step};
+use quorate_circuit::stage::{InputId, InputSource, Stage, Step};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
-use quorate_protocol::evaluation::{JobRandomness, verify_check};
+use quorate_protocol::evaluation::{CheckShare, JobRandomness, verify_check};
 use quorate_protocol::ids::Digest;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,11 +28,23 @@ pub struct ReportJob {
 impl ReportJob {
     /// Shares heavy-tailed amounts of one bank per party.
     pub fn new(party_count: usize, counterparty_count: usize, seed: u64) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let sharing = SharingParameters::with_default_threshold(party_count).expect("allowed size");
+        Self::with_context(
+            ProgramContext::from_cluster(sharing),
+            ReportParameters::new(counterparty_count, TOP_COUNT),
+            seed,
+        )
+    }
+
+    /// Like [`Self::new`], with the dealers and the encodings of `context`, which includes all banks.
+    pub fn with_context(context: ProgramContext, parameters: ReportParameters, seed: u64) -> Self {
+        let (party_count, counterparty_count) =
+            (context.party_count, parameters.counterparty_count);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let sharing = SharingParameters::new(party_count, context.threshold).expect("allowed size");
         let dealer = PrssDealer::generate_seeds(sharing, &mut rng).expect("a PRSS cluster");
         let mut cluster = Cluster::new(&dealer, sharing);
-        let parameters = ReportParameters::new(counterparty_count, TOP_COUNT);
+        let mut bundles = Vec::new();
         let mut totals = vec![0; counterparty_count];
         for bank in 0..party_count {
             let draw_amount = |_| rng.random_range(-1 << 47..1 << 49) >> rng.random_range(0..49);
@@ -41,13 +53,33 @@ impl ReportJob {
                 .iter_mut()
                 .zip(&amounts)
                 .for_each(|(total, amount)| *total += amount);
-            let parts = parameters
-                .encode_input(&amounts, &mut rng)
-                .expect("valid amounts");
-            for (part, (layout, data)) in
-                parameters.get_input_layout().iter().zip(parts).enumerate()
-            {
-                let id = InputId { bank, part };
+            let (layout, parts) = match context.bit_input_banks.contains(&bank) {
+                true => (
+                    parameters.get_bit_input_layout()[..1].to_vec(),
+                    parameters.encode_bit_input(&amounts),
+                ),
+                false => (
+                    parameters.get_input_layout(),
+                    parameters.encode_input(&amounts),
+                ),
+            };
+            bundles.push((
+                InputSource::Bank(bank),
+                layout,
+                parts.expect("valid amounts"),
+            ));
+        }
+        for &dealer in &context.dealers {
+            let parts = parameters.draw_dealer_parts(&mut rng);
+            bundles.push((
+                InputSource::Dealer(dealer),
+                parameters.get_dealer_layout(),
+                parts,
+            ));
+        }
+        for (source, layout, parts) in bundles {
+            for (part, (layout, data)) in layout.iter().zip(parts).enumerate() {
+                let id = InputId { source, part };
                 cluster.share_part(id, layout.kind, layout.is_bank_randomness, &data, &mut rng);
             }
         }
@@ -58,30 +90,23 @@ impl ReportJob {
             })
             .collect();
         expected_rows.sort_by_key(|row| Reverse(row.total_hundredths));
-        expected_rows.truncate(TOP_COUNT);
+        expected_rows.truncate(parameters.top_count);
         Self {
             cluster,
             dealer,
-            context: ProgramContext::with_fresh_banks(sharing.threshold, 0..party_count),
+            context,
             parameters,
             expected_rows,
         }
     }
 
-    /// Runs the preparation of all banks but the last, which [`Self::run_job`] then reads, and returns its stage.
+    /// Runs the preparation, which [`Self::run_job`] then reads, and returns its stage.
     #[allow(dead_code, reason = "not every binary that includes this file uses it")]
     pub fn run_preparation(&mut self, hooks: &impl Hooks) -> Arc<Stage> {
-        let SharingParameters {
-            party_count,
-            threshold,
-            ..
-        } = self.cluster.parameters;
-        let context = ProgramContext {
-            phase: Phase::Preparation,
-            ..ProgramContext::with_fresh_banks(threshold, 0..party_count - 1)
-        };
+        let threshold = self.context.threshold;
+        self.context.phase = Phase::Preparation;
         let Ok(Step::Stage(stage)) =
-            Program::Report(self.parameters.clone()).build_step(&context, &[])
+            Program::Report(self.parameters.clone()).build_step(&self.context, &[])
         else {
             panic!("the preparation has no stage");
         };
@@ -89,12 +114,15 @@ impl ReportJob {
         self.set_plan(PREPARATION);
         let shares = self.cluster.run_stage(&stage, hooks);
         assert_eq!(verify_check(stage.field, threshold, &shares), Ok(()));
+        let masks = Vec::from_iter(
+            (self.cluster.parties.iter()).map(|party| party.randomness.take_prepared_masks()),
+        );
         self.set_plan(Digest::default());
-        for party in &mut self.cluster.parties {
+        for (party, masks) in self.cluster.parties.iter_mut().zip(masks) {
+            party.randomness.set_prepared_masks(Arc::new(masks));
             party.checkpoint = party.checkpoint.to_prepared_state();
         }
-        self.context.fresh_banks = context.fresh_banks;
-        self.context.phase = Phase::Remainder(context.included_banks);
+        self.context.phase = Phase::Remainder;
         stage
     }
 
@@ -113,6 +141,14 @@ impl ReportJob {
     /// Runs the job, asserts that every check passes and that the result equals a cleartext sort,
     /// and returns the stages.
     pub fn run_job(&mut self, hooks: &impl Hooks) -> Vec<Arc<Stage>> {
+        self.run_stages(|cluster, stage| cluster.run_stage(stage, hooks))
+    }
+
+    /// Like [`Self::run_job`], with `run_stage` instead of [`Cluster::run_stage`].
+    pub fn run_stages(
+        &mut self,
+        mut run_stage: impl FnMut(&mut Cluster, &Arc<Stage>) -> Vec<(usize, CheckShare)>,
+    ) -> Vec<Arc<Stage>> {
         let threshold = self.context.threshold;
         let program = Program::Report(self.parameters.clone());
         let mut stages = Vec::new();
@@ -125,7 +161,7 @@ impl ReportJob {
                 Step::Stage(stage) => Arc::new(stage),
                 Step::Release(release) => break release,
             };
-            let shares = self.cluster.run_stage(&stage, hooks);
+            let shares = run_stage(&mut self.cluster, &stage);
             assert_eq!(verify_check(stage.field, threshold, &shares), Ok(()));
             stages.push(stage);
         };

@@ -124,7 +124,7 @@ impl DemoCommand {
         cluster: &TemporaryCluster,
         bank_indices: &[usize],
     ) -> anyhow::Result<u64> {
-        let context = ProgramContext::with_fresh_banks(
+        let context = ProgramContext::with_banks(
             cluster.get_roster().get_parameters().threshold,
             bank_indices.iter().copied(),
         );

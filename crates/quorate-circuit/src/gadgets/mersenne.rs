@@ -1,0 +1,204 @@
+//! The bits of `x = c - r` modulo `p = 2^61 - 1`, for a public `c` and a secret sum `r` of several
+//! 61-bit integers.
+//!
+//! Modulo `p`, a carry out of the top bit enters bit 0, and the complement of an integer is its
+//! negative. Both circuits give the low bits of `x` if `x < 2^60`, and some bits for any other `x`.
+
+use std::ops::Range;
+
+use super::adder::{add_three_planes, compute_chain_states};
+use super::carry::AffineMap;
+use super::{SumReader, compute_monomials, sum_columns_with_carry};
+use crate::Builder;
+use crate::stage::{NodeId, PRIME_BIT_COUNT, Term};
+
+const TOP_BIT: usize = PRIME_BIT_COUNT - 1;
+
+/// The borrows into this many digits take [`BORROW_LAYER_COUNT`] layers, which are two rounds.
+const DIGIT_COUNT: usize = 1 << BORROW_LAYER_COUNT;
+const BORROW_LAYER_COUNT: usize = 4;
+
+/// Returns two integers and a carry whose sum modulo `2^61` is `masked` minus the `summands`.
+///
+/// The two integers add up to `x` or to `x + p`, and only in the latter case does one have its top
+/// bit set. They are not both `p`, because `masked` is less.
+pub fn compress_difference(
+    builder: &mut Builder,
+    masked: Vec<NodeId>,
+    mut summands: Vec<Vec<NodeId>>,
+) -> ([Vec<NodeId>; 2], NodeId) {
+    for plane in summands.iter_mut().flatten() {
+        *plane = builder.complement_bits(*plane);
+    }
+    summands.push(masked);
+    let pair = compress_summands(builder, summands);
+    let [left, right] = pair.each_ref().map(|planes| planes[TOP_BIT]);
+    let parity = builder.add_values(&[left, right]);
+    (pair, builder.multiply_and_add(left, right, parity))
+}
+
+/// Reduces at least two `summands` to two with the same sum modulo `p`, by a carry-save tree.
+fn compress_summands(builder: &mut Builder, mut summands: Vec<Vec<NodeId>>) -> [Vec<NodeId>; 2] {
+    while let [a, b, c, ..] = &summands[..] {
+        let (sums, mut carries): (Vec<_>, Vec<_>) = (0..PRIME_BIT_COUNT)
+            .map(|bit| add_three_planes(builder, [a[bit], b[bit], c[bit]]))
+            .unzip();
+        carries.rotate_right(1);
+        summands.splice(..3, [sums, carries]);
+        summands.sort_by_key(|planes| builder.get_layer(planes[0]));
+    }
+    [0, 1].map(|index| std::mem::take(&mut summands[index]))
+}
+
+/// The functions of `r` from which three rounds compute and open the bits of `x`.
+///
+/// `r` is reduced to an integer below `1.5 * 2^61`, so that `x + r` wraps around `p` once at most.
+/// The bits of `r` below the highest bit of `x` form digits. Given the products of a digit's bits, any
+/// function of that digit and of `c` is local.
+pub struct ReducedMask {
+    /// The number of bits of `x`, from 17 to 60.
+    pub bit_count: usize,
+    /// Bits `bit_count - 1`, 60 and 61, and then the non-constant monomials of each digit.
+    pub planes: Vec<NodeId>,
+}
+
+impl ReducedMask {
+    const SINGLE_BIT_COUNT: usize = 3;
+
+    /// Adds at least two `summands`. Each plane is the result of an opening.
+    pub fn add_summands(
+        builder: &mut Builder,
+        summands: Vec<Vec<NodeId>>,
+        bit_count: usize,
+    ) -> Self {
+        let [left, right] = compress_summands(builder, summands);
+        let length = builder.get_length(left[0]);
+        let mut columns = Vec::from_iter((0..TOP_BIT).map(|bit| vec![left[bit], right[bit]]));
+        // A half adder moves the carry of the top bits to bit 0. The last column is the guard bit.
+        let carry = builder.multiply_values(left[TOP_BIT], right[TOP_BIT]);
+        columns.push(vec![builder.add_values(&[left[TOP_BIT], right[TOP_BIT]])]);
+        columns.push(Vec::new());
+        let mut bits = sum_columns_with_carry(
+            builder,
+            columns,
+            Some(carry),
+            length,
+            SumReader::PlaneOpenings,
+        );
+        bits.iter_mut()
+            .for_each(|bit| *bit = builder.open_sum(*bit));
+        let mut planes = vec![bits[bit_count - 1], bits[TOP_BIT], bits[PRIME_BIT_COUNT]];
+        for digit in iter_digits(bit_count) {
+            planes.extend(&compute_opened_monomials(builder, &bits[digit])[1..]);
+        }
+        Self { bit_count, planes }
+    }
+
+    /// Returns the number of planes for an `x` of `bit_count` bits.
+    pub fn count_planes(bit_count: usize) -> usize {
+        let monomial_counts = iter_digits(bit_count).map(|digit| (1 << digit.len()) - 1);
+        Self::SINGLE_BIT_COUNT + monomial_counts.sum::<usize>()
+    }
+
+    /// Returns the bit planes of `x`, in layer 5, from the 61 public planes of `c`.
+    ///
+    /// Over the integers, `x = c - r - w + w * 2^61`, where `w` says whether `x + r` wrapped around.
+    pub fn subtract_from(&self, builder: &mut Builder, masked: &[NodeId]) -> Vec<NodeId> {
+        let length = builder.get_length(masked[0]);
+        let complements = Vec::from_iter(masked.iter().map(|&bit| builder.complement_bits(bit)));
+        let [last_bit, top_bit, guard_bit] = [0, 1, 2].map(|index| self.planes[index]);
+        let mut chain = vec![AffineMap {
+            factor: builder.create_constant(0, length),
+            offset: builder.multiply_and_add(complements[TOP_BIT], top_bit, guard_bit),
+        }];
+        let mut monomials = self.planes[Self::SINGLE_BIT_COUNT..].iter().copied();
+        let mut digits = Vec::new();
+        for bits in iter_digits(self.bit_count) {
+            let mut mask_monomials = vec![builder.create_constant(1, length)];
+            mask_monomials.extend(monomials.by_ref().take((1 << bits.len()) - 1));
+            let digit = Digit {
+                public_monomials: compute_monomials(builder, &complements[bits.clone()], length),
+                mask_monomials,
+            };
+            chain.push(digit.compute_borrow_map(builder, bits.len()));
+            digits.push((bits, digit));
+        }
+        let last_map = chain.remove(DIGIT_COUNT);
+        let borrows = compute_chain_states(builder, chain, BORROW_LAYER_COUNT);
+        let subtract_bit =
+            |builder: &mut Builder, operands: [NodeId; 2], map: AffineMap, borrow| {
+                let summands =
+                    [operands[0], operands[1], map.offset].map(|bit| Term::Scaled(1, bit));
+                builder.sum_terms(
+                    length,
+                    summands
+                        .into_iter()
+                        .chain([Term::Product(map.factor, borrow)]),
+                )
+            };
+        let mut planes = Vec::with_capacity(self.bit_count);
+        for ((bits, digit), &borrow) in digits.into_iter().zip(&borrows) {
+            for (index, bit) in bits.enumerate() {
+                let map = digit.compute_borrow_map(builder, index);
+                let operands = [masked[bit], digit.mask_monomials[1 << index]];
+                planes.push(subtract_bit(builder, operands, map, borrow));
+            }
+        }
+        let operands = [masked[self.bit_count - 1], last_bit];
+        planes.push(subtract_bit(
+            builder,
+            operands,
+            last_map,
+            borrows[DIGIT_COUNT - 1],
+        ));
+        planes
+    }
+}
+
+/// Yields the bits of each digit, for an `x` of `bit_count` bits.
+fn iter_digits(bit_count: usize) -> impl Iterator<Item = Range<usize>> {
+    let get_start = move |digit: usize| digit * (bit_count - 1) / DIGIT_COUNT;
+    (0..DIGIT_COUNT).map(move |digit| get_start(digit)..get_start(digit + 1))
+}
+
+/// Like [`compute_monomials`], with each product as the result of one opening.
+fn compute_opened_monomials(builder: &mut Builder, bits: &[NodeId]) -> Vec<NodeId> {
+    let one = builder.create_constant(1, builder.get_length(bits[0]));
+    super::combine_subsets(one, bits, |left, right| {
+        let product = builder.multiply_values(left, right);
+        builder.open_sum(product)
+    })
+}
+
+/// Consecutive bits of `c` and of `r`. A monomial's index has a bit for each of its factors.
+struct Digit {
+    /// The monomials of the complemented bits of `c`.
+    public_monomials: Vec<NodeId>,
+    mask_monomials: Vec<NodeId>,
+}
+
+impl Digit {
+    /// Returns the local map from the borrow into the digit to the borrow out of its `bit_count`
+    /// lowest bits.
+    ///
+    /// With `n = 1 + c`, one bit generates a borrow if `n * r`, and propagates one if `n + r`.
+    fn compute_borrow_map(&self, builder: &mut Builder, bit_count: usize) -> AffineMap {
+        let length = builder.get_length(self.mask_monomials[0]);
+        let all_bits = (1usize << bit_count) - 1;
+        let create_term = |public: usize, secret: usize| {
+            Term::Product(self.public_monomials[public], self.mask_monomials[secret])
+        };
+        let propagated = (0..=all_bits).map(|subset| create_term(all_bits ^ subset, subset));
+        let generated = (1..=all_bits).map(|subset| {
+            let generating_bit = 1 << subset.trailing_zeros();
+            create_term(
+                (all_bits ^ subset | generating_bit) & !(generating_bit - 1),
+                subset,
+            )
+        });
+        AffineMap {
+            factor: builder.sum_terms(length, propagated),
+            offset: builder.sum_terms(length, generated),
+        }
+    }
+}

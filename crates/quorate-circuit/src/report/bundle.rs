@@ -1,0 +1,224 @@
+//! The dealer's side: fresh randomness becomes the parts of a bundle.
+
+use quorate_math::{Field, PRIME_MODULUS, join_bit_planes, split_bit_planes};
+use rand::seq::SliceRandom;
+use rand::{CryptoRng, Rng};
+use zeroize::Zeroizing;
+
+use super::checksum::write_checksum;
+use super::layout::{Layout, MASK_BIT_PART, MASK_INTEGER_PART, SampleLayout, ShuffleLayout};
+use super::parameters::{ReportParameters, TopKAlgorithm};
+use crate::InputPart;
+use crate::machine::Buffer;
+
+const INTEGER_SIZE_BYTES: usize = size_of::<u64>();
+
+impl ReportParameters {
+    /// Returns the parts of a dealer's bundle. The parameters must have passed [`Self::validate_limits`].
+    pub fn get_dealer_layout(&self) -> Vec<InputPart> {
+        match self.algorithm {
+            TopKAlgorithm::Shuffle => Layout::new(self).get_dealer_parts(),
+            TopKAlgorithm::RadixSelect => Vec::new(),
+        }
+    }
+
+    /// Draws the packed cleartext of each part of [`Self::get_dealer_layout`].
+    pub fn draw_dealer_parts(&self, rng: &mut impl CryptoRng) -> Vec<Zeroizing<Vec<u8>>> {
+        if self.algorithm == TopKAlgorithm::RadixSelect {
+            return Vec::new();
+        }
+        let layout = Layout::new(self);
+        let mut parts = Vec::from(draw_mask(&layout, rng));
+        if let Some(shuffle) = &layout.shuffle {
+            parts.push(draw_shuffle(shuffle, rng));
+            parts.extend((shuffle.sample.as_ref()).map(|sample| draw_sample(sample, rng)));
+        }
+        parts
+    }
+}
+
+/// Returns one uniform element of the prime field per row, as integers and as bit planes.
+///
+/// The checksum of each form is computed from the other form. So if either is corrupted at any time
+/// after the transposition has read it, it contradicts its checksum.
+fn draw_mask(layout: &Layout, rng: &mut impl CryptoRng) -> [Zeroizing<Vec<u8>>; 2] {
+    let (row_count, stride_bytes) = (layout.counterparty_count, layout.plane_stride_bits / 8);
+    let parts = layout.get_dealer_parts();
+    let [mut integer_part, mut bit_part] = [MASK_INTEGER_PART, MASK_BIT_PART]
+        .map(|part| Zeroizing::new(vec![0; parts[part].get_size_bytes()]));
+    let (integers, integer_checksum) = integer_part.split_at_mut(INTEGER_SIZE_BYTES * row_count);
+    let (planes, bit_checksum) = bit_part.split_at_mut(layout.get_bit_checksum_offset() / 8);
+    for integer in integers.as_chunks_mut().0 {
+        *integer = rng.random_range(0..PRIME_MODULUS).to_le_bytes();
+    }
+    split_bit_planes(planes, stride_bytes, integers);
+
+    let mut converted = Buffer::new(integers.len());
+    join_bit_planes(&mut converted, planes, stride_bytes);
+    write_checksum(Field::Prime, integer_checksum, &converted);
+    for (byte, byte_plane) in converted.chunks_exact_mut(row_count).enumerate() {
+        for (output, integer) in byte_plane
+            .iter_mut()
+            .zip(integers.chunks_exact(INTEGER_SIZE_BYTES))
+        {
+            *output = integer[byte];
+        }
+    }
+    write_checksum(Field::Binary, bit_checksum, &converted);
+    [integer_part, bit_part]
+}
+
+fn draw_shuffle(layout: &ShuffleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
+    let mut part = Zeroizing::new(vec![0; layout.bit_count / 8]);
+    let network = &layout.network;
+    let mut destinations = Zeroizing::new(Vec::from_iter(0..network.get_row_count() as u32));
+    destinations.shuffle(rng);
+    network.route_permutation(&destinations, &mut |stage, block, from, to| {
+        let size = network.get_block_size(stage);
+        set_bit(
+            &mut part,
+            layout.matrix_offsets[stage] + (block * size + from) * size + to,
+        );
+    });
+    part
+}
+
+fn draw_sample(layout: &SampleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
+    let mut part = Zeroizing::new(vec![0; layout.bit_count / 8]);
+    for (radix, offset) in layout.radices.into_iter().zip(layout.offsets) {
+        for draw in 0..layout.plan.sample_size {
+            set_bit(
+                &mut part,
+                offset + draw * radix + rng.random_range(0..radix),
+            );
+        }
+    }
+    part
+}
+
+fn set_bit(part: &mut [u8], index: usize) {
+    part[index / 8] |= 1 << (index % 8);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::report::contributors::Contributor;
+    use crate::report::layout::{SAMPLE_PART, SHUFFLE_PART};
+    use crate::report::shuffle::Shuffle;
+    use crate::report::tuning::FilterPlan;
+    use crate::stage::{InputId, NodeId};
+    use crate::testing::evaluate_value;
+    use crate::{Builder, InputKind};
+
+    const DEALERS: [Contributor; 2] = [Contributor::Dealer(0), Contributor::Dealer(1)];
+
+    /// Evaluates `build` on fresh parts of dealers 0 and 1, of which only `honest_dealer` changes, and
+    /// asserts that the outcomes are `outcome_count` different ones with equal frequencies.
+    fn assert_uniform(
+        part: usize,
+        draw_part: impl Fn(&mut ChaCha8Rng) -> Zeroizing<Vec<u8>>,
+        outcome_count: usize,
+        build: impl Fn(&mut Builder) -> NodeId,
+    ) {
+        for honest_dealer in 0..2 {
+            let mut rng = ChaCha8Rng::seed_from_u64(1);
+            let mut parts = [(); 2].map(|()| draw_part(&mut rng));
+            let mut counts = BTreeMap::new();
+            for _ in 0..100 * outcome_count {
+                parts[honest_dealer] = draw_part(&mut rng);
+                let inputs = [0, 1].map(|dealer| {
+                    (
+                        InputId::from_dealer(dealer, part),
+                        InputKind::Bits,
+                        &parts[dealer][..],
+                    )
+                });
+                let mut builder = Builder::new(Field::Binary);
+                let value = build(&mut builder);
+                *counts
+                    .entry(evaluate_value(builder, value, &inputs).0)
+                    .or_insert(0) += 1;
+            }
+            assert_eq!(counts.len(), outcome_count);
+            // The bounds are four standard deviations from the mean.
+            assert!(
+                counts.values().all(|count| (60..140).contains(count)),
+                "{counts:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn one_honest_dealer_makes_the_shuffle_uniform() {
+        let parameters = ReportParameters {
+            shuffle_stage_count: Some(3),
+            ..ReportParameters::new(4, 1)
+        };
+        let layout = Layout::new(&parameters).shuffle.unwrap();
+        let shuffle = Shuffle::new(&layout, &DEALERS);
+        assert_uniform(
+            SHUFFLE_PART,
+            |rng| draw_shuffle(&layout, rng),
+            24,
+            |builder| {
+                let keys = builder.create_literal(vec![2, 3, 4, 5].into());
+                shuffle.apply_layers(builder, keys, 0..shuffle.get_layer_count())
+            },
+        );
+    }
+
+    #[test]
+    fn one_honest_dealer_makes_each_draw_uniform() {
+        let plan = FilterPlan {
+            sample_size: 1,
+            pivot_rank: 1,
+        };
+        let sample = SampleLayout {
+            plan,
+            radices: [3, 3, 2],
+            offsets: [128, 256, 384],
+            bit_count: 512,
+        };
+        // One of the 18 indices is past the last row.
+        assert_uniform(
+            SAMPLE_PART,
+            |rng| draw_sample(&sample, rng),
+            18,
+            |builder| {
+                let keys = builder.create_literal((1..=17).collect());
+                let selectors = sample.compute_selectors(builder, &DEALERS);
+                sample.draw_keys(builder, &[keys], selectors)
+            },
+        );
+    }
+
+    struct ScriptedWords(std::vec::IntoIter<u32>);
+
+    impl rand::RngCore for ScriptedWords {
+        fn next_u32(&mut self) -> u32 {
+            self.0.next().unwrap()
+        }
+
+        fn next_u64(&mut self) -> u64 {
+            rand::rand_core::impls::next_u64_via_u32(self)
+        }
+
+        fn fill_bytes(&mut self, output: &mut [u8]) {
+            rand::rand_core::impls::fill_bytes_via_next(self, output);
+        }
+    }
+
+    /// As a binary fraction the words exceed 1/3, which only the third one shows. Without its
+    /// feature `unbiased`, `rand` stops after two words and returns 0.
+    #[test]
+    fn a_range_is_sampled_without_bias() {
+        let mut words = ScriptedWords(vec![0x5555_5555, 0x5555_5555, u32::MAX].into_iter());
+        assert_eq!(rand::Rng::random_range(&mut words, 0..3u32), 1);
+    }
+}

@@ -1,0 +1,118 @@
+//! The t+1 contributors of a plan's permutations, sample digits and summands of the conversion mask.
+//!
+//! Every coalition of t parties lacks the randomness of one of them. With dealt randomness they are
+//! t+1 dealers. With PRSS, t dealers suffice for every coalition but their own, and the key of that
+//! subset is the last contributor. `journal/shuffle-privacy.md` has the argument.
+
+use quorate_math::{MAX_PRSS_PARTY_COUNT, Subset};
+
+use crate::{ProgramContext, ProgramError};
+
+/// One source of randomness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Contributor {
+    /// The PRSS key that only this subset lacks.
+    Key(Subset),
+    /// The bundle of this party.
+    Dealer(usize),
+}
+
+/// Returns the number of dealers among the contributors.
+pub(crate) fn count_dealers(threshold: usize, is_dealt: bool) -> usize {
+    threshold + usize::from(is_dealt)
+}
+
+/// Returns the contributors in the order of the shuffle's layers.
+pub(super) fn list_contributors(
+    context: &ProgramContext,
+) -> Result<Vec<Contributor>, ProgramError> {
+    let (dealers, party_count) = (&context.dealers, context.party_count);
+    let dealer_count = count_dealers(context.threshold.max(1), context.is_dealt);
+    if dealers.len() != dealer_count || !context.has_parties(dealers) {
+        return Err(ProgramError::InvalidContext(format!(
+            "dealers is {dealers:?}, expected {dealer_count} parties below party_count \
+             {party_count}, in ascending order"
+        )));
+    }
+    if !context.is_dealt && party_count > MAX_PRSS_PARTY_COUNT {
+        return Err(ProgramError::InvalidContext(format!(
+            "party_count is {party_count}, expected at most {MAX_PRSS_PARTY_COUNT} with PRSS"
+        )));
+    }
+    let key = (!context.is_dealt).then(|| Contributor::Key(Subset::from_members(dealers.clone())));
+    let dealers = dealers.iter().copied().map(Contributor::Dealer);
+    Ok(key.into_iter().chain(dealers).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::{Field, PrssDealer, SharingParameters, list_subsets};
+
+    use super::*;
+
+    /// Returns the coalitions that lack a seed on which the mask of a bundle of the party `bank` depends.
+    fn list_excluded_coalitions(parameters: SharingParameters, bank: usize) -> Vec<Subset> {
+        let subsets = list_subsets(parameters);
+        let compute_mask = |changed: Option<Subset>| {
+            let build_seed = |&subset: &Subset| [u8::from(Some(subset) == changed); 16];
+            let seeds: Vec<_> = subsets.iter().map(build_seed).collect();
+            let dealer = PrssDealer::new(parameters, &seeds).unwrap();
+            let mut mask = [0; 16];
+            (dealer.select_bank_keys(bank)).add_secret_elements(Field::Binary, 0, 0, &mut mask);
+            mask
+        };
+        let mask = compute_mask(None);
+        let is_excluded = |&subset: &Subset| compute_mask(Some(subset)) != mask;
+        subsets.iter().copied().filter(is_excluded).collect()
+    }
+
+    #[test]
+    fn every_coalition_lacks_a_contribution_for_every_set_of_dealers() {
+        for (party_count, threshold) in [(3, 1), (4, 1), (5, 2), (8, 2), (7, 3), (11, 3), (9, 4)] {
+            let parameters = SharingParameters::new(party_count, threshold).unwrap();
+            let excluded: Vec<_> = (0..party_count)
+                .map(|bank| list_excluded_coalitions(parameters, bank))
+                .collect();
+            assert!(excluded.iter().all(|coalitions| !coalitions.is_empty()));
+            let coalitions = list_subsets(parameters);
+            for dealers in (0..1 << party_count).map(Subset) {
+                let context = ProgramContext {
+                    dealers: dealers.iter_members().collect(),
+                    ..ProgramContext::from_cluster(parameters)
+                };
+                let Ok(contributors) = list_contributors(&context) else {
+                    assert_ne!(context.dealers.len(), threshold, "{context:?}");
+                    continue;
+                };
+                for coalition in &coalitions {
+                    let is_hidden = |contributor: &Contributor| match *contributor {
+                        Contributor::Key(subset) => subset == *coalition,
+                        Contributor::Dealer(party) => {
+                            !coalition.contains(party) && excluded[party].contains(coalition)
+                        }
+                    };
+                    assert!(
+                        contributors.iter().any(is_hidden),
+                        "{coalition:?} knows all of {contributors:?}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn dealt_randomness_takes_one_more_dealer_and_no_key() {
+        let list_for = |dealers: &[usize]| {
+            list_contributors(&ProgramContext {
+                is_dealt: true,
+                dealers: dealers.to_vec(),
+                ..ProgramContext::with_banks(2, 0..6)
+            })
+        };
+        let expected = [1, 2, 5].map(Contributor::Dealer);
+        assert_eq!(list_for(&[1, 2, 5]), Ok(expected.to_vec()));
+        for dealers in [&[1, 2][..], &[1, 2, 2], &[1, 2, 6]] {
+            assert!(list_for(dealers).is_err(), "{dealers:?}");
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The release: the variables of a result become the views that `output` decodes.
+
+use bytes::Bytes;
+use quorate_math::Field;
+
+use super::adaptive::start_selection;
+use super::keys::{KeyTable, StoredKeys};
+use super::layout::{Layout, ShuffleLayout};
+use super::parameters::ReportParameters;
+use super::selection::Selection;
+use super::variables::{KEY_BITS, KEY_BYTES, RING_TOTALS, ROUNDED_BITS};
+use crate::gadgets::pack_planes;
+use crate::stage::{NodeId, Release, VariableId};
+use crate::{Builder, ProgramContext, ProgramError};
+
+/// Builds the release of a result from its own shape: see [`crate::Program::build_release`].
+pub(crate) fn build_stored_release(
+    parameters: &ReportParameters,
+    context: &ProgramContext,
+    revealed: &[Bytes],
+    get_length: &dyn Fn(VariableId) -> Option<usize>,
+) -> Result<Release, ProgramError> {
+    context.validate_banks()?;
+    let layout = Layout::new(parameters);
+    let format = ReleaseFormat::new(parameters, &layout, context);
+    let Some(shuffle) = &layout.shuffle else {
+        return match (get_length(RING_TOTALS), get_length(KEY_BYTES)) {
+            (Some(_), _) => Ok(format.release_ring_totals()),
+            (_, Some(length)) => Ok(format.release_all_keys(length / layout.counterparty_count)),
+            (None, None) => Err(ProgramError::Unfinished),
+        };
+    };
+    let selection =
+        replay_selection(parameters, shuffle, revealed).ok_or(ProgramError::Unfinished)?;
+    let rows = selection.get_top_rows();
+    let count_bits = |variable, row_count: usize| get_length(variable).unwrap_or(0) / row_count;
+    // A variable holds whole bytes, whose bits above the key are zero.
+    let [low_bit_count, high_bit_count] =
+        KEY_BITS.map(|variable| count_bits(variable, shuffle.network.get_row_count()));
+    let key_bit_count =
+        (layout.count_key_bits(context.party_count)).min(low_bit_count + high_bit_count);
+    let rounded_bit_count = count_bits(ROUNDED_BITS, rows.len());
+    if key_bit_count <= low_bit_count.max(layout.index_bit_count)
+        || parameters.rounding_unit_hundredths > 1 && rounded_bit_count == 0
+    {
+        return Err(ProgramError::Unfinished);
+    }
+    let tables =
+        [low_bit_count, key_bit_count - low_bit_count].map(|count| shuffle.get_table(count));
+    Ok(format.release_rows(tables, rows, rounded_bit_count))
+}
+
+/// Returns the finished selection, from the stages that revealed anything.
+fn replay_selection(
+    parameters: &ReportParameters,
+    shuffle: &ShuffleLayout,
+    revealed: &[Bytes],
+) -> Option<Selection> {
+    let mut outputs = revealed.iter().filter(|output| !output.is_empty());
+    let mut selection = start_selection(parameters, shuffle.network.get_row_count());
+    if let Some(sample) = &shuffle.sample {
+        selection.apply_sample(sample.plan, outputs.next()?)?;
+    }
+    while !selection.is_finished() {
+        selection.apply_results(outputs.next()?)?;
+    }
+    Some(selection)
+}
+
+/// Builds the releases of one plan.
+pub(super) struct ReleaseFormat<'a> {
+    parameters: &'a ReportParameters,
+    index_bit_count: usize,
+    bank_count: usize,
+}
+
+impl<'a> ReleaseFormat<'a> {
+    pub fn new(
+        parameters: &'a ReportParameters,
+        layout: &Layout,
+        context: &ProgramContext,
+    ) -> Self {
+        Self {
+            parameters,
+            index_bit_count: layout.index_bit_count,
+            bank_count: context.included_banks.len(),
+        }
+    }
+
+    /// Releases [`RING_TOTALS`].
+    pub fn release_ring_totals(&self) -> Release {
+        let mut builder = Builder::new(Field::Prime);
+        let header = builder.create_constant(0, 1);
+        let totals = builder.read_elements(RING_TOTALS, self.parameters.counterparty_count);
+        let view = builder.concatenate_values(&[header, totals]);
+        builder.compile_release(&[view])
+    }
+
+    /// Releases [`KEY_BYTES`].
+    pub fn release_all_keys(&self, key_size_bytes: usize) -> Release {
+        let mut builder = Builder::new(Field::Binary);
+        let length = key_size_bytes * self.parameters.counterparty_count;
+        let keys = builder.read_elements(KEY_BYTES, length);
+        let view = self.format_view(&mut builder, keys);
+        builder.compile_release(&[view])
+    }
+
+    /// Releases `rows` of the shuffled keys. If the totals are rounded, they are replaced by the
+    /// `rounded_bit_count` planes of [`ROUNDED_BITS`].
+    pub fn release_rows(
+        &self,
+        tables: [KeyTable; 2],
+        rows: &[u32],
+        rounded_bit_count: usize,
+    ) -> Release {
+        let mut builder = Builder::new(Field::Binary);
+        let keys = StoredKeys::read_variables(&mut builder, KEY_BITS, tables);
+        let mut planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
+        if self.parameters.rounding_unit_hundredths > 1 {
+            let quotients = builder.read_bits(ROUNDED_BITS, rounded_bit_count * rows.len());
+            planes.truncate(self.index_bit_count);
+            planes.extend((0..rounded_bit_count).map(|bit| {
+                builder.gather_strided(quotients, bit * rows.len(), &[(rows.len(), 1)])
+            }));
+        }
+        let ranks_planes =
+            (self.parameters.has_ranks_view).then_some(&planes[..self.index_bit_count]);
+        let format_planes = |planes| {
+            let byte_planes = pack_planes(&mut builder, planes);
+            let keys = builder.concatenate_values(&byte_planes);
+            self.format_view(&mut builder, keys)
+        };
+        let views: Vec<NodeId> = std::iter::once(&planes[..])
+            .chain(ranks_planes)
+            .map(format_planes)
+            .collect();
+        builder.compile_release(&views)
+    }
+
+    /// Converts key bytes `[byte][row]` to a view.
+    fn format_view(&self, builder: &mut Builder, keys: NodeId) -> NodeId {
+        let row_count = self.parameters.get_result_row_count();
+        let key_size_bytes = builder.get_length(keys) / row_count;
+        let rows = builder.gather_strided(keys, 0, &[(row_count, 1), (key_size_bytes, row_count)]);
+        let header = builder.create_constant(self.bank_count as u64, 1);
+        builder.concatenate_values(&[header, rows])
+    }
+}

@@ -1,0 +1,200 @@
+//! The totals: a local sum in the prime field, and its conversion to bits.
+//!
+//! The conversion mask is the sum of one uniform integer per contributor, each shared in both fields.
+//! A stage of the prime field publishes the sum of the amounts plus that mask, and the next stage
+//! subtracts the mask in binary. Whatever elements a client submits, the result is a vector of bits,
+//! so the keys have a total order.
+
+use quorate_math::{Field, MatrixShape};
+
+use super::checksum::{WeightStream, compute_checksum, count_checksum_elements, generate_weights};
+use super::contributors::Contributor;
+use super::layout::{AMOUNT_PART, Layout, MASK_BIT_PART, MASK_INTEGER_PART};
+use super::variables::{MASKED_SUM, VariableArray};
+use crate::gadgets::{
+    ReducedMask, SumReader, compress_difference, pack_planes, sum_columns_with_carry,
+};
+use crate::integer::combine_values;
+use crate::stage::{InputId, NodeId, PRIME_BIT_COUNT, RandomVector, VariableId};
+use crate::{Builder, Phase, ProgramContext};
+
+/// The circuits from the inputs of one plan to its totals.
+pub(super) struct Totals<'a> {
+    layout: &'a Layout,
+    context: &'a ProgramContext,
+    contributors: &'a [Contributor],
+}
+
+impl<'a> Totals<'a> {
+    pub fn new(
+        layout: &'a Layout,
+        context: &'a ProgramContext,
+        contributors: &'a [Contributor],
+    ) -> Self {
+        Self {
+            layout,
+            context,
+            contributors,
+        }
+    }
+
+    /// Returns the number of bits of a total. It has room for the amounts of all banks, because a
+    /// preparation does not know which ones are included.
+    pub fn get_bit_count(&self) -> usize {
+        self.layout.count_total_bits(self.context.party_count)
+    }
+
+    /// Returns the sum of the ring inputs, with `offset` added to each, in the prime field.
+    pub fn sum_ring_inputs(&self, builder: &mut Builder, offset: u64) -> NodeId {
+        let amounts: Vec<_> = (self.context.iter_ring_input_banks())
+            .map(|bank| InputId::from_bank(bank, AMOUNT_PART))
+            .map(|id| (1, builder.read_input(id, 0, self.layout.counterparty_count)))
+            .collect();
+        combine_values(builder, &amounts, (amounts.len() as u64 * offset) as i64)
+    }
+
+    /// Publishes [`MASKED_SUM`], if the dealers' integers match their checksums.
+    pub fn publish_masked_sum(&self, builder: &mut Builder) {
+        let length = self.layout.counterparty_count;
+        let checksum_length = count_checksum_elements(Field::Prime);
+        let (mut masks, mut dealt_masks, mut differences) = (Vec::new(), Vec::new(), Vec::new());
+        for &contributor in self.contributors {
+            match contributor {
+                Contributor::Key(subset) => {
+                    masks.push(builder.read_subset_randomness(
+                        subset,
+                        RandomVector::Integers,
+                        length,
+                    ));
+                }
+                Contributor::Dealer(dealer) => {
+                    let id = InputId::from_dealer(dealer, MASK_INTEGER_PART);
+                    dealt_masks.push(builder.read_input(id, 0, length));
+                    differences.push((-1, builder.read_input(id, length, checksum_length)));
+                }
+            }
+        }
+        let dealt_mask = builder.add_values(&dealt_masks);
+        differences.push((1, compute_checksum(builder, Field::Prime, &[dealt_mask])));
+        let difference = combine_values(builder, &differences, 0);
+        let weights = builder.create_literal(generate_weights(
+            Field::Prime,
+            WeightStream::Residual,
+            checksum_length,
+        ));
+        let shape = MatrixShape {
+            batch_count: 1,
+            row_count: 1,
+            inner_count: checksum_length,
+            column_count: 1,
+        };
+        let residual = builder.multiply_matrices(weights, difference, shape);
+        masks.push(dealt_mask);
+        let mask = builder.add_values(&masks);
+        let sum = self.sum_ring_inputs(builder, self.layout.amount_offset);
+        let published = builder.publish_if_zero(sum, mask, residual);
+        builder.store_published(MASKED_SUM, published);
+    }
+
+    /// Stores the reduced conversion mask.
+    pub fn prepare_mask(&self, builder: &mut Builder) {
+        let summands = self.read_mask_summands(builder);
+        let mask = ReducedMask::add_summands(builder, summands, self.get_bit_count());
+        for (variable, plane) in self.iter_prepared_variables().zip(mask.planes) {
+            builder.store_variable(variable, plane);
+        }
+    }
+
+    /// Yields the variables of [`Self::prepare_mask`].
+    pub fn iter_prepared_variables(&self) -> impl Iterator<Item = VariableId> + use<> {
+        (0..ReducedMask::count_planes(self.get_bit_count()))
+            .map(|index| VariableArray::ConversionMask.get_id(index))
+    }
+
+    /// Returns the bit planes of the offset totals.
+    pub fn compute_planes(&self, builder: &mut Builder, reader: SumReader) -> Vec<NodeId> {
+        let (layout, length) = (self.layout, self.layout.counterparty_count);
+        let (mut addends, carry) = self.unmask_sum(builder);
+        for &bank in &self.context.bit_input_banks {
+            let id = InputId::from_bank(bank, AMOUNT_PART);
+            addends.push(self.read_planes(builder, id, layout.amount_bit_count));
+        }
+        if let [planes] = &mut addends[..] {
+            planes.resize(self.get_bit_count(), builder.create_constant(0, length));
+            return std::mem::take(planes);
+        }
+        let collect_column = |bit: usize| {
+            addends
+                .iter()
+                .filter_map(|planes| planes.get(bit).copied())
+                .collect()
+        };
+        let columns = (0..self.get_bit_count()).map(collect_column).collect();
+        sum_columns_with_carry(builder, columns, carry, length, reader)
+    }
+
+    /// Returns integers and a carry whose sum has the low bits of the offset sum of the ring inputs.
+    fn unmask_sum(&self, builder: &mut Builder) -> (Vec<Vec<NodeId>>, Option<NodeId>) {
+        if !self.context.has_ring_inputs() {
+            return (Vec::new(), None);
+        }
+        let length = self.layout.counterparty_count;
+        let masked = Vec::from_iter(
+            (0..PRIME_BIT_COUNT).map(|bit| builder.read_published_bits(MASKED_SUM, bit, length)),
+        );
+        if self.context.phase == Phase::Whole {
+            let summands = self.read_mask_summands(builder);
+            let (addends, carry) = compress_difference(builder, masked, summands);
+            return (addends.into(), Some(carry));
+        }
+        let mask = ReducedMask {
+            bit_count: self.get_bit_count(),
+            planes: (self.iter_prepared_variables())
+                .map(|variable| builder.read_bits(variable, length))
+                .collect(),
+        };
+        (vec![mask.subtract_from(builder, &masked)], None)
+    }
+
+    /// Returns the bit planes of each contributor's integers, and asserts the dealers' checksums.
+    fn read_mask_summands(&self, builder: &mut Builder) -> Vec<Vec<NodeId>> {
+        let length = self.layout.counterparty_count;
+        let read_summand = |&contributor: &Contributor| match contributor {
+            Contributor::Key(subset) => (0..PRIME_BIT_COUNT as u8)
+                .map(|bit| {
+                    builder.read_subset_randomness(subset, RandomVector::BitPlane(bit), length)
+                })
+                .collect(),
+            Contributor::Dealer(dealer) => {
+                let id = InputId::from_dealer(dealer, MASK_BIT_PART);
+                let planes = self.read_planes(builder, id, PRIME_BIT_COUNT);
+                self.assert_bit_checksum(builder, id, &planes);
+                planes
+            }
+        };
+        self.contributors.iter().map(read_summand).collect()
+    }
+
+    fn assert_bit_checksum(&self, builder: &mut Builder, id: InputId, planes: &[NodeId]) {
+        let size_bytes = count_checksum_elements(Field::Binary);
+        let bits = builder.read_input(id, self.layout.get_bit_checksum_offset(), 8 * size_bytes);
+        let bits =
+            Vec::from_iter((0..8).map(|bit| builder.gather_strided(bits, bit, &[(size_bytes, 8)])));
+        let expected = pack_planes(builder, &bits)[0];
+        let byte_planes = pack_planes(builder, planes);
+        let actual = compute_checksum(builder, Field::Binary, &byte_planes);
+        let difference = builder.add_values(&[actual, expected]);
+        builder.assert_zero(difference);
+    }
+
+    fn read_planes(&self, builder: &mut Builder, id: InputId, plane_count: usize) -> Vec<NodeId> {
+        let Layout {
+            plane_stride_bits,
+            counterparty_count,
+            ..
+        } = *self.layout;
+        (0..plane_count)
+            .map(|bit| builder.read_input(id, bit * plane_stride_bits, counterparty_count))
+            .collect()
+    }
+}
