@@ -67,7 +67,7 @@ fn iter_reports(algorithm: TopKAlgorithm) -> impl Iterator<Item = Program> {
 fn the_stages_of_a_shuffled_report_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::Shuffle)),
-        "0ff8a62ade82a2e99dd206fe76034088895422488ecf9385e18cdb7089f47fc3"
+        "657be4a4ce68bbaae9ec5eb1bb907d9d0267fa307a137cb47a212c563cb34584"
     );
 }
 
@@ -77,8 +77,8 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
-            "c9e4d420f0696f8982bdb57233a1c862a8b86881789025802c874ff2b2d4daec",
-            "20f8f7805e8b65eadae564037e4196995d5b7fa56a476582906616acc5f179f7"
+            "07cc4c752bf611ef4d8554a201ed677a2a1bd56f89f273f87c97bbf3438e16c7",
+            "a234749547e498343235a1c6617144fe1d1c257f7cbfd8a7cbca91ca3d5ef096"
         ]
     );
 }
@@ -87,7 +87,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
 fn the_stages_of_a_radix_select_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::RadixSelect)),
-        "2f34f4ad7dbb303e4f9987e6375d125dac722722c63efc74a29f1c57fbeaf037"
+        "01f3d846d61fb54aa2e656febb252b7d8dbb6c721e99364c3aff260f4cc86fd1"
     );
 }
 
@@ -99,6 +99,6 @@ fn the_stages_of_random_programs_match_their_snapshot() {
     };
     assert_eq!(
         compute_steps_digest((0..40).map(build_program)),
-        "866b08dcce75dc05c28cd4cb298319bd202052f364497157758dbce139da2c0e"
+        "7dc2feaa6b12ce5265718e33f2bad5e91cc7f83e99ca058b2622a88f60b023c3"
     );
 }

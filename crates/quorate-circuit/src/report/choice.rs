@@ -17,8 +17,8 @@ const BUNDLE_WEIGHT_PERCENT: u64 = 150;
 /// carries in that time.
 const ROUND_BYTES: u64 = 2 << 20;
 /// The bundle shares per counterparty that all parties together should hold at most. With this
-/// limit, 30 jobs of 40,000 counterparties take under 30 GB.
-const MAX_STORED_BYTES_PER_ROW: usize = 24 << 10;
+/// limit, 30 jobs of 40,000 counterparties take under 35 GB.
+const MAX_STORED_BYTES_PER_ROW: usize = 28 << 10;
 /// A shorter list may store as much as one of this length. Padding dominates its shares, and the
 /// radix select would take several times its rounds.
 const MIN_LIMITED_ROW_COUNT: usize = 40_000;

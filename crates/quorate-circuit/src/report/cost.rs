@@ -136,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn main_job_takes_22_rounds_and_the_estimate_is_typical() {
+    fn main_job_takes_23_rounds_and_the_estimate_is_typical() {
         let parameters = ReportParameters::new(40_000, 200);
         let costs = simulate_runs(&parameters, None, 40);
         let context = ProgramContext::with_banks(3, 0..11);
@@ -147,7 +147,7 @@ mod tests {
                 costs[37].round_count,
                 estimate.round_count
             ],
-            [22; 3]
+            [23; 3]
         );
         let mean_bytes = costs.iter().map(|cost| cost.opened_bytes).sum::<u64>() / 40;
         assert!(estimate.opened_bytes.abs_diff(mean_bytes) < mean_bytes / 20);

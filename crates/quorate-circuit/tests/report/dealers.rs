@@ -252,9 +252,9 @@ fn exactly_the_reports_that_compare_have_dealers_and_a_preparation() -> TestResu
                 ..ReportParameters::new(row_count, top_count)
             });
             let is_compared = has_ranks_view || top_count < row_count;
-            let dealer_counts = [cluster, cluster.with_dealt_randomness()?]
+            let dealer_counts = [cluster, SharingParameters::new(16, 5)?]
                 .map(|cluster| program.get_dealer_count(cluster));
-            assert_eq!(dealer_counts, if is_compared { [3, 4] } else { [0, 0] });
+            assert_eq!(dealer_counts, if is_compared { [3, 6] } else { [0, 0] });
             assert_eq!(
                 program.estimate_preparation_bytes(cluster).is_some(),
                 is_compared

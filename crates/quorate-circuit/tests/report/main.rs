@@ -418,7 +418,7 @@ fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
             has_ranks_view,
             ..ReportParameters::new(40_000, 200)
         };
-        let job = Job::new(parameters, 3, 1, draw_heavy_tail, 6)?;
+        let job = Job::new(parameters, 3, 1, draw_heavy_tail, 1)?;
         // The first pivot becomes the best draw, which this seed puts in the top 200, or a middle one.
         for (shift, expected_filter_count) in [(4, 2), (80, 1)] {
             let alter_output = |stage_index, output: &Bytes| match stage_index {

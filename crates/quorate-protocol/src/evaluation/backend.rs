@@ -195,11 +195,15 @@ impl SecretSource for StageBackend {
     }
 
     fn try_write_nibbles(&mut self, secret: Secret, nibbles: &mut [u8]) -> bool {
-        if matches!(secret, Secret::Input { offset, .. } if !offset.is_multiple_of(8)) {
-            return false;
+        let is_direct = match secret {
+            Secret::Input { offset, .. } => offset.is_multiple_of(8),
+            Secret::SubsetRandomness(..) => false,
+            _ => true,
+        };
+        if is_direct {
+            self.write_shares(secret, true, nibbles);
         }
-        self.write_shares(secret, true, nibbles);
-        true
+        is_direct
     }
 }
 

@@ -42,11 +42,13 @@ impl StageEvaluator {
         stage: Arc<Stage>,
         randomness: Arc<JobRandomness>,
         checkpoint: Checkpoint,
-        inputs: BTreeMap<InputId, Arc<InputShares>>,
+        mut inputs: BTreeMap<InputId, Arc<InputShares>>,
     ) -> Result<Self, EvaluationError> {
         if checkpoint.revealed.len() >= Label::MAX_STAGE_COUNT {
             return Err(EvaluationError::TooManyStages);
         }
+        let read_inputs = stage.get_inputs();
+        inputs.retain(|id, _| read_inputs.contains(id));
         let labels = stage.nodes.iter().filter_map(|node| match node.operation {
             Operation::Variable { id, .. } => Some(checkpoint.variables.get(&id)?.label),
             _ => None,
