@@ -4,16 +4,23 @@ use quorate_math::split_bit_planes;
 use zeroize::Zeroizing;
 
 use super::layout::{AMOUNT_PART, Layout};
-use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters};
+use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, TopKAlgorithm};
 use crate::integer::encode_integers;
 use crate::{InputKind, InputPart, ProgramError};
 
 impl ReportParameters {
     /// Returns the one part of every bank's input: its amounts modulo 2^61-1.
+    ///
+    /// The sizes of its parts identify the encoding of a stored input. Where they would equal those of
+    /// [`Self::get_bit_input_layout`], one unused element follows the amounts.
     pub fn get_input_layout(&self) -> Vec<InputPart> {
+        let is_ambiguous = self.algorithm == TopKAlgorithm::Shuffle
+            && !self.has_comparisons()
+            && self.get_bit_input_layout()[AMOUNT_PART].get_size_bytes()
+                == size_of::<u64>() * self.counterparty_count;
         vec![InputPart {
             kind: InputKind::Integers,
-            length: self.counterparty_count,
+            length: self.counterparty_count + usize::from(is_ambiguous),
             is_bank_randomness: false,
         }]
     }
@@ -61,9 +68,10 @@ impl ReportParameters {
 
     fn encode_amounts(&self, amounts: &[i64], offset: i64) -> Zeroizing<Vec<u8>> {
         let least_amount = self.get_least_amount();
-        let amounts = amounts
-            .iter()
-            .map(|&amount| amount.max(least_amount) + offset);
+        let get_amount = |index| {
+            (amounts.get(index)).map_or(0, |&amount: &i64| amount.max(least_amount) + offset)
+        };
+        let amounts = (0..self.get_input_layout()[AMOUNT_PART].length).map(get_amount);
         Zeroizing::new(encode_integers(amounts))
     }
 

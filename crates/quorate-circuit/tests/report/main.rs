@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use job::{Job, Outcome};
 use quorate_circuit::report::{
-    AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView, TopKAlgorithm,
+    AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,
 };
-use quorate_circuit::stage::{Encoding, NodeId, Operation, Step, Term};
+use quorate_circuit::stage::{Encoding, InputSource, NodeId, Operation, Step, Term};
 use quorate_circuit::{InputKind, InputPart, Phase, Program, ProgramContext, ProgramError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -167,6 +167,35 @@ fn bit_inputs_count_in_any_mix_with_ring_inputs() -> TestResult {
             }
             (job.context.included_banks, job.context.bit_input_banks) = (vec![2], vec![2]);
             job.verify_result()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_sizes_of_its_parts_identify_the_encoding_of_an_input() -> TestResult {
+    for is_floored in [false, true] {
+        for row_count in 1..=MAX_COUNTERPARTY_COUNT {
+            // A bit input of any other report has more than one part.
+            let parameters = ReportParameters {
+                is_floored,
+                ..ReportParameters::new(row_count, row_count)
+            };
+            let [ring_part, bit_part] = [
+                parameters.get_input_layout()[0],
+                parameters.get_bit_input_layout()[0],
+            ];
+            assert_ne!(ring_part.get_size_bytes(), bit_part.get_size_bytes());
+            if ring_part.length != row_count {
+                let mut job = Job::new(parameters, 3, 1, draw_heavy_tail, 1)?;
+                assert_eq!(
+                    job.get_part_mut(InputSource::Bank(0), 0).len(),
+                    ring_part.get_size_bytes()
+                );
+                job.verify_result()?;
+                job.set_bit_input_banks(vec![1])?;
+                job.verify_result()?;
+            }
         }
     }
     Ok(())
