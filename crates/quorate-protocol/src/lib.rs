@@ -14,6 +14,7 @@ pub mod ids;
 pub mod key_setup;
 pub mod message;
 pub mod party;
+pub mod preparation;
 mod read_retries;
 pub mod register;
 pub mod roster;

@@ -8,18 +8,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::report::ReportParameters;
-use quorate_circuit::stage::{InputId, InputSource, Stage, Step};
+use quorate_circuit::stage::{InputId, InputSource};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
 use quorate_protocol::action::{Action, Outbox, TaskOutput};
 use quorate_protocol::context::Context;
 use quorate_protocol::dealing::PairwiseKeys;
 use quorate_protocol::engine::{
-    self, Assignment, Body, Engine, EngineConfig, EngineEvent, OpenJob, RandomnessSource,
+    self, Assignment, Body, Engine, EngineConfig, EngineEvent, OpenJob, PreparationGrant,
+    RandomnessSource,
 };
 use quorate_protocol::evaluation::{InputShares, mask_input};
 use quorate_protocol::ids::{Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
+use quorate_protocol::preparation::{Preparation, PreparationId};
+use quorate_protocol::register::ContinuityValue;
 use quorate_protocol::roster::Roster;
 use quorate_protocol::storage::StoredState;
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
@@ -38,7 +41,6 @@ const TICK_COUNT: usize = 200;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
     Prss,
-    Prepared,
     Dealt,
 }
 
@@ -59,7 +61,6 @@ struct Cluster {
     messages: VecDeque<(PartyId, PartyId, engine::Message)>,
 }
 
-/// The shuffle publishes a layer under a prepared mask only if it has at least four.
 fn get_report_parameters() -> ReportParameters {
     ReportParameters {
         shuffle_stage_count: Some(3),
@@ -68,31 +69,22 @@ fn get_report_parameters() -> ReportParameters {
 }
 
 fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
-    let whole = Assignment {
+    Assignment {
         plan: PLAN,
         due_at: Timestamp::default(),
         program: Arc::new(Program::Report(get_report_parameters())),
         program_context: ProgramContext {
             is_dealt: mode == Mode::Dealt,
+            phase: match mode {
+                Mode::Prss => Phase::Remainder,
+                Mode::Dealt => Phase::Whole,
+            },
             dealers: (0..THRESHOLD + usize::from(mode == Mode::Dealt)).collect(),
             ..ProgramContext::with_banks(THRESHOLD, 0..PARTY_COUNT)
         },
         randomness,
-        preparation: None,
+        needs_dealers: true,
         is_final: false,
-    };
-    let preparation = Assignment {
-        plan: PREPARATION,
-        program_context: ProgramContext {
-            phase: Phase::Preparation,
-            ..whole.program_context.clone()
-        },
-        is_final: true,
-        ..whole.clone()
-    };
-    Assignment {
-        preparation: (mode == Mode::Prepared).then(|| Arc::new(preparation)),
-        ..whole
     }
 }
 
@@ -114,7 +106,7 @@ impl Cluster {
             let mut engine = Engine::new(config, roster.clone(), Arc::new(identity), &stored);
             let randomness = match mode {
                 Mode::Dealt => RandomnessSource::Dealt(pairwise_keys.clone(), JOB),
-                Mode::Prss | Mode::Prepared => RandomnessSource::Prss(Arc::new(keys)),
+                Mode::Prss => RandomnessSource::Prss(Arc::new(keys)),
             };
             let assignment = build_assignment(mode, randomness);
             if mode == Mode::Dealt {
@@ -190,15 +182,39 @@ impl Cluster {
     }
 
     /// Starts [`PLAN`] at every party, and runs the cluster for [`TICK_COUNT`] ticks.
-    fn run_plan(&mut self, is_final: bool) {
+    fn run_plan(&mut self, is_final: bool, is_bound: bool) {
         let parties = PartySet::with_all(PARTY_COUNT);
         for party in parties.iter() {
             let assignment = Assignment {
                 is_final,
                 ..self.parties[party.to_index()].assignment.clone()
             };
+            let preparation = Arc::new(Preparation {
+                attempt: 0,
+                id: PreparationId {
+                    digest: PREPARATION,
+                    dealers: PartySet::with_all(assignment.program_context.dealers.len()),
+                },
+                continuity: ContinuityValue::from_bytes([0; 16]),
+                key_epoch: 0,
+                inputs: Some(self.parties[party.to_index()].inputs.clone()),
+            });
             self.update_engine(party, |engine, context| {
-                engine.start_job(context, assignment)
+                if assignment.program_context.phase == Phase::Remainder {
+                    let mut assignment = assignment.clone();
+                    (assignment.plan, assignment.is_final) = (PREPARATION, true);
+                    assignment.program_context.phase = Phase::Preparation;
+                    engine.start_preparation(context, assignment, preparation.clone());
+                }
+                engine.start_job(context, assignment);
+                engine.set_preparation(
+                    context,
+                    PLAN,
+                    Some(PreparationGrant {
+                        preparation,
+                        is_bound,
+                    }),
+                );
             });
         }
         for _ in 0..TICK_COUNT {
@@ -291,7 +307,7 @@ impl Cluster {
 
     /// Decides the plan, and asserts that its first attempt finishes at every party.
     fn assert_finishes_once_decided(&mut self) {
-        self.run_plan(true);
+        self.run_plan(true, true);
         for party in &self.parties {
             let statistics = party.engine.get_statistics();
             assert_eq!(statistics.finished_job_count, 1);
@@ -300,48 +316,22 @@ impl Cluster {
     }
 }
 
-/// Returns the stage of [`PLAN`] with `stage_index`, which no reveal precedes.
-fn build_stage(cluster: &Cluster, phase: Phase, stage_index: usize) -> Stage {
-    let assignment = &cluster.parties[0].assignment;
-    let context = ProgramContext {
-        phase,
-        ..assignment.program_context.clone()
-    };
-    match (assignment.program).build_step(&context, &vec![Bytes::new(); stage_index]) {
-        Ok(Step::Stage(stage)) => stage,
-        _ => panic!("step {stage_index} is no stage"),
+#[test]
+fn a_plan_sends_no_layer_under_a_preparation_until_it_is_decided_and_bound() {
+    for mode in [Mode::Prss, Mode::Dealt] {
+        let mut cluster = Cluster::new(mode);
+        for is_final in [false, true] {
+            cluster.run_plan(is_final, false);
+            assert_eq!(cluster.sent_layers, BTreeSet::new());
+        }
+        cluster.assert_finishes_once_decided();
     }
-}
-
-#[test]
-fn a_tentative_plan_sends_only_the_layers_before_its_first_reveal() {
-    let mut cluster = Cluster::new(Mode::Prss);
-    cluster.run_plan(false);
-    let stages = [0, 1, 2].map(|index| build_stage(&cluster, Phase::Whole, index));
-    let mut rounds = (stages.iter())
-        .flat_map(|stage| (0..stage.get_round_count()).map(|round| stage.has_reveal(round)));
-    let reveal_layer = rounds.position(|has_reveal| has_reveal).unwrap();
-    assert_eq!(cluster.sent_layers, (0..reveal_layer as u32).collect());
-    cluster.assert_finishes_once_decided();
-}
-
-#[test]
-fn a_tentative_plan_sends_no_layer_with_a_prepared_mask() {
-    let mut cluster = Cluster::new(Mode::Prepared);
-    cluster.run_plan(false);
-    let sum = build_stage(&cluster, Phase::Remainder, 0);
-    // The outputs of this stage are its values under prepared masks.
-    let rounds = (sum.outputs.iter()).map(|(_, id)| sum.openings[id.0 as usize].round);
-    let first_round = rounds.min().unwrap();
-    assert!(first_round > 0 && !sum.has_reveal(first_round));
-    assert_eq!(cluster.sent_layers, (0..first_round as u32).collect());
-    cluster.assert_finishes_once_decided();
 }
 
 #[test]
 fn a_tentative_plan_sends_no_layer_with_a_dealt_segment_that_is_ready() {
     let mut cluster = Cluster::new(Mode::Dealt);
-    cluster.run_plan(false);
+    cluster.run_plan(false, true);
     for party in &cluster.parties {
         assert!(party.engine.get_statistics().randomness_stock_bytes > 0);
     }

@@ -16,10 +16,14 @@ use serde::{Deserialize, Serialize};
 use super::PairwiseKeys;
 use crate::bundle::{BundleError, check_part_sizes};
 use crate::content::ContentId;
-use crate::identity::Identity;
+use crate::identity::{Identity, Signature};
 use crate::ids::{Digest, PartyId, PartySet, encode_value};
 use crate::roster::Roster;
 use crate::signed::{Signable, Signed};
+
+/// Ends a header of format version 2. A slot records only the size of a header, which thereby differs
+/// from that of a version 1 header of the same job.
+const FORMAT_SUFFIX: [u8; 4] = 2u32.to_le_bytes();
 
 /// An input as the bank's client uploads it.
 pub struct DealtBundle {
@@ -103,7 +107,8 @@ impl DealtBundle {
             corrections: corrections.iter().map(hash_parts).collect(),
         };
         Ok(Self {
-            header: encode_value(&Signed::new(identity, bank.into(), header)).into(),
+            header: encode_value(&(Signed::new(identity, bank.into(), header), FORMAT_SUFFIX))
+                .into(),
             corrections,
         })
     }
@@ -115,6 +120,25 @@ impl DealtBundle {
 }
 
 impl DealtHeader {
+    /// Returns the size of a signed header of format version 1 for an input with `layout`.
+    pub fn compute_v1_size_bytes(layout: &[InputPart], parameters: SharingParameters) -> usize {
+        let list_digests = |party| match party < parameters.threshold {
+            true => Vec::new(),
+            false => vec![Digest::default(); layout.len()],
+        };
+        let header = Signed {
+            signer: PartyId(0).into(),
+            value: Self {
+                binding: Digest::default(),
+                ephemeral_key: [0; 32],
+                layout: layout.to_vec(),
+                corrections: (0..parameters.party_count).map(list_digests).collect(),
+            },
+            signature: Signature::from_bytes(&[0; 64]),
+        };
+        encode_value(&header).len()
+    }
+
     /// Verifies that `bank` signed an input with this `binding` and `layout`, and that
     /// `corrections` are those of `party`.
     pub fn verify_upload(

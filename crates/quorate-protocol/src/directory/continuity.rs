@@ -1,7 +1,7 @@
 //! Binds each job to its plan under the continuity value.
 
 use super::Directory;
-use super::job_id::{FIRST_ENGINE_INDEX, JobId};
+use super::job_id::{FIRST_PREPARATION_INDEX, JobId};
 use super::slot::Certainty;
 use crate::context::Context;
 use crate::engine::Engine;
@@ -56,7 +56,7 @@ impl Directory {
         let group = id.to_group();
         if job.plan.is_some() {
             self.bind_decided_plan(id);
-        } else if (self.registers).is_group_accepted(&group, FIRST_ENGINE_INDEX)
+        } else if (self.registers).is_group_accepted(&group, FIRST_PREPARATION_INDEX)
             && let Some(plan) = job.build_plan(Certainty::Probable)
         {
             (self.registers).endorse_probable_plan(&group, plan.compute_digest());

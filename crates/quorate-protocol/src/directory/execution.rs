@@ -8,13 +8,14 @@ use quorate_circuit::{Phase, Program, ProgramContext};
 use super::Directory;
 use super::job::HashedPlan;
 use super::job_id::JobId;
-use super::plan::{JobFailure, Participation};
+use super::plan::JobFailure;
 use super::slot::Certainty;
 use super::specification::SpecificationError;
 use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
 use crate::context::Context;
 use crate::engine::{Assignment, Engine, RandomnessSource, RunState};
 use crate::ids::Digest;
+use crate::preparation::PreparedProgram;
 
 impl Directory {
     /// Starts the decided plan, or the probable one while the job closes.
@@ -36,7 +37,7 @@ impl Directory {
             return;
         }
         let program = job.program.clone();
-        let (job_digest, preparation_bytes) = (job.digest, job.preparation_bytes);
+        let job_digest = job.digest;
         let threshold = self.roster.get_parameters().threshold;
         let key_epoch = match job.failure.clone() {
             Some(failure) => Err(failure),
@@ -46,9 +47,7 @@ impl Directory {
             self.stop_run(context, engine, id);
         }
         let source = key_epoch.and_then(|epoch| self.find_randomness(job_digest, epoch));
-        let is_preparable = source.is_ok() && preparation_bytes.is_some();
-        let preparation = (plan.value.find_preparation(threshold)).filter(|_| is_preparable);
-        let preparation = self.set_preparation(context, engine, id, preparation);
+
         let Some(job) = self.jobs.get_mut(id) else {
             return;
         };
@@ -62,8 +61,7 @@ impl Directory {
             (Ok(Some(randomness)), Some(program)) => {
                 job.started_plan = Some(plan.clone());
                 job.is_started_final = is_final;
-                let assignment =
-                    self.assign_plan(&plan, preparation, program, randomness, is_final);
+                let assignment = self.assign_plan(&plan, program, randomness, is_final);
                 self.started_plans.insert(plan.digest, id.clone());
                 engine.start_job(context, assignment);
                 for (key, value) in self.registers.iter_group(&id.to_group()) {
@@ -89,36 +87,39 @@ impl Directory {
         Ok(keys.map(RandomnessSource::Prss))
     }
 
-    /// Builds the assignment of `plan`, which reads the result of `preparation` if there is one.
     fn assign_plan(
         &self,
         plan: &HashedPlan,
-        preparation: Option<HashedPlan>,
         program: Arc<Program>,
         randomness: RandomnessSource,
         is_final: bool,
     ) -> Assignment {
         let parameters = self.roster.get_parameters();
         let due_at = plan.value.get_due_time();
-        // Every attempt must use the permutations of the preparation.
-        let permuting_plan = preparation.as_ref().unwrap_or(plan);
-        let fresh_banks = permuting_plan.value.find_banks(&[Participation::Fresh]);
-        let preparation = preparation.map(|plan| {
-            self.assign_preparation(&plan, program.clone(), randomness.clone(), due_at)
-        });
+
+        let included_banks = plan.value.get_included_banks();
+        let bit_layout = program.get_bit_input_layout();
+        let is_bit_input = |&bank: &usize| {
+            (plan.value.inputs[bank].as_ref().zip(bit_layout.as_ref()))
+                .is_some_and(|(record, layout)| record.bundle.has_bit_layout(layout, parameters))
+        };
+        let bit_input_banks = Vec::from_iter(included_banks.iter().copied().filter(is_bit_input));
+        let needs_dealers = program.get_dealer_count(parameters) > 0 || !bit_input_banks.is_empty();
         Assignment {
             plan: plan.digest,
             due_at,
             program,
             program_context: ProgramContext {
-                threshold: parameters.threshold,
-                is_dealt: parameters.is_dealt,
-                included_banks: plan.value.get_included_banks(),
-                fresh_banks,
-                phase: Phase::Whole,
+                included_banks,
+                bit_input_banks,
+                phase: match needs_dealers && !parameters.is_dealt {
+                    true => Phase::Remainder,
+                    false => Phase::Whole,
+                },
+                ..ProgramContext::from_cluster(parameters)
             },
             randomness,
-            preparation: preparation.map(Arc::new),
+            needs_dealers,
             is_final,
         }
     }
@@ -183,9 +184,10 @@ impl Directory {
         if let Some(job) = self.jobs.get_mut(&id) {
             match program {
                 Ok(program) => {
-                    job.preparation_bytes =
-                        program.estimate_preparation_bytes(self.roster.get_parameters());
-                    job.program = Some(Arc::new(program));
+                    let program = Arc::new(program);
+                    job.prepared_program =
+                        PreparedProgram::new(&program, self.roster.get_parameters());
+                    job.program = Some(program);
                 }
                 Err(error) => job.failure = Some(JobFailure::Execution(error.to_string())),
             }

@@ -109,11 +109,9 @@ impl Directory {
     }
 
     fn find_record(&self, plan: Digest, input: InputId) -> Option<(&Job, &InputRecord)> {
-        let id = (self.started_plans.get(&plan)).or(self.preparations.get(&plan))?;
-        let job = self.jobs.get(id)?;
-        let mut plans = job.started_plan.iter().chain(&job.preparation);
-        let inputs = &plans.find(|known| known.digest == plan)?.value.inputs;
-        Some((job, inputs.get(input.bank)?.as_ref()?))
+        let job = self.jobs.get(self.started_plans.get(&plan)?)?;
+        let inputs = &job.started_plan.as_ref()?.value.inputs;
+        Some((job, inputs.get(input.source.get_party())?.as_ref()?))
     }
 
     fn build_input_load(&self, party: PartyId, request: InputRequest) -> Option<InputLoad> {
@@ -125,7 +123,7 @@ impl Directory {
             identity: self.identity.clone(),
             party,
             program: job.program.clone()?,
-            bank: PartyId(input.bank as u8),
+            bank: PartyId(input.source.get_party() as u8),
             job: job.instance.compute_occurrence_digest(record.occurrence),
         };
         Some(InputLoad {

@@ -13,6 +13,7 @@ use super::specification::JobInstance;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId};
+use crate::preparation::{Claim, PreparedProgram};
 use crate::time::Timestamp;
 
 /// How long a client's upload may still be in flight before the party fetches the blob itself.
@@ -34,11 +35,11 @@ pub(super) struct Job {
     /// The plan that the engine has, which is tentative until it equals `plan`.
     pub(super) started_plan: Option<HashedPlan>,
     pub(super) is_started_final: bool,
-    /// The preparation that `started_plan` reads, or that the job is expected to read.
-    pub(super) preparation: Option<HashedPlan>,
+    /// The decided claim of the latest attempt that has one.
+    pub(super) claim: Option<Claim>,
     pub(super) program: Option<Arc<Program>>,
-    /// The size of the result of the preparation, if `program` is known and has one.
-    pub(super) preparation_bytes: Option<usize>,
+    /// `program`, if it is known and a plan may need dealers.
+    pub(super) prepared_program: Option<PreparedProgram>,
     pub(super) failure: Option<JobFailure>,
     pub(super) ended_at: Option<Timestamp>,
     /// The views that the engine is computing.
@@ -83,9 +84,9 @@ impl Job {
             plan: None,
             started_plan: None,
             is_started_final: false,
-            preparation: None,
+            claim: None,
             program: None,
-            preparation_bytes: None,
+            prepared_program: None,
             failure: None,
             ended_at: None,
             requested_views: BTreeSet::new(),
@@ -107,6 +108,11 @@ impl Job {
         is_decided: bool,
     ) -> Result<(), postcard::Error> {
         match register {
+            JobRegister::Preparation { attempt }
+                if is_decided && self.claim.as_ref().map(Claim::get_attempt) < Some(attempt) =>
+            {
+                self.claim = Some(postcard::from_bytes(value)?);
+            }
             JobRegister::Closing if self.get_decided_closing().is_none() => {
                 let value = postcard::from_bytes(value)?;
                 self.closing = Some(Candidate { value, is_decided });

@@ -14,6 +14,8 @@ const DEFINITION_INDEX: u32 = 0;
 const CLOSING_INDEX: u32 = 1;
 const FIRST_SLOT_INDEX: u32 = 2;
 const SLOTS_PER_POSITION: u32 = 128;
+/// The plan is a function of the registers before this index.
+pub(super) const FIRST_PREPARATION_INDEX: u32 = 1 << 30;
 /// The registers from this index on belong to the engine.
 pub(super) const FIRST_ENGINE_INDEX: u32 = 1 << 31;
 
@@ -42,6 +44,8 @@ pub(super) enum JobRegister {
     Closing,
     /// Decides the value at `position` in the input slot of `bank`.
     Slot { bank: usize, position: u32 },
+    /// Decides the [`crate::preparation::Claim`] of `attempt`.
+    Preparation { attempt: u32 },
 }
 
 impl JobId {
@@ -80,6 +84,7 @@ impl JobId {
         let index = match register {
             JobRegister::Definition => DEFINITION_INDEX,
             JobRegister::Closing => CLOSING_INDEX,
+            JobRegister::Preparation { attempt } => FIRST_PREPARATION_INDEX + attempt,
             JobRegister::Slot { bank, position } => {
                 FIRST_SLOT_INDEX + position * SLOTS_PER_POSITION + bank as u32
             }
@@ -93,6 +98,9 @@ impl JobRegister {
         match index {
             DEFINITION_INDEX => Self::Definition,
             CLOSING_INDEX => Self::Closing,
+            FIRST_PREPARATION_INDEX.. => Self::Preparation {
+                attempt: index - FIRST_PREPARATION_INDEX,
+            },
             _ => Self::Slot {
                 bank: ((index - FIRST_SLOT_INDEX) % SLOTS_PER_POSITION) as usize,
                 position: (index - FIRST_SLOT_INDEX) / SLOTS_PER_POSITION,

@@ -99,16 +99,17 @@ impl Directory {
                 self.propose_closing(context, id);
             }
         }
-        self.prepare_job(context, engine, id);
+
         self.open_stock(context, engine, id);
         self.start_run(context, engine, id);
+        self.grant_preparation(context, engine, id);
     }
 
     /// Removes a job whose registers were deleted.
     pub(super) fn remove_job(&mut self, context: &mut Context, engine: &mut Engine, id: JobId) {
         self.stop_run(context, engine, &id);
         self.discard_stock(context, engine, &id);
-        self.set_preparation(context, engine, &id, None);
+
         if let Some(job) = self.jobs.remove(&id) {
             tracing::info!(job = %id, "the job is deleted");
             job.release_blobs(context, &mut self.content);

@@ -79,6 +79,7 @@ use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::key_setup;
+use crate::preparation::Preparations;
 use crate::register::{self, Registers};
 use crate::roster::Roster;
 use crate::storage::{StoredState, WriteError, WriteId};
@@ -97,6 +98,8 @@ pub enum Message {
     Relay(RelayMessage),
     /// Recovery of explicit input shares.
     Repair(RepairMessage),
+    /// Who holds which dealers' bundles.
+    Preparation(crate::preparation::Message),
 }
 
 /// The settings of a directory. All parties of a cluster should use the same ones.
@@ -137,8 +140,7 @@ pub struct Directory {
     changed_jobs: BTreeSet<JobId>,
     /// The job of each plan that the engine has.
     started_plans: BTreeMap<Digest, JobId>,
-    /// The job of each preparation that the engine has or may start.
-    preparations: BTreeMap<Digest, JobId>,
+    preparations: Preparations,
     /// The jobs that have a stock of dealt randomness in the engine, by their digests.
     stocked_jobs: BTreeMap<Digest, JobId>,
     /// The jobs that wait for each program blob.
@@ -180,7 +182,12 @@ impl Directory {
             open_jobs: BTreeSet::new(),
             changed_jobs: BTreeSet::new(),
             started_plans: BTreeMap::new(),
-            preparations: BTreeMap::new(),
+            preparations: Preparations::new(
+                context.party,
+                roster.clone(),
+                identity.clone(),
+                random.fork_source(),
+            ),
             stocked_jobs: BTreeMap::new(),
             program_loads: BTreeMap::new(),
             input_loads: InputLoads::new(),
@@ -232,6 +239,7 @@ impl Directory {
     ) {
         match message {
             Message::Content(message) => self.content.handle_message(context, peer, message),
+            Message::Preparation(message) => self.preparations.handle_message(peer, message),
             Message::KeySetup(message) => self.keys.handle_message(peer, message),
             Message::Relay(message) => self.handle_relay_message(context, peer, message),
             Message::Repair(message) => self.handle_repair_message(context, peer, message),
@@ -295,6 +303,7 @@ impl Directory {
         self.detect_deadlines(context.now);
         self.expire_relayed_origins(context.now);
         self.apply_retention(context, engine);
+        self.advance_preparations(context, engine);
         self.process_events(context, engine);
     }
 
@@ -307,6 +316,7 @@ impl Directory {
     ) {
         self.registers.handle_peer_returned(context, peer);
         self.content.handle_peer_returned(context, peer);
+        self.preparations.handle_peer_returned(context, peer);
         self.process_events(context, engine);
     }
 
@@ -346,6 +356,10 @@ impl Directory {
         match *output.0 {
             Computed::Content(output) => self.content.handle_computed(context, output),
             Computed::Upload(upload) => self.store_upload(context, upload),
+            Computed::Preparation(output) => {
+                self.preparations
+                    .handle_computed(context, &mut self.content, output)
+            }
             Computed::Program(id, program) => self.install_program(id, program),
             Computed::Input(plan, input, Ok(shares)) => {
                 engine.provide_input(context, plan, input, Arc::new(shares));

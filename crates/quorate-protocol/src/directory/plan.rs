@@ -1,9 +1,12 @@
 //! The values of a job's registers, and the plan that they form.
 
+use quorate_circuit::InputPart;
+use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
 use super::specification::JobInstance;
 use crate::content::ContentId;
+use crate::dealing::DealtHeader;
 use crate::ids::{Digest, PartyId};
 use crate::time::Timestamp;
 
@@ -20,6 +23,21 @@ impl BundleId {
     /// Returns the header and the parts.
     pub fn iter_content(&self) -> impl Iterator<Item = ContentId> {
         std::iter::once(self.header).chain(self.parts.iter().copied())
+    }
+
+    /// Returns whether this is an input of version 0.1, whose parts have `bit_layout`.
+    pub(super) fn has_bit_layout(
+        &self,
+        bit_layout: &[InputPart],
+        parameters: SharingParameters,
+    ) -> bool {
+        let header_bytes = match parameters.is_dealt {
+            true => DealtHeader::compute_v1_size_bytes(bit_layout, parameters),
+            false => 0,
+        };
+        self.header.size_bytes == header_bytes as u64
+            || (self.parts.iter().map(|part| part.size_bytes))
+                .eq(bit_layout.iter().map(|part| part.get_size_bytes() as u64))
     }
 }
 

@@ -1,146 +1,178 @@
-//! Decides which inputs of a job are worked on before it is due.
-//!
-//! No agreement is needed. A plan determines the preparation that it reads, and a party that still
-//! waits for one input starts the preparation that the plan will most likely name.
+//! Connects the preparations to the jobs, their registers and the engine.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use quorate_circuit::{Phase, Program, ProgramContext};
+use quorate_circuit::{Phase, ProgramContext};
 
-use super::Directory;
-use super::job::{HashedPlan, Job};
-use super::job_id::JobId;
-use super::plan::{Closing, Participation, Plan};
-use super::slot::Certainty;
+use super::job::Job;
+use super::job_id::{JobId, JobRegister};
+use super::lifecycle::ProposalKind;
+use super::plan::Closing;
+use super::task::Computed;
+use super::{Directory, Message, TaskOutput};
 use crate::context::Context;
-use crate::engine::{Assignment, Engine, RandomnessSource};
+use crate::engine::{Assignment, Engine, PreparationGrant, RandomnessSource};
 use crate::ids::Digest;
+use crate::preparation::{self, AttemptState, ClusterView, Demand, Event, Priority};
 use crate::time::Timestamp;
+use crate::{action, message};
 
-/// A plan reads a preparation only if its early inputs were proposed this long before it became
-/// due. With less, one sum of all inputs ends sooner (`journal/preparation.md`). The value is part
-/// of the plan's format, because it selects the first stage.
-const MIN_LEAD_DURATION: Duration = Duration::from_millis(750);
-/// Bounds the results that are held for jobs that are not due. Other jobs prepare once they are due.
-const MAX_HELD_BYTES: usize = 128 << 20;
-/// How long after its job's deadline a preparation ranks, which is after every due job.
-const RANK_DELAY: Duration = Duration::from_secs(24 * 3600);
+impl From<preparation::Message> for message::Message {
+    fn from(message: preparation::Message) -> Self {
+        Self::Directory(Message::Preparation(message))
+    }
+}
 
-impl Plan {
-    /// Returns the plan of the preparation that this plan reads: the same plan without its last or
-    /// late input. It has the `threshold` + 2 fresh inputs that the permutations are chosen from.
-    pub(super) fn find_preparation(&self, threshold: usize) -> Option<Self> {
-        let mut early_banks = self.find_banks(&[Participation::Fresh]);
-        let get_time = |&bank: &usize| self.inputs[bank].as_ref().map(|input| input.committed_at);
-        early_banks.sort_by_key(get_time);
-        let supplier_count = self.job.get_specification().suppliers.len();
-        if early_banks.len() + 1 < supplier_count {
-            return None;
-        }
-        early_banks.truncate(supplier_count - 1);
-        let lead = self.get_due_time() - early_banks.last().and_then(get_time)?;
-        (lead >= MIN_LEAD_DURATION && early_banks.len() >= threshold + 2).then(|| Self {
-            inputs: (self.inputs.iter().enumerate())
-                .map(|(bank, input)| input.clone().filter(|_| early_banks.contains(&bank)))
-                .collect(),
-            ..self.clone()
-        })
+impl From<preparation::TaskOutput> for action::TaskOutput {
+    fn from(output: preparation::TaskOutput) -> Self {
+        Self::Directory(TaskOutput(Box::new(Computed::Preparation(output))))
     }
 }
 
 impl Job {
-    /// Returns the preparation of the plan in which the one supplier without an input is late.
-    fn predict_preparation(&self, key_epoch: u64, threshold: usize) -> Option<Plan> {
-        let ends = (self.slots.iter()).map(|slot| slot.find_end(Certainty::Probable));
-        let plan = Plan {
-            job: self.instance.clone(),
-            closing: Closing::Run { key_epoch },
-            inputs: ends.map(|end| end.record.cloned()).collect(),
-        };
-        plan.find_preparation(threshold)
+    fn build_demand(
+        &self,
+        now: Timestamp,
+        latest_key_epoch: u64,
+        state: AttemptState,
+    ) -> Option<Demand<'_>> {
+        let plan = self.started_plan.as_ref().map(|plan| &plan.value);
+        let deadline = self.instance.get_deadline();
+        Some(Demand {
+            job: self.digest,
+            program: self.prepared_program.as_ref()?,
+            priority: match plan {
+                Some(plan) => Priority::Due(plan.get_due_time()),
+                None if now < self.instance.get_opening_time() => Priority::Upcoming(deadline),
+                None => Priority::Open(deadline),
+            },
+            key_epoch: match plan.map(|plan| plan.closing) {
+                Some(Closing::Run { key_epoch }) => key_epoch,
+                _ => latest_key_epoch,
+            },
+            claim: self.claim.as_ref(),
+            state,
+        })
     }
 }
 
 impl Directory {
-    /// Starts the preparation of a job that is collecting inputs, if one input is missing.
-    pub(super) fn prepare_job(&mut self, context: &mut Context, engine: &mut Engine, id: &JobId) {
-        let Some(job) = self.jobs.get(id).filter(|job| !job.is_closing) else {
+    /// Tells the preparations which jobs need one, and carries out their events.
+    pub(super) fn advance_preparations(&mut self, context: &mut Context, engine: &mut Engine) {
+        let should_advance = self.preparations.should_advance(context.now);
+        let Some(key_epoch) = self.find_key_epoch().filter(|_| should_advance) else {
             return;
         };
-        let Some((program, key_epoch)) = job.program.clone().zip(self.keys.get_latest_epoch())
-        else {
-            return;
+        let parameters = self.roster.get_parameters();
+        let is_waiting = |job: &Job| {
+            job.started_plan.is_none()
+                && (job.program.as_ref())
+                    .is_some_and(|program| program.get_dealer_count(parameters) > 0)
         };
-        let (Some(size_bytes), Ok(Some(randomness))) = (
-            job.preparation_bytes,
-            self.find_randomness(job.digest, key_epoch),
-        ) else {
-            return;
+        let open_jobs = (self.open_jobs.iter())
+            .filter(|id| self.jobs.get(id).is_some_and(is_waiting))
+            .map(|id| (id, AttemptState::default()));
+        let due_jobs = (engine.list_unshuffled_plans(context).into_iter())
+            .filter_map(|(plan, state)| Some((self.started_plans.get(&plan)?, state)));
+        let mut ids: BTreeMap<Digest, JobId> = BTreeMap::new();
+        let mut demands = Vec::new();
+        for (id, state) in open_jobs.chain(due_jobs) {
+            let job = &self.jobs[id];
+            if let Some(digest) =
+                (self.preparations.get_preparation(job.digest)).map(|known| known.id.digest)
+                && engine.has_unused_preparation_failed(digest)
+            {
+                self.preparations.reject_preparation(job.digest);
+            }
+            ids.insert(job.digest, id.clone());
+            demands.extend(job.build_demand(context.now, key_epoch, state));
+        }
+        let view = ClusterView {
+            continuity: self.get_continuity(),
+            preferred_dealers: engine.get_preferred_dealers(context),
+            budget_bytes: engine.get_memory_budget_bytes(),
         };
-        let rank = job.instance.get_deadline() + RANK_DELAY;
-        let plan = job.predict_preparation(key_epoch, self.roster.get_parameters().threshold);
-        let plan = plan.filter(|_| self.count_held_bytes(id) + size_bytes <= MAX_HELD_BYTES);
-        if let Some(plan) = self.set_preparation(context, engine, id, plan) {
-            engine.start_job(
-                context,
-                self.assign_preparation(&plan, program, randomness, rank),
-            );
+        (self.preparations).advance_jobs(context, &mut self.content, &view, demands);
+        while let Some(event) = self.preparations.poll_event() {
+            match event {
+                Event::Proposal(job, claim) => {
+                    let register = JobRegister::Preparation {
+                        attempt: claim.get_attempt(),
+                    };
+                    self.propose_value(
+                        context,
+                        &ids[&job],
+                        register,
+                        &claim,
+                        ProposalKind::Requested,
+                    );
+                }
+                Event::Changed { job, revoked } => {
+                    if let Some(revoked) = revoked {
+                        engine.revoke_preparation(context, revoked);
+                    }
+                    self.changed_jobs.extend(ids.get(&job).cloned());
+                }
+            }
         }
     }
 
-    /// Replaces the preparation of a job, and returns the new one with its digest.
-    pub(super) fn set_preparation(
+    /// Lets the engine compute the job's preparation, and use it for the job's plan.
+    pub(super) fn grant_preparation(
         &mut self,
         context: &mut Context,
         engine: &mut Engine,
         id: &JobId,
-        plan: Option<Plan>,
-    ) -> Option<HashedPlan> {
-        let plan = plan.map(|plan| HashedPlan {
-            digest: Digest::from_value("quorate v1 preparation", &plan),
-            value: Arc::new(plan),
-        });
-        let digest = plan.as_ref().map(|plan| plan.digest);
-        let previous = std::mem::replace(&mut self.jobs.get_mut(id)?.preparation, plan.clone());
-        if let Some(previous) = previous.filter(|previous| Some(previous.digest) != digest) {
-            self.preparations.remove(&previous.digest);
-            self.cancel_input_loads(previous.digest);
-            engine.stop_job(context, previous.digest);
+    ) {
+        let Some(job) = self
+            .jobs
+            .get(id)
+            .filter(|job| job.prepared_program.is_some())
+        else {
+            return;
+        };
+        self.preparations.mark_changed();
+        let Some(preparation) = self.preparations.get_preparation(job.digest).cloned() else {
+            return;
+        };
+        if preparation.inputs.is_some()
+            && let Some(program) = job.program.clone()
+            && let Ok(Some(randomness @ RandomnessSource::Prss(_))) =
+                self.find_randomness(job.digest, preparation.key_epoch)
+        {
+            let assignment = Assignment {
+                plan: preparation.id.digest,
+                due_at: Priority::Open(job.instance.get_deadline()).to_rank(),
+                program,
+                program_context: ProgramContext {
+                    phase: Phase::Preparation,
+                    ..ProgramContext::from_cluster(self.roster.get_parameters())
+                },
+                randomness,
+                needs_dealers: true,
+                is_final: true,
+            };
+            engine.start_preparation(context, assignment, preparation.clone());
         }
-        self.preparations
-            .extend(digest.map(|digest| (digest, id.clone())));
-        plan
-    }
-
-    pub(super) fn assign_preparation(
-        &self,
-        plan: &HashedPlan,
-        program: Arc<Program>,
-        randomness: RandomnessSource,
-        due_at: Timestamp,
-    ) -> Assignment {
-        let threshold = self.roster.get_parameters().threshold;
-        Assignment {
-            plan: plan.digest,
-            due_at,
-            program,
-            program_context: ProgramContext {
-                phase: Phase::Preparation,
-                ..ProgramContext::with_fresh_banks(threshold, plan.value.get_included_banks())
-            },
-            randomness,
-            preparation: None,
-            is_final: true,
+        let closing = Closing::Run {
+            key_epoch: preparation.key_epoch,
+        };
+        if let Some(plan) = job
+            .started_plan
+            .as_ref()
+            .filter(|plan| plan.value.closing == closing)
+        {
+            let plan = plan.digest;
+            let is_bound =
+                job.is_started_final && self.bind_decided_plan(id) == Some(preparation.continuity);
+            engine.set_preparation(
+                context,
+                plan,
+                Some(PreparationGrant {
+                    preparation,
+                    is_bound,
+                }),
+            );
         }
-    }
-
-    /// Returns the size of the preparations of the open jobs other than `id`.
-    fn count_held_bytes(&self, id: &JobId) -> usize {
-        let others = self.open_jobs.iter().filter(|other| *other != id);
-        (others.filter_map(|other| self.jobs.get(other)))
-            .filter(|job| job.preparation.is_some())
-            .filter_map(|job| job.preparation_bytes)
-            .sum()
     }
 }

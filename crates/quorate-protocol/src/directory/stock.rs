@@ -21,15 +21,15 @@ impl Directory {
         {
             let suppliers = job.instance.get_specification().suppliers.iter();
             let banks = suppliers.map(|bank| bank.to_index());
-            let threshold = self.roster.get_parameters().threshold;
+
             engine.open_stock(OpenJob {
                 job: job.digest,
                 opening_time: job.instance.get_opening_time(),
                 deadline: job.instance.get_deadline(),
                 program,
                 program_context: ProgramContext {
-                    is_dealt: true,
-                    ..ProgramContext::with_fresh_banks(threshold, banks)
+                    included_banks: banks.collect(),
+                    ..ProgramContext::from_cluster(self.roster.get_parameters())
                 },
                 keys: inputs.keys.clone(),
             });

@@ -25,6 +25,7 @@ pub struct TaskOutput(pub(super) Box<Computed>);
 
 pub(super) enum Computed {
     Content(content::TaskOutput),
+    Preparation(crate::preparation::TaskOutput),
     Upload(VerifiedUpload),
     Program(JobId, Result<Program, SpecificationError>),
     Input(Digest, InputId, Result<InputShares, BundleError>),

@@ -5,7 +5,7 @@ use super::plan::SlotValue;
 use super::retention::Tombstone;
 use super::*;
 use crate::content::ContentId;
-use crate::ids::{MemberId, PartySet, encode_value};
+use crate::ids::{MemberId, encode_value};
 use crate::signed::Signed;
 use crate::time::Timestamp;
 
@@ -176,25 +176,6 @@ fn the_due_time_is_the_last_input_within_the_jobs_window_or_else_the_deadline() 
         });
         assert_eq!(plan.get_due_time(), expected);
     }
-}
-
-/// Releases that chose another preparation for one plan would cover two values with its masks.
-#[test]
-fn a_plan_reads_the_preparation_without_its_last_input_from_a_lead_of_750_ms() {
-    let mut plan = build_plan();
-    plan.job.definition.value.specification.suppliers = PartySet::with_all(4);
-    let (opening, record) = (plan.job.get_opening_time(), plan.inputs[0].clone().unwrap());
-    let mut find_early_banks = |delays_ms: [u64; 4]| {
-        let build_input = |delay_ms| InputRecord {
-            committed_at: opening + Duration::from_millis(delay_ms),
-            ..record.clone()
-        };
-        plan.inputs = delays_ms.map(build_input).map(Some).into();
-        Some(plan.find_preparation(1)?.get_included_banks())
-    };
-    assert_eq!(find_early_banks([0, 760, 10, 0]), Some(vec![0, 2, 3]));
-    assert_eq!(find_early_banks([0, 759, 10, 0]), None);
-    assert_eq!(find_early_banks([0, 900, 900, 0]), None);
 }
 
 #[test]

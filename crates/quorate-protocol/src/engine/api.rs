@@ -10,9 +10,11 @@ use quorate_math::PrssKeys;
 use serde::{Deserialize, Serialize};
 
 use super::Outcome;
+use super::snapshot::Snapshot;
 use crate::dealing::PairwiseKeys;
 use crate::evaluation::JobRandomness;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::preparation::PreparationId;
 use crate::time::Timestamp;
 
 /// A job that is due, or the preparation of a job.
@@ -28,8 +30,8 @@ pub struct Assignment {
     pub program_context: ProgramContext,
     /// Where its masks come from.
     pub randomness: RandomnessSource,
-    /// The preparation whose result the first attempt reads.
-    pub preparation: Option<Arc<Assignment>>,
+    /// Whether every attempt starts from a preparation, which `Engine::set_preparation` supplies.
+    pub needs_dealers: bool,
     /// Whether the plan is decided. Until it is, only masked values are opened, and nothing is
     /// certified or stored.
     pub is_final: bool,
@@ -40,30 +42,27 @@ impl Assignment {
         self.program_context.phase == Phase::Preparation
     }
 
-    /// Returns the preparation that `attempt` reads. A retry starts from the banks' inputs.
-    pub(super) fn get_preparation(&self, attempt: u32) -> Option<&Self> {
-        self.preparation.as_deref().filter(|_| attempt == 0)
-    }
-
-    /// Returns the randomness of `attempt`, unless it is dealt.
-    pub(super) fn derive_randomness(&self, attempt: u32) -> Option<JobRandomness> {
+    /// Returns the randomness of the stages after `base`, unless it is dealt.
+    pub(super) fn derive_randomness(&self, base: &Snapshot) -> Option<JobRandomness> {
         let RandomnessSource::Prss(keys) = &self.randomness else {
             return None;
         };
-        let randomness = JobRandomness::new(keys, self.plan, attempt);
-        let own_preparation = self.is_preparation().then_some(self);
-        // A retry reads no result of the preparation, but must use its permutation.
-        Some(match own_preparation.or(self.preparation.as_deref()) {
-            Some(preparation) => randomness.with_preparation(keys, preparation.plan),
-            None => randomness,
-        })
+        let Some(PreparationId { digest, .. }) = base.preparation else {
+            return Some(JobRandomness::new(keys, self.plan, base.mark.attempt));
+        };
+        // After a rollback of all disks, one attempt of one plan can get a second preparation.
+        let label = match self.is_preparation() {
+            true => digest,
+            false => Digest::from_value("quorate v2 prepared plan", &(self.plan, digest)),
+        };
+        Some(JobRandomness::new(keys, label, base.mark.attempt).with_preparation(keys, digest))
     }
 
-    /// Returns the context that the stages of `attempt` are built with.
-    pub(super) fn get_program_context(&self, attempt: u32) -> ProgramContext {
+    /// Returns the context that the stages after `base` are built with.
+    pub(super) fn get_program_context(&self, base: &Snapshot) -> ProgramContext {
         let mut context = self.program_context.clone();
-        if let Some(preparation) = self.get_preparation(attempt) {
-            context.phase = Phase::Remainder(preparation.program_context.included_banks.clone());
+        if let Some(preparation) = base.preparation {
+            context.dealers = preparation.dealers.iter().map(PartyId::to_index).collect();
         }
         context
     }
@@ -226,6 +225,7 @@ pub struct EngineStatistics {
 mod tests {
     use quorate_circuit::Builder;
     use quorate_circuit::report::ReportParameters;
+    use quorate_circuit::stage::VariableId;
     use quorate_math::{
         Field, PermutationShape, PrssDealer, SharingParameters, Subset, reconstruct_vector,
     };
@@ -235,9 +235,9 @@ mod tests {
     use super::*;
     use crate::evaluation::{Checkpoint, StageEvaluator};
 
-    /// Returns the PRSS permutation of `attempt` of the plan with the digest byte `plan`, or of its
-    /// preparation if `plan` equals `preparation`.
-    fn open_permutation(plan: u8, preparation: u8, attempt: u32) -> Vec<u8> {
+    /// Opens the PRSS permutation of the plan with the digest byte `plan`, or of its preparation if
+    /// `plan` equals `preparation`. Returns it with a masked copy.
+    fn open_permutation(plan: u8, preparation: u8) -> (Vec<u8>, Vec<u8>) {
         let parameters = SharingParameters::new(3, 1).unwrap();
         let dealer =
             PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
@@ -250,39 +250,57 @@ mod tests {
         };
         let permuted = builder.permute_rows(rows, Subset::from_members([0]), shape);
         builder.reveal_value(permuted);
+        builder.store_variable(VariableId(0), permuted);
         let stage = Arc::new(builder.compile_stage());
         let shares = [0, 1, 2].map(|party| {
             let keys = Arc::new(dealer.build_party_keys(party).unwrap());
-            let build_assignment = |digest, phase, preparation| Assignment {
-                plan: Digest([digest; 32]),
+            let assignment = Assignment {
+                plan: Digest([plan; 32]),
                 due_at: Timestamp::default(),
                 program: Arc::new(Program::Report(ReportParameters::new(64, 1))),
                 program_context: ProgramContext {
-                    phase,
-                    ..ProgramContext::with_fresh_banks(1, 0..3)
+                    phase: match plan == preparation {
+                        true => Phase::Preparation,
+                        false => Phase::Remainder,
+                    },
+                    ..ProgramContext::from_cluster(parameters)
                 },
-                randomness: RandomnessSource::Prss(keys.clone()),
-                preparation,
+                randomness: RandomnessSource::Prss(keys),
+                needs_dealers: true,
                 is_final: true,
             };
-            let mut assignment = build_assignment(preparation, Phase::Preparation, None);
-            if plan != preparation {
-                assignment = build_assignment(plan, Phase::Whole, Some(Arc::new(assignment)));
-            }
-            let randomness = Arc::new(assignment.derive_randomness(attempt).unwrap());
+            let base = Snapshot::with_no_layers(0).with_preparation(PreparationId {
+                digest: Digest([preparation; 32]),
+                dealers: PartySet::with_all(1),
+            });
+            let randomness = Arc::new(assignment.derive_randomness(&base).unwrap());
             let evaluator =
                 StageEvaluator::new(stage.clone(), randomness, Checkpoint::default(), [].into());
             evaluator.unwrap().compute_shares()
         });
         let shares = Vec::from_iter(shares.iter().map(|share| &share[..]).enumerate());
-        reconstruct_vector(Field::Binary, 2, &shares).unwrap()
+        let mut permutation = reconstruct_vector(Field::Binary, 2, &shares).unwrap();
+        let mut masked = permutation.split_off(64);
+        if !stage.openings[0].is_revealed {
+            std::mem::swap(&mut permutation, &mut masked);
+        }
+        (permutation, masked)
     }
 
     #[test]
-    fn a_preparation_and_every_attempt_of_its_plan_have_one_permutation() {
-        let prepared = open_permutation(1, 1, 0);
-        assert_eq!(prepared, open_permutation(2, 1, 0));
-        assert_eq!(prepared, open_permutation(2, 1, 1));
-        assert_ne!(prepared, open_permutation(2, 3, 0));
+    fn a_plan_has_the_permutation_of_its_preparation() {
+        let (prepared, _) = open_permutation(1, 1);
+        assert_eq!(prepared, open_permutation(2, 1).0);
+        assert_ne!(prepared, open_permutation(2, 3).0);
+    }
+
+    #[test]
+    fn one_attempt_of_one_plan_has_other_masks_under_another_preparation() {
+        let [first, second] = [1, 3].map(|preparation| {
+            let (value, mut mask) = open_permutation(2, preparation);
+            Field::Binary.subtract_vector(&mut mask, &value);
+            mask
+        });
+        assert_ne!(first, second);
     }
 }

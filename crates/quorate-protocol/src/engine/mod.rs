@@ -40,7 +40,7 @@ use self::catch_up::CatchUpBudget;
 pub use self::config::EngineConfig;
 use self::early::EarlyMessages;
 use self::health::PeerHealth;
-pub use self::job::{DealtBody, list_snapshot_names};
+pub use self::job::{DealtBody, PreparationGrant, list_snapshot_names};
 use self::job::{Job, Summary, get_summary_key};
 use self::latency::LatencyMatrix;
 pub use self::message::{Body, LayerHeader, Message, PieceKind};

@@ -90,7 +90,14 @@ impl RoundTask {
         let checkpoint = evaluator.get_checkpoint();
         // The variables keep their hashes, which the event loop needs next.
         checkpoint.get_digest();
-        let next_stage = build_stage(&self.assignment, self.base.mark.attempt, &checkpoint)?;
+        let next_stage = build_stage(&self.assignment, &self.base, &checkpoint)?;
+        let context = self.assignment.get_program_context(&self.base);
+        let needs_dealers = self.assignment.is_preparation()
+            || (next_stage.is_some()
+                && self
+                    .assignment
+                    .program
+                    .needs_dealers(&context, &checkpoint.revealed));
         let mark = Mark {
             attempt: self.base.mark.attempt,
             layer,
@@ -103,6 +110,8 @@ impl RoundTask {
                 mark,
                 checkpoint,
                 masks,
+                preparation: self.base.preparation,
+                needs_dealers,
             }),
             next_stage: next_stage.map(|stage| {
                 (
@@ -114,13 +123,17 @@ impl RoundTask {
     }
 }
 
-/// Returns the stage after `checkpoint`, or `None` if the checkpoint is the result.
+/// Returns the stage after `checkpoint` in the attempt of `base`, or `None` if it is the result.
 pub fn build_stage(
     assignment: &Assignment,
-    attempt: u32,
+    base: &Snapshot,
     checkpoint: &Checkpoint,
 ) -> Result<Option<Arc<Stage>>, AttemptError> {
-    Ok(match build_step(assignment, attempt, checkpoint)? {
+    let context = assignment.get_program_context(base);
+    let step = assignment
+        .program
+        .build_step(&context, &checkpoint.revealed);
+    Ok(match step.map_err(AttemptError::from_evaluation)? {
         Step::Stage(stage) => Some(Arc::new(stage)),
         Step::Release(_) => None,
     })
@@ -149,12 +162,11 @@ pub fn compute_result_shares(
     view: usize,
 ) -> Result<(Field, Vec<u8>), AttemptError> {
     let (plan, attempt) = (assignment.plan, result.mark.attempt);
-    let Step::Release(release) = build_step(assignment, attempt, &result.checkpoint)? else {
-        return Err(AttemptError::from_evaluation(
-            "the checkpoint is not a result",
-        ));
-    };
-    let randomness = assignment.derive_randomness(attempt).unwrap_or_else(|| {
+    let (context, checkpoint) = (&assignment.program_context, &result.checkpoint);
+    let get_length = |variable| checkpoint.get_variable_length(variable);
+    let release = (assignment.program).build_release(context, &checkpoint.revealed, get_length);
+    let release = release.map_err(AttemptError::from_evaluation)?;
+    let randomness = assignment.derive_randomness(result).unwrap_or_else(|| {
         JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
     });
     let shares = compute_release(&release, view, &randomness, &result.checkpoint);
@@ -162,16 +174,4 @@ pub fn compute_result_shares(
         release.field,
         shares.map_err(AttemptError::from_evaluation)?,
     ))
-}
-
-fn build_step(
-    assignment: &Assignment,
-    attempt: u32,
-    checkpoint: &Checkpoint,
-) -> Result<Step, AttemptError> {
-    let step = assignment.program.build_step(
-        &assignment.get_program_context(attempt),
-        &checkpoint.revealed,
-    );
-    step.map_err(AttemptError::from_evaluation)
 }

@@ -14,13 +14,16 @@ use super::RandomnessSource;
 use super::certificate::Certificate;
 use super::progress::Mark;
 use crate::evaluation::{Checkpoint, MaskShares, MaskedVariable};
-use crate::ids::{Digest, append_encoding};
+use crate::ids::{Digest, append_encoding, encode_value};
+use crate::preparation::PreparationId;
 use crate::roster::Roster;
 
-/// The first byte of an encoded snapshot, on disk and on the wire.
-const FORMAT_VERSION: u8 = 1;
+/// The first byte of an encoded snapshot without a preparation, on disk and on the wire.
+const PLAIN_FORMAT_VERSION: u8 = 1;
+/// That of a snapshot with one. [`Snapshot::preparation`] and [`Snapshot::needs_dealers`] follow.
+const PREPARED_FORMAT_VERSION: u8 = 2;
 
-/// Dealt masks and prepared variables up to this size are always written to disk.
+/// Dealt masks up to this size are always written to disk.
 const SMALL_STATE_BYTES: usize = 1 << 20;
 
 /// Everything that a party needs, besides its keys and the inputs, to continue a job. All secret
@@ -34,6 +37,12 @@ pub struct Snapshot {
     /// With dealt randomness, this party's shares of the masks.
     #[serde(skip)]
     pub masks: MaskShares,
+    /// The preparation that the computation has started from.
+    #[serde(skip)]
+    pub preparation: Option<PreparationId>,
+    /// Whether a later stage reads the dealers' bundles. Like them, the snapshot is then not written.
+    #[serde(skip)]
+    pub needs_dealers: bool,
 }
 
 impl Snapshot {
@@ -47,6 +56,17 @@ impl Snapshot {
             },
             checkpoint: Checkpoint::default(),
             masks: MaskShares::default(),
+            preparation: None,
+            needs_dealers: false,
+        }
+    }
+
+    /// Returns this state before the first layer as that of an attempt with `preparation`.
+    pub fn with_preparation(&self, preparation: PreparationId) -> Self {
+        Self {
+            preparation: Some(preparation),
+            needs_dealers: true,
+            ..self.clone()
         }
     }
 
@@ -74,26 +94,19 @@ impl Snapshot {
                 .filter(|(label, _)| label.stage_index >= first_stage_index);
             masks.map(|(_, share)| share.len()).sum::<usize>()
         };
-        self.mark.is_result
-            || sum_sizes(0) <= SMALL_STATE_BYTES.max(3 * sum_sizes(last_stage_index))
-    }
-
-    /// Returns whether over two thirds of a large checkpoint come unchanged from the preparation.
-    /// Like the preparation, such a checkpoint is not written.
-    fn is_mostly_prepared(&self) -> bool {
-        let mut computed = self.checkpoint.clone();
-        computed.take_prepared_variables();
-        !self.mark.is_result
-            && self.checkpoint.get_size_bytes()
-                > SMALL_STATE_BYTES.max(3 * computed.get_size_bytes())
+        let is_small = sum_sizes(0) <= SMALL_STATE_BYTES.max(3 * sum_sizes(last_stage_index));
+        self.mark.is_result || (is_small && !self.needs_dealers)
     }
 
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
     pub fn get_digest(&self, plan: Digest) -> Digest {
-        Digest::from_value(
-            "quorate v1 snapshot",
-            &(plan, self.mark, self.checkpoint.get_digest()),
-        )
+        let content = (plan, self.mark, self.checkpoint.get_digest());
+        match self.preparation {
+            None => Digest::from_value("quorate v1 snapshot", &content),
+            Some(id) => {
+                Digest::from_value("quorate v2 snapshot", &(content, id, self.needs_dealers))
+            }
+        }
     }
 }
 
@@ -121,7 +134,7 @@ impl CertifiedSnapshot {
         certificate: Certificate,
         randomness: &RandomnessSource,
     ) -> Option<Self> {
-        let (encoded, head_size_bytes) = match snapshot.is_mostly_prepared() {
+        let (encoded, head_size_bytes) = match snapshot.needs_dealers {
             true => Default::default(),
             false => encode_snapshot(&snapshot, &certificate, false),
         };
@@ -134,11 +147,6 @@ impl CertifiedSnapshot {
             head_size_bytes,
         };
         public.with_masks(randomness, masks)
-    }
-
-    /// Halves the memory of a snapshot that is never written and rarely requested.
-    pub fn discard_encoding(&mut self) {
-        (self.encoded, self.disk_form) = Default::default();
     }
 
     /// Returns the encoding for a peer, without the prepared variables if it `has_preparation`.
@@ -160,11 +168,16 @@ impl CertifiedSnapshot {
         roster: &Roster,
         prepared_state: Option<&Checkpoint>,
     ) -> Option<Self> {
-        let content = data.strip_prefix(&[FORMAT_VERSION])?;
+        let ((preparation, needs_dealers), content) = match data.split_first()? {
+            (&PLAIN_FORMAT_VERSION, content) => ((None, false), content),
+            (&PREPARED_FORMAT_VERSION, content) => postcard::take_from_bytes(content).ok()?,
+            _ => return None,
+        };
         let ((certificate, mut snapshot, ids), rest): (
             (Certificate, Snapshot, Vec<VariableId>),
             _,
         ) = postcard::take_from_bytes(content).ok()?;
+        (snapshot.preparation, snapshot.needs_dealers) = (preparation, needs_dealers);
         let head_size_bytes = data.len() - rest.len();
         if rest.is_empty() {
             let variables = ids
@@ -252,7 +265,11 @@ fn encode_snapshot(
     let mut head = snapshot.clone();
     let prepared = head.checkpoint.take_prepared_variables();
     let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
-    let head = append_encoding(&[FORMAT_VERSION], &(certificate, head, ids));
+    let prefix = match head.preparation {
+        None => vec![PLAIN_FORMAT_VERSION],
+        id => encode_value(&(PREPARED_FORMAT_VERSION, id, head.needs_dealers)),
+    };
+    let head = append_encoding(&prefix, &(certificate, head, ids));
     let head_size_bytes = head.len();
     let variables = if is_head_only { &[] } else { &variables[..] };
     (append_variables(head.into(), variables), head_size_bytes)

@@ -9,6 +9,7 @@ use quorate_math::{SharingParameters, check_degree};
 use quorate_protocol::dealing::{PairwiseKeys, Segment, SegmentId};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, MaskShares, SegmentLayout};
 use quorate_protocol::ids::{Digest, PartySet};
+use quorate_protocol::register::ContinuityValue;
 use quorate_protocol::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -58,6 +59,7 @@ impl DealtParties {
     fn run_stage(&mut self, cluster: &mut Cluster, stage: &Arc<Stage>) -> Vec<(usize, CheckShare)> {
         let (plan, layout) = (Digest::default(), SegmentLayout::new(stage));
         let segments = self.deal_segment(SegmentId {
+            continuity: ContinuityValue::from_bytes([0; 16]),
             job: plan,
             stage_index: cluster.parties[0].checkpoint.revealed.len() as u32,
             generation: 0,

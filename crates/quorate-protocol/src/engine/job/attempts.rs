@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Checks, EPOCHS_PER_RETRY, Execution, Job, Layers, Recovery, Run};
+use super::{AttemptSource, Checks, EPOCHS_PER_RETRY, Execution, Job, Layers, Recovery, Run};
 use crate::context::Context;
 use crate::engine::corroboration::Corroboration;
 use crate::engine::error::AttemptError;
@@ -37,9 +37,9 @@ impl Job {
         if let Some(dealt) = &mut self.dealt {
             dealt.start_attempt(self.attempt, base.mark.layer);
         }
-        let randomness = self.assignment.derive_randomness(self.attempt);
+
         self.run = Some(Box::new(Run {
-            randomness: randomness.map(Arc::new),
+            source: AttemptSource::new(&self.assignment, &base),
             layers: Layers::new(base.mark.layer),
             execution: Execution::new(shared, base),
             checks: Checks::default(),
@@ -120,7 +120,7 @@ impl Job {
     }
 
     pub(super) fn get_attempts_per_retry(&self) -> u32 {
-        if self.dealt.is_some() {
+        if self.dealt.is_some() || self.assignment.needs_dealers {
             EPOCHS_PER_RETRY
         } else {
             1
@@ -145,7 +145,10 @@ impl Job {
         let plan = self.assignment.plan;
         if self.count_retries(attempt) == self.count_retries(self.attempt) {
             tracing::info!(?plan, attempt, "epoch started");
-            self.count_epoch_change(context, shared);
+            match self.dealt {
+                Some(_) => self.count_epoch_change(context, shared),
+                None => self.commit.discard_checkpoint(),
+            }
         } else {
             tracing::warn!(?plan, attempt = self.attempt, %cause, "attempt stopped");
             shared.statistics.stopped_attempt_count += 1;

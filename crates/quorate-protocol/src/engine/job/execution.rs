@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quorate_circuit::stage::{InputId, Stage};
+use quorate_circuit::stage::{InputId, InputSource, Stage};
 
-use super::Job;
+use super::{Job, PreparationGrant};
 use crate::context::Context;
 use crate::engine::EngineEvent;
 use crate::engine::error::AttemptError;
@@ -15,7 +15,8 @@ use crate::engine::round::{RoundTask, build_stage};
 use crate::engine::shared::Shared;
 use crate::engine::snapshot::Snapshot;
 use crate::engine::task::{Evaluated, JobOutput, StageCosts};
-use crate::evaluation::{Checkpoint, InputShares, JobRandomness, StageEvaluator};
+use crate::evaluation::{InputShares, JobRandomness, StageEvaluator};
+use crate::preparation::{DealerInputs, PreparationId};
 
 /// The evaluation of the stage that follows `base`.
 pub struct Execution {
@@ -28,8 +29,7 @@ pub struct Execution {
     round: usize,
     /// With dealt randomness, that of the stage once it has arrived.
     pub randomness: Option<Arc<JobRandomness>>,
-    /// What the first stage starts from in place of the empty `base`, if the job has a preparation.
-    pub prepared_state: Option<Checkpoint>,
+
     phase: Phase,
 }
 
@@ -59,7 +59,7 @@ impl Execution {
             costs: StageCosts::default(),
             round: 0,
             randomness: None,
-            prepared_state: None,
+
             phase: Phase::Idle,
         }
     }
@@ -96,6 +96,20 @@ impl Execution {
         let stage = self.stage.as_ref()?;
         let round = layer.checked_sub(self.get_base_layer())? as usize;
         (round < stage.get_round_count()).then(|| stage.get_round_size_bytes(round))
+    }
+
+    /// Makes the state before the first layer that of an attempt with `preparation`.
+    pub fn set_preparation(&mut self, preparation: PreparationId) {
+        self.base = Arc::new(self.base.with_preparation(preparation));
+    }
+
+    /// Takes those of `inputs` that the stage waits for.
+    pub fn provide_dealer_inputs(&mut self, inputs: &DealerInputs) {
+        if let Phase::Loading(slots) = &mut self.phase {
+            for (input, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_none()) {
+                *slot = inputs.get(input).cloned();
+            }
+        }
     }
 
     fn set_stage(&mut self, stage: Arc<Stage>, costs: StageCosts) {
@@ -156,7 +170,11 @@ impl Job {
         context: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), AttemptError> {
-        let (priority, is_stage_unknown) = (self.get_rank(), self.is_stage_unknown(context));
+        self.apply_preparation(context, shared);
+        let (priority, lacks_dealers) = (self.get_rank(), self.lacks_dealers());
+        let is_stage_unknown =
+            self.is_stage_unknown(context) || (lacks_dealers && self.dealt.is_none());
+        let may_use_preparation = self.may_use_preparation();
         // With PRSS, a peer's snapshot replaces whatever this stage would compute.
         let is_superseded = self.dealt.is_none() && self.is_acquiring_snapshot(context);
         let Some(run) = self
@@ -178,7 +196,7 @@ impl Job {
                 let (assignment, base) = (self.assignment.clone(), execution.base.clone());
                 let parameters = shared.parameters;
                 self.spawn_evaluation(context, 0, move || {
-                    let stage = build_stage(&assignment, base.mark.attempt, &base.checkpoint)?;
+                    let stage = build_stage(&assignment, &base, &base.checkpoint)?;
                     stage
                         .map(|stage| {
                             Evaluated::Stage(
@@ -193,9 +211,11 @@ impl Job {
         };
         if self.is_admitted && matches!(execution.phase, Phase::Idle) {
             let (plan, inputs) = (self.assignment.plan, stage.get_inputs());
+            let bank_inputs =
+                (inputs.iter()).filter(|input| matches!(input.source, InputSource::Bank(_)));
             shared
                 .events
-                .extend(inputs.iter().map(|&input| EngineEvent::InputNeeded {
+                .extend(bank_inputs.map(|&input| EngineEvent::InputNeeded {
                     plan,
                     input,
                     priority,
@@ -203,18 +223,24 @@ impl Job {
             execution.phase =
                 Phase::Loading(inputs.into_iter().map(|input| (input, None)).collect());
         }
+        if let Some(PreparationGrant { preparation, .. }) = &self.grant
+            && execution.base.preparation == Some(preparation.id)
+            && let Some(inputs) = &preparation.inputs
+        {
+            execution.provide_dealer_inputs(inputs);
+        }
         match std::mem::replace(&mut execution.phase, Phase::Computing) {
             Phase::Loading(inputs)
-                if inputs.values().all(Option::is_some)
+                if !lacks_dealers
+                    && inputs.values().all(Option::is_some)
                     && let Some(randomness) =
-                        run.randomness.clone().or(execution.randomness.clone()) =>
+                        run.source.get_randomness().or(execution.randomness.clone()) =>
             {
                 let inputs = inputs
                     .into_iter()
                     .filter_map(|(input, shares)| Some((input, shares?)))
                     .collect();
-                let checkpoint = (execution.prepared_state.clone())
-                    .unwrap_or_else(|| execution.base.checkpoint.clone());
+                let checkpoint = run.source.get_checkpoint(&execution.base).clone();
                 let task_stage = stage.clone();
                 self.spawn_round(context, shared, stage, None, move || {
                     let evaluator = StageEvaluator::new(task_stage, randomness, checkpoint, inputs);
@@ -234,17 +260,13 @@ impl Job {
                 mut unsent_shares,
                 has_deferred_work,
             } => {
-                // Unmasked values are opened only from a state that has passed the check. A prepared
-                // mask covers one value because a job has one decided plan.
+                // Unmasked values are opened only from a state that has passed the check.
                 let base_layer = execution.get_base_layer();
                 let is_final = self.assignment.is_final;
                 let shares = unsent_shares.take_if(|_| {
                     let round = (header.layer - base_layer) as usize;
-                    if stage.has_reveal(round) {
-                        is_final && run.checks.get_certified_layer() >= base_layer
-                    } else {
-                        is_final || !stage.has_prepared_mask(round)
-                    }
+                    let is_checked = is_final && run.checks.get_certified_layer() >= base_layer;
+                    may_use_preparation && (is_checked || !stage.has_reveal(round))
                 });
                 if has_deferred_work && unsent_shares.is_none() {
                     self.spawn_evaluation(context, 1, move || {

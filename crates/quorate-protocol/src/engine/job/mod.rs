@@ -27,7 +27,8 @@ use self::dealt::Dealt;
 pub use self::dealt::{DealtBody, EPOCHS_PER_RETRY, MaskChunk, list_snapshot_names};
 use self::execution::Execution;
 use self::layers::Layers;
-pub use self::preparation::PreparationNeed;
+use self::preparation::AttemptSource;
+pub use self::preparation::PreparationGrant;
 use self::recovery::Recovery;
 use super::corroboration::Corroboration;
 use super::error::AttemptError;
@@ -39,7 +40,7 @@ use super::task::{JobOutput, Output, SnapshotSource, TaskOutput};
 use super::{Assignment, RandomnessSource, RunState, RunStatus};
 use crate::action::{self, Delivery};
 use crate::context::Context;
-use crate::evaluation::{JobRandomness, PreparedMasks};
+use crate::evaluation::PreparedMasks;
 use crate::ids::{Digest, PartyId, PartySet};
 
 /// In the job order, a stage of this size counts as much as one layer.
@@ -52,6 +53,8 @@ pub struct Job {
     pub is_admitted: bool,
     /// The progress that the peers were last told.
     pub announced: Option<Progress>,
+    /// The latest usable preparation of the job.
+    pub grant: Option<PreparationGrant>,
     /// For a preparation, the due job that waits for it.
     pub dependent: Option<Digest>,
     pub outcome: OutcomeAgreement,
@@ -76,8 +79,7 @@ pub struct Job {
 }
 
 struct Run {
-    /// With PRSS, the randomness of all stages.
-    randomness: Option<Arc<JobRandomness>>,
+    source: AttemptSource,
     execution: Execution,
     layers: Layers,
     checks: Checks,
@@ -100,6 +102,7 @@ impl Job {
         let mut job = Self {
             is_admitted: false,
             announced: None,
+            grant: None,
             dependent: None,
             outcome: OutcomeAgreement::default(),
             prepared_masks: None,

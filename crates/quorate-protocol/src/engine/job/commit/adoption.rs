@@ -73,6 +73,7 @@ impl Job {
         let (plan, roster) = (self.assignment.plan, shared.roster.clone());
         let randomness = self.assignment.randomness.clone();
         let prepared_state = self.get_prepared_state().cloned();
+        let needs_dealers = self.assignment.needs_dealers;
         self.spawn_task(context, move || {
             let snapshot = match CertifiedSnapshot::decode_verified(
                 encoded,
@@ -85,6 +86,10 @@ impl Job {
                 }
                 snapshot => snapshot,
             };
+            // Version 0.1 stored checkpoints of other stages, from which no attempt can continue.
+            let snapshot = snapshot.filter(|CertifiedSnapshot { snapshot, .. }| {
+                snapshot.mark.is_result || snapshot.preparation.is_some() == needs_dealers
+            });
             JobOutput::Snapshot { source, snapshot }
         });
     }
@@ -121,7 +126,7 @@ impl Job {
                     .catch_up
                     .finish_request(context.now, (plan, CatchUpItem::Snapshot), sender);
             }
-            SnapshotSource::Peer(_) => self.discard_prepared_state(shared),
+            SnapshotSource::Peer(_) => self.require_whole_snapshots(),
             SnapshotSource::Disk(_) => {
                 self.commit.is_reading = false;
                 if self.commit.cache.is_none() && self.commit.stored != mark {
@@ -151,7 +156,7 @@ impl Job {
         context: &mut Context,
         shared: &mut Shared,
         source: SnapshotSource,
-        mut certified: CertifiedSnapshot,
+        certified: CertifiedSnapshot,
     ) {
         let (plan, mark) = (self.assignment.plan, certified.snapshot.mark);
         // Only the parties of a decided plan vote.
@@ -161,7 +166,7 @@ impl Job {
             if self.assignment.is_preparation() {
                 tracing::info!(?plan, "the preparation is complete");
                 shared.statistics.prepared_job_count += 1;
-                certified.discard_encoding();
+
                 self.keep_prepared_masks(shared);
             }
             self.stop_run(context, shared);

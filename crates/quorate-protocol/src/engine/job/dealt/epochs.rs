@@ -183,9 +183,12 @@ impl Job {
             party.attempt == self.attempt && party.readiness != Readiness::Loading
         });
         let retry = self.attempt / EPOCHS_PER_RETRY;
+        // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.
+        let starts_from_inputs =
+            (self.grant.as_ref()).is_some_and(|grant| grant.preparation.attempt == self.attempt);
         let base = self
             .list_viable_marks(context, |mark| {
-                !mark.is_result && mark.attempt / EPOCHS_PER_RETRY == retry
+                !starts_from_inputs && !mark.is_result && mark.attempt / EPOCHS_PER_RETRY == retry
             })
             .max();
         let Some(dealt) = &mut self.dealt else { return };

@@ -1,0 +1,114 @@
+//! What a job asks of the preparations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_math::SharingParameters;
+
+use super::bundle::estimate_size_bytes;
+use super::claim::{Claim, PreparationId};
+use crate::content::Urgency;
+use crate::ids::Digest;
+use crate::time::Timestamp;
+
+/// How long after its deadline the work for an open job ranks, which is after every due job.
+const RANK_DELAY: Duration = Duration::from_secs(24 * 3600);
+
+/// The position of a job in the order of the preparations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The job became due at this time.
+    Due(Timestamp),
+    /// The job collects inputs until this deadline.
+    Open(Timestamp),
+    /// The job has this deadline, and has not opened yet.
+    Upcoming(Timestamp),
+}
+
+impl Priority {
+    /// That of a bundle which is needed only if another does not arrive.
+    pub(super) const SPARE: Self = Self::Upcoming(Timestamp(u64::MAX));
+
+    pub(super) fn is_due(self) -> bool {
+        matches!(self, Self::Due(_))
+    }
+
+    /// Returns the position in the order of all work.
+    pub fn to_rank(self) -> Timestamp {
+        match self {
+            Self::Due(time) => time,
+            Self::Open(deadline) | Self::Upcoming(deadline) => deadline + RANK_DELAY,
+        }
+    }
+
+    pub(super) fn to_urgency(self) -> Urgency {
+        match self {
+            Self::Due(time) => Urgency::Needed(time.0),
+            _ => Urgency::Ahead(self.to_rank().0),
+        }
+    }
+}
+
+/// A program that needs dealers.
+#[derive(Clone)]
+pub struct PreparedProgram {
+    pub(super) program: Arc<Program>,
+    /// About the memory that one preparation takes.
+    pub(super) size_bytes: usize,
+}
+
+impl PreparedProgram {
+    /// Returns `None` if no plan of `program` needs dealers.
+    pub fn new(program: &Arc<Program>, parameters: SharingParameters) -> Option<Self> {
+        (program.get_mixed_dealer_count(parameters) > 0).then(|| Self {
+            size_bytes: estimate_size_bytes(program, parameters),
+            program: program.clone(),
+        })
+    }
+}
+
+/// Where a job stands that has no checkpoint after its last use of a preparation.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AttemptState {
+    /// The current attempt.
+    pub attempt: u32,
+    /// The preparation that the attempt has started from.
+    pub preparation: Option<PreparationId>,
+    /// The attempt may start from the same bundles as the attempts from this one on.
+    pub first_reusable_attempt: u32,
+    /// Whether a snapshot that is being read or fetched may make a preparation unnecessary.
+    pub is_restoring: bool,
+}
+
+/// One job that needs a preparation.
+pub struct Demand<'a> {
+    /// The digest of the job, which all of its plans share.
+    pub job: Digest,
+    /// What the job computes.
+    pub program: &'a PreparedProgram,
+    /// The job's position in the order.
+    pub priority: Priority,
+    /// The key epoch that its plan has, or is expected to have.
+    pub key_epoch: u64,
+    /// The decided claim of its latest attempt that has one.
+    pub claim: Option<&'a Claim>,
+    /// The default until the job is due.
+    pub state: AttemptState,
+}
+
+impl Demand<'_> {
+    /// Returns whether the job can continue with the preparation `id` of its latest claim.
+    pub(super) fn accepts_claim(&self, claim: &Claim, id: PreparationId) -> bool {
+        match self.state.preparation {
+            Some(current) => current == id || claim.attempt > self.state.attempt,
+            None => claim.attempt >= self.state.attempt,
+        }
+    }
+
+    /// Returns the attempt that gets the next claim.
+    pub(super) fn find_next_attempt(&self) -> u32 {
+        let first_attempt = self.state.attempt + u32::from(self.state.preparation.is_some());
+        (self.claim).map_or(first_attempt, |claim| first_attempt.max(claim.attempt + 1))
+    }
+}

@@ -1,0 +1,289 @@
+//! The bundles of one generation at one party: dealing its own, and fetching the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_circuit::stage::{InputId, InputSource};
+
+use super::bundle::BundleCodec;
+use super::claim::{DealerInputs, Offer};
+use super::demand::Priority;
+use super::holdings::{Holding, Holdings};
+use crate::bundle::BundleError;
+use crate::content::{Content, ContentId};
+use crate::context::Context;
+use crate::entropy::Entropy;
+use crate::evaluation::InputShares;
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// While a generation has no claim, one more party deals after each such interval.
+const SPARE_DEALER_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The output of a compute task of one generation.
+pub struct TaskOutput {
+    pub(super) generation: Digest,
+    outcome: Result<Computed, BundleError>,
+}
+
+enum Computed {
+    Dealt(Vec<(ContentId, Bytes)>),
+    Opened(Offer, Vec<Arc<InputShares>>),
+}
+
+enum BundleState {
+    Fetching,
+    Opening,
+    Held(Vec<Arc<InputShares>>),
+}
+
+pub(super) struct Generation {
+    codec: BundleCodec,
+    started_at: Timestamp,
+    priority: Priority,
+    /// `None` once this party has dealt.
+    entropy: Option<Entropy>,
+    is_claimed: bool,
+    /// By dealer.
+    bundles: BTreeMap<PartyId, (Offer, BundleState)>,
+}
+
+impl Generation {
+    pub fn new(now: Timestamp, codec: BundleCodec, priority: Priority, entropy: Entropy) -> Self {
+        Self {
+            codec,
+            started_at: now,
+            priority,
+            entropy: Some(entropy),
+            is_claimed: false,
+            bundles: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        self.is_claimed
+    }
+
+    /// Deals if it is this party's turn, and fetches what the others offer. Returns the offers to
+    /// claim once a quorum holds each of them. `preferred_dealers` come first in the order.
+    pub fn collect_offers(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        holdings: &Holdings,
+        preferred_dealers: PartySet,
+        priority: Priority,
+    ) -> Option<Vec<Offer>> {
+        self.priority = priority;
+        let (binding, parties) = (self.codec.binding, self.codec.roster.get_parties());
+        let parameters = self.codec.roster.get_parameters();
+        let dealer_count = self.codec.program.get_mixed_dealer_count(parameters);
+        let first_index = (binding.to_prefix() % parameters.party_count as u64) as usize;
+        let mut order = Vec::from_iter(parties.iter());
+        order.sort_by_key(|&party| {
+            let is_preferred = preferred_dealers.contains(party);
+            (!is_preferred, party.to_index() < first_index)
+        });
+        // A due job waits for no dealer, whichever parties are about to fail.
+        let slack = parameters.party_count - parameters.get_quorum_size();
+        let spare_count = slack * usize::from(priority.is_due())
+            + (context.now - self.started_at).div_duration_f32(SPARE_DEALER_INTERVAL) as usize;
+        if (order.iter().take(dealer_count + spare_count)).any(|&party| party == context.party) {
+            self.deal_bundle(context);
+        }
+
+        for peer in context.peers.iter() {
+            let offer =
+                (holdings.get_holding(peer, binding)).and_then(|known| known.offer.as_ref());
+            if let Some(offer) = offer.filter(|offer| offer.dealer == peer) {
+                self.add_offer(context, content, offer);
+            }
+        }
+        let mut claimable = Vec::new();
+        let mut available_count = 0;
+        for (offer, _) in order.iter().filter_map(|dealer| self.bundles.get(dealer)) {
+            let priority = match available_count < dealer_count {
+                true => priority,
+                false => Priority::SPARE,
+            };
+            let is_available = self.fetch_bundle(context, content, holdings, offer, priority);
+            available_count += usize::from(is_available);
+            if holdings.find_holders(parties, binding, offer).len() >= parameters.get_quorum_size()
+            {
+                claimable.push(offer);
+            }
+        }
+        let mut offers = Vec::from_iter(claimable.get(..dealer_count)?.iter().copied().cloned());
+        offers.sort_by_key(|offer| offer.dealer);
+        Some(offers)
+    }
+
+    /// Fetches the claimed `offers`, and drops all other bundles.
+    pub fn complete_claim(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        holdings: &Holdings,
+        offers: &[Offer],
+        priority: Priority,
+    ) {
+        self.priority = priority;
+        if !std::mem::replace(&mut self.is_claimed, true) {
+            self.drop_bundles(context, content, |offer| !offers.contains(offer));
+        }
+        for offer in offers {
+            self.add_offer(context, content, offer);
+            self.fetch_bundle(context, content, holdings, offer, priority);
+        }
+    }
+
+    /// Returns whether every bundle is held.
+    pub fn is_complete(&self) -> bool {
+        (self.bundles.values()).all(|(_, state)| matches!(state, BundleState::Held(_)))
+    }
+
+    /// Returns the shares of the held bundles, whose dealers the program names `dealers`.
+    pub fn collect_inputs(&self, dealers: PartySet) -> DealerInputs {
+        let mut inputs = DealerInputs::new();
+        for (dealer, (_, state)) in dealers.iter().zip(self.bundles.values()) {
+            if let BundleState::Held(parts) = state {
+                let source = InputSource::Dealer(dealer.to_index());
+                let ids = (0..).map(|part| InputId { source, part });
+                inputs.extend(ids.zip(parts.iter().cloned()));
+            }
+        }
+        inputs
+    }
+
+    pub fn build_holding(&self) -> Holding {
+        let own_bundle = self.bundles.get(&self.codec.party);
+        Holding {
+            offer: (own_bundle.filter(|_| !self.is_claimed)).map(|(offer, _)| offer.clone()),
+            fingerprints: (self.bundles.values())
+                .filter(|(_, state)| matches!(state, BundleState::Held(_)))
+                .map(|(offer, _)| offer.get_fingerprint())
+                .collect(),
+        }
+    }
+
+    /// Opens the blob `digest`, if a bundle waits for it.
+    pub fn open_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        let is_awaited = |offer: &Offer, state: &BundleState| {
+            matches!(state, BundleState::Fetching)
+                && offer.get_blob(context.party).map(|blob| blob.digest) == Some(digest)
+        };
+        let mut bundles = self.bundles.values_mut();
+        if let Some((offer, state)) = bundles.find(|(offer, state)| is_awaited(offer, state)) {
+            *state = BundleState::Opening;
+            let (offer, data) = (offer.clone(), data.clone());
+            self.spawn_task(context, move |codec| {
+                let parts = codec.open_bundle(offer.dealer, data)?;
+                Ok(Computed::Opened(offer, parts))
+            });
+        }
+    }
+
+    pub fn handle_computed(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        output: TaskOutput,
+    ) {
+        match output.outcome {
+            Ok(Computed::Dealt(_)) if self.is_claimed => {}
+            Ok(Computed::Dealt(blobs)) => {
+                let offer = Offer {
+                    dealer: context.party,
+                    blobs: blobs.iter().map(|(id, _)| *id).collect(),
+                };
+                self.add_offer(context, content, &offer);
+                for (id, data) in blobs {
+                    self.open_blob(context, id.digest, &data);
+                    content.hold_volatile_blob(id.digest, data);
+                }
+            }
+            Ok(Computed::Opened(opened, parts)) => {
+                let bundle = self.bundles.get_mut(&opened.dealer);
+                if let Some((_, state)) = bundle.filter(|(offer, _)| *offer == opened) {
+                    *state = BundleState::Held(parts);
+                }
+            }
+            // The blob has the offered digest, so another copy would fail too. Other dealers step in.
+            Err(error) => tracing::warn!(%error, "a dealer's bundle is unusable"),
+        }
+    }
+
+    /// Frees the bundles for which `is_dropped` holds.
+    pub fn drop_bundles(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        is_dropped: impl Fn(&Offer) -> bool,
+    ) {
+        for (_, (offer, _)) in (self.bundles).extract_if(.., |_, (offer, _)| is_dropped(offer)) {
+            for blob in offer.blobs {
+                content.drop_volatile_blob(context, blob.digest);
+            }
+        }
+    }
+
+    fn deal_bundle(&mut self, context: &mut Context) {
+        if let Some(mut entropy) = self.entropy.take() {
+            let mut random = entropy.create_generator();
+            self.spawn_task(context, move |codec| {
+                codec.deal_bundle(&mut random).map(Computed::Dealt)
+            });
+        }
+    }
+
+    /// Adds `offer` in place of an earlier one of its dealer.
+    fn add_offer(&mut self, context: &mut Context, content: &mut Content, offer: &Offer) {
+        if (self.bundles.get(&offer.dealer)).is_none_or(|(known, _)| known != offer) {
+            self.drop_bundles(context, content, |known| known.dealer == offer.dealer);
+            (self.bundles).insert(offer.dealer, (offer.clone(), BundleState::Fetching));
+        }
+    }
+
+    /// Requests the bundle if it is missing. Returns whether this party has it or can get it.
+    fn fetch_bundle(
+        &self,
+        context: &mut Context,
+        content: &mut Content,
+        holdings: &Holdings,
+        offer: &Offer,
+        priority: Priority,
+    ) -> bool {
+        let Some((_, BundleState::Fetching)) = self.bundles.get(&offer.dealer) else {
+            return true;
+        };
+        let candidates = match self.codec.roster.get_parameters().is_dealt {
+            true => context.responsive_peers & PartySet::from_iter([offer.dealer]),
+            false => context.responsive_peers,
+        };
+        let sources = holdings.find_holders(candidates, self.codec.binding, offer);
+        let blob = offer
+            .get_blob(context.party)
+            .filter(|_| !sources.is_empty());
+        if let Some(blob) = blob {
+            content.fetch_volatile_blob(context, blob, sources, priority.to_urgency());
+        }
+        blob.is_some()
+    }
+
+    fn spawn_task(
+        &self,
+        context: &mut Context,
+        run: impl FnOnce(&BundleCodec) -> Result<Computed, BundleError> + Send + 'static,
+    ) {
+        let codec = self.codec.clone();
+        (context.outbox).spawn_task(self.priority.to_rank().0, move || {
+            let output = TaskOutput {
+                generation: codec.binding,
+                outcome: run(&codec),
+            };
+            output.into()
+        });
+    }
+}

@@ -1,0 +1,378 @@
+//! Gives each shuffled report the randomness that only dealers can supply: its permutations, its
+//! sample and the mask that converts its totals to bits. `docs/preparation.md` describes the protocol.
+//!
+//! For each *generation*, a few parties deal a bundle, all parties fetch the bundles, and a register
+//! decides the [`Claim`] that names some of them. Bundles are held only in memory.
+
+mod bundle;
+mod claim;
+mod demand;
+mod generation;
+mod holdings;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::bundle::BundleCodec;
+use self::claim::GenerationId;
+pub use self::claim::{Claim, DealerInputs, Preparation, PreparationId};
+pub use self::demand::{AttemptState, Demand, PreparedProgram, Priority};
+use self::generation::Generation;
+pub use self::generation::TaskOutput;
+use self::holdings::Holdings;
+pub use self::holdings::Message;
+use crate::action::Delivery;
+use crate::content::Content;
+use crate::context::Context;
+use crate::entropy::Entropy;
+use crate::identity::Identity;
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::register::ContinuityValue;
+use crate::roster::Roster;
+use crate::time::Timestamp;
+
+/// Without an event, the demands are evaluated at this interval.
+const ADVANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// How many preparations of an open job are replaced after a failed check. The due job counts
+/// further failures as its own.
+const MAX_REJECTION_COUNT: usize = 3;
+
+/// What the preparations depend on besides the jobs.
+pub struct ClusterView {
+    /// A claim is usable only under the continuity value that it was dealt for.
+    pub continuity: Option<ContinuityValue>,
+    /// The parties that deal first.
+    pub preferred_dealers: PartySet,
+    /// The memory for all preparations. The first in the order is made whatever its size.
+    pub budget_bytes: usize,
+}
+
+/// What the owner must do.
+pub enum Event {
+    /// Propose the claim for its register of the job with this digest.
+    Proposal(Digest, Claim),
+    /// [`Preparations::get_preparation`] has changed for `job`.
+    Changed {
+        /// The digest of the job.
+        job: Digest,
+        /// The preparation that may no longer be used.
+        revoked: Option<PreparationId>,
+    },
+}
+
+#[derive(Default)]
+struct JobState {
+    preparation: Option<Arc<Preparation>>,
+    /// The generation for which this party has proposed a claim last.
+    proposed: Option<GenerationId>,
+    /// The preparations whose check has failed.
+    rejected: Vec<PreparationId>,
+}
+
+/// The preparations of one party.
+pub struct Preparations {
+    roster: Arc<Roster>,
+    identity: Arc<Identity>,
+    entropy: Entropy,
+    /// The jobs that fit the budget.
+    jobs: BTreeMap<Digest, JobState>,
+    generations: BTreeMap<Digest, Generation>,
+    holdings: Holdings,
+    next_advance_at: Timestamp,
+    events: VecDeque<Event>,
+}
+
+impl Preparations {
+    /// Creates the state of `party`, which holds nothing.
+    pub fn new(
+        party: PartyId,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        entropy: Entropy,
+    ) -> Self {
+        Self {
+            entropy,
+            holdings: Holdings::new(party, roster.get_parameters().party_count),
+            roster,
+            identity,
+            jobs: BTreeMap::new(),
+            generations: BTreeMap::new(),
+            next_advance_at: Timestamp::default(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Returns the usable preparation of the job with the digest `job`.
+    pub fn get_preparation(&self, job: Digest) -> Option<&Arc<Preparation>> {
+        self.jobs.get(&job)?.preparation.as_ref()
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Returns whether [`Self::advance_jobs`] has anything to do.
+    pub fn should_advance(&self, now: Timestamp) -> bool {
+        now >= self.next_advance_at
+    }
+
+    /// Records that a demand has changed.
+    pub fn mark_changed(&mut self) {
+        self.next_advance_at = Timestamp::default();
+    }
+
+    /// Replaces the preparation of the open job with the digest `job`, because its check has failed.
+    pub fn reject_preparation(&mut self, job: Digest) {
+        if let Some(job) = self.jobs.get_mut(&job)
+            && job.rejected.len() < MAX_REJECTION_COUNT
+        {
+            (job.rejected).extend(job.preparation.as_ref().map(|preparation| preparation.id));
+        }
+    }
+
+    /// Applies a peer's announcement.
+    pub fn handle_message(&mut self, peer: PartyId, message: Message) {
+        self.holdings.handle_message(peer, message);
+        self.mark_changed();
+    }
+
+    /// Repeats what `peer` may have missed.
+    pub fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
+        let message = self.holdings.build_complete_message();
+        context.outbox.send_control(peer, message.into());
+    }
+
+    /// Applies a blob that the content store has loaded.
+    pub fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        for generation in self.generations.values_mut() {
+            generation.open_blob(context, digest, data);
+        }
+    }
+
+    /// Applies the output of a task.
+    pub fn handle_computed(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        output: TaskOutput,
+    ) {
+        if let Some(generation) = self.generations.get_mut(&output.generation) {
+            generation.handle_computed(context, content, output);
+            self.mark_changed();
+        }
+    }
+
+    /// Works on the `demands` that fit the budget, in their order, and frees everything else.
+    pub fn advance_jobs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        view: &ClusterView,
+        mut demands: Vec<Demand>,
+    ) {
+        self.next_advance_at = context.now + ADVANCE_INTERVAL;
+        demands.sort_by_key(|demand| (demand.priority, demand.job));
+        let has_due_job = (demands.first()).is_some_and(|demand| demand.priority.is_due());
+        let mut previous_jobs = std::mem::take(&mut self.jobs);
+        let mut pass = Pass {
+            context,
+            content,
+            view,
+            unused_generations: std::mem::take(&mut self.generations),
+        };
+        let mut total_bytes = 0;
+        for demand in &demands {
+            let is_started = previous_jobs.contains_key(&demand.job);
+            // Started work is dropped only well above the budget, so that it is rarely repeated.
+            let limit_bytes = match demand.priority {
+                _ if is_started => view.budget_bytes.saturating_add(view.budget_bytes / 4),
+                Priority::Upcoming(_) if has_due_job => continue,
+                _ => view.budget_bytes,
+            };
+            total_bytes += demand.program.size_bytes;
+            if total_bytes <= limit_bytes || self.jobs.is_empty() {
+                let mut job = previous_jobs.remove(&demand.job).unwrap_or_default();
+                self.advance_job(&mut pass, demand, &mut job);
+                self.jobs.insert(demand.job, job);
+            }
+        }
+        for (digest, mut job) in previous_jobs {
+            self.publish_preparation(digest, &mut job, None);
+        }
+        for mut generation in pass.unused_generations.into_values() {
+            generation.drop_bundles(context, content, |_| true);
+        }
+        let generations = self.generations.iter();
+        let holdings = generations.map(|(id, generation)| (*id, generation.build_holding()));
+        let is_dealing = !self.generations.values().all(Generation::is_claimed);
+        if let Some(message) = (self.holdings).set_own(context.now, holdings.collect(), is_dealing)
+        {
+            (context.outbox).send_message(context.peers, message.into(), Delivery::Control);
+        }
+    }
+
+    fn advance_job(&mut self, pass: &mut Pass, demand: &Demand, job: &mut JobState) {
+        let Some(continuity) = pass.view.continuity else {
+            return self.publish_preparation(demand.job, job, None);
+        };
+        let is_dealt = self.roster.get_parameters().is_dealt;
+        let usable = (demand.claim)
+            .filter(|claim| claim.generation.continuity == continuity)
+            .filter(|claim| claim.generation.key_epoch == demand.key_epoch)
+            .map(|claim| (claim, claim.compute_id(is_dealt)))
+            .filter(|(_, id)| !job.rejected.contains(id));
+        let preparation = usable.map(|(claim, id)| self.complete_claim(pass, demand, claim, id));
+        self.publish_preparation(demand.job, job, preparation);
+
+        let next = GenerationId {
+            job: demand.job,
+            attempt: demand.find_next_attempt(),
+            key_epoch: demand.key_epoch,
+            continuity,
+        };
+        let proposal = match usable.filter(|(claim, _)| !self.is_lost(pass.context, claim, next)) {
+            Some((claim, id)) if demand.accepts_claim(claim, id) => None,
+            Some((claim, _))
+                if claim.attempt >= demand.state.first_reusable_attempt
+                    && next.attempt == demand.state.attempt =>
+            {
+                (!demand.state.is_restoring).then(|| (claim.generation, claim.offers.clone()))
+            }
+            _ => (self.collect_offers(pass, demand, next)).map(|offers| (next, offers)),
+        };
+        if let Some((generation, offers)) = proposal
+            && job.proposed.replace(next) != Some(next)
+        {
+            let claim = Claim {
+                attempt: next.attempt,
+                generation,
+                offers,
+            };
+            self.events.push_back(Event::Proposal(demand.job, claim));
+        }
+    }
+
+    fn complete_claim(
+        &mut self,
+        pass: &mut Pass,
+        demand: &Demand,
+        claim: &Claim,
+        id: PreparationId,
+    ) -> Preparation {
+        let binding = claim.generation.compute_digest();
+        let mut generation = self.take_generation(pass, demand, binding);
+        let (holdings, priority) = (&self.holdings, demand.priority);
+        generation.complete_claim(
+            pass.context,
+            pass.content,
+            holdings,
+            &claim.offers,
+            priority,
+        );
+        let inputs = (generation.is_complete()).then(|| generation.collect_inputs(id.dealers));
+        self.generations.insert(binding, generation);
+        Preparation {
+            attempt: claim.attempt,
+            id,
+            continuity: claim.generation.continuity,
+            key_epoch: claim.generation.key_epoch,
+            inputs,
+        }
+    }
+
+    fn collect_offers(
+        &mut self,
+        pass: &mut Pass,
+        demand: &Demand,
+        id: GenerationId,
+    ) -> Option<Vec<claim::Offer>> {
+        let binding = id.compute_digest();
+        if demand.state.is_restoring && !pass.unused_generations.contains_key(&binding) {
+            return None;
+        }
+        let mut generation = self.take_generation(pass, demand, binding);
+        let (dealers, priority) = (pass.view.preferred_dealers, demand.priority);
+        let offers = generation.collect_offers(
+            pass.context,
+            pass.content,
+            &self.holdings,
+            dealers,
+            priority,
+        );
+        self.generations.insert(binding, generation);
+        offers
+    }
+
+    fn take_generation(&mut self, pass: &mut Pass, demand: &Demand, binding: Digest) -> Generation {
+        pass.unused_generations.remove(&binding).unwrap_or_else(|| {
+            let codec = BundleCodec {
+                roster: self.roster.clone(),
+                identity: self.identity.clone(),
+                party: pass.context.party,
+                program: demand.program.program.clone(),
+                binding,
+            };
+            Generation::new(
+                pass.context.now,
+                codec,
+                demand.priority,
+                self.entropy.fork_source(),
+            )
+        })
+    }
+
+    /// Returns whether a quorum responds, but cannot count on getting the bundles of `claim`.
+    fn is_lost(&self, context: &Context, claim: &Claim, next: GenerationId) -> bool {
+        let parameters = self.roster.get_parameters();
+        let quorum_size = parameters.get_quorum_size();
+        let responsive = context.responsive_peers | PartySet::from_iter([context.party]);
+        let binding = claim.generation.compute_digest();
+        let mut users = responsive
+            - (self.holdings).find_members(context.responsive_peers, next.compute_digest());
+        for offer in &claim.offers {
+            let holders = self.holdings.find_holders(responsive, binding, offer)
+                | self.holdings.find_unknown(context.responsive_peers);
+            // With PRSS, one of so many holders is in every quorum, so no slow link is waited for.
+            let has_source = match parameters.is_dealt {
+                true => holders.contains(offer.dealer),
+                false => holders.len() + quorum_size > parameters.party_count,
+            };
+            if !has_source {
+                users = users & holders;
+            }
+        }
+        responsive.len() >= quorum_size && users.len() < quorum_size
+    }
+
+    fn publish_preparation(
+        &mut self,
+        digest: Digest,
+        job: &mut JobState,
+        new: Option<Preparation>,
+    ) {
+        let summarize = |known: &Preparation| (known.id, known.attempt, known.inputs.is_some());
+        if job.preparation.as_deref().map(summarize) != new.as_ref().map(summarize) {
+            let new_id = new.as_ref().map(|new| new.id);
+            let previous = std::mem::replace(&mut job.preparation, new.map(Arc::new));
+            self.events.push_back(Event::Changed {
+                job: digest,
+                revoked: previous
+                    .map(|known| known.id)
+                    .filter(|&id| Some(id) != new_id),
+            });
+        }
+    }
+}
+
+/// The arguments and the intermediate state of one [`Preparations::advance_jobs`].
+struct Pass<'a, 'b> {
+    context: &'a mut Context<'b>,
+    content: &'a mut Content,
+    view: &'a ClusterView,
+    /// The generations that no job has asked for so far.
+    unused_generations: BTreeMap<Digest, Generation>,
+}
