@@ -77,7 +77,7 @@ fn the_stages_of_a_prepared_report_match_their_snapshot() {
     assert_eq!(
         phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
         [
-            "07cc4c752bf611ef4d8554a201ed677a2a1bd56f89f273f87c97bbf3438e16c7",
+            "531f002b5ccf330316fec6eaf2c3648089890e4d119098ead392e0fe3833a63a",
             "a234749547e498343235a1c6617144fe1d1c257f7cbfd8a7cbca91ca3d5ef096"
         ]
     );

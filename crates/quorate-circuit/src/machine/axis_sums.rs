@@ -1,5 +1,7 @@
 //! Sums over an axis, in blocks that fit the cache.
 
+use quorate_math::{has_nibble_axis, write_nibble_axis_sums};
+
 use super::reader::{MATRIX_TILE_BYTES, Reader, TILE_BYTES, split_range};
 use crate::stage::NodeId;
 
@@ -8,6 +10,11 @@ impl Reader<'_> {
     pub fn write_axis_sums(self, source: NodeId, count: usize, inner: usize, output: &mut [u8]) {
         let field = self.graph.field;
         let length = output.len() / field.get_element_size_bytes();
+        if has_nibble_axis(count, inner)
+            && let Some(nibbles) = self.borrow_packed(source, 0..length * count)
+        {
+            return write_nibble_axis_sums(output, nibbles, count, inner);
+        }
         output.fill(0);
         if count * inner * field.get_element_size_bytes() <= MATRIX_TILE_BYTES {
             for range in split_range(field, length * count, count * inner, TILE_BYTES) {

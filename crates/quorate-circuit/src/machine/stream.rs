@@ -20,6 +20,8 @@ use crate::stage::{NodeId, Term};
 const MAX_MATRIX_LENGTH: usize = 1 << 20;
 /// Each product repeats the expansion. Two layers per round give a matrix two products.
 const MAX_PRODUCT_COUNT: usize = 2;
+/// An input up to this length gets a buffer instead of a second expansion.
+const MAX_BUFFERED_LENGTH: usize = 16 << 20;
 
 /// Marks the inputs of bits that are read only as small right operands of products, and by sums.
 pub(super) fn mark_streamed_inputs(graph: &mut Graph, passes: &[Pass], usages: &[Usage]) {
@@ -47,6 +49,7 @@ pub(super) fn mark_streamed_inputs(graph: &mut Graph, passes: &[Pass], usages: &
             && matches!(value.kind, Kind::Secret(Secret::Input { offset, .. }) if offset % 8 == 0)
             && usages[index].reader_count == lengths.len() + sum_counts[index]
             && lengths.len() <= MAX_PRODUCT_COUNT
+            && (lengths.len() == 1 || value.length > MAX_BUFFERED_LENGTH)
             && lengths.iter().all(|&length| length == lengths[0])
             && lengths[0] <= MAX_MATRIX_LENGTH
         {

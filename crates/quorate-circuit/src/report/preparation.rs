@@ -10,7 +10,6 @@ use quorate_math::Field;
 use super::keys::{create_index_plane, pack_totals};
 use super::layout::{Layout, SampleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
-use super::shuffle::Shuffle;
 use super::stages::{MAX_SHUFFLE_LAYER_COUNT, OrderedReport, Report};
 use super::variables::{
     KEY_BITS, SAMPLE_BITS, SAMPLE_LOW_RESULTS, SAMPLE_MASK, SELECTORS, VariableArray,
@@ -26,9 +25,11 @@ const MAX_PRODUCTS_BYTES: usize = 16 << 20;
 /// Bounds the multiplications that merge the matrices of two dealers.
 const MAX_MERGE_MULTIPLICATION_COUNT: u64 = 1 << 30;
 
-/// The indices are shuffled in the preparation up to this layer count, at which they take no more rounds
-/// than the conversion mask beside them.
-const MAX_INDEX_LAYER_COUNT: usize = 10;
+/// The rounds of the conversion mask at t=3, over which the work on the matrices is spread.
+const ROUND_COUNT: usize = 7;
+
+/// The indices are shuffled in the preparation up to this layer count, which fits those rounds.
+const MAX_INDEX_LAYER_COUNT: usize = 2 * ROUND_COUNT;
 
 /// How much of a shuffle is prepared. The default is nothing.
 #[derive(Clone, Copy, Default)]
@@ -50,17 +51,17 @@ impl PreparationPlan {
             return Self::default();
         };
         let (row_count, block_size) = (network.get_row_count(), network.get_block_size(0));
-        let layer_count = 1 + dealer_count * network.get_stage_count();
-        let index_size_bytes = match layer_count <= MAX_INDEX_LAYER_COUNT {
-            true => layout.index_bit_count / 8,
-            false => 0,
-        };
         // In a network of one stage, a dealer's first matrices are also its last.
         let is_merged = network.get_stage_count() > 1
             && row_count as u64 * (block_size as u64).pow(2) <= MAX_MERGE_MULTIPLICATION_COUNT;
         let merge_count = usize::from(is_merged) * dealer_count.saturating_sub(1);
+        let layer_count = 1 + dealer_count * network.get_stage_count() - merge_count;
+        let index_size_bytes = match layer_count <= MAX_INDEX_LAYER_COUNT {
+            true => layout.index_bit_count / 8,
+            false => 0,
+        };
         let product_bytes = (key_bit_count.div_ceil(8) - index_size_bytes) * row_count;
-        let pair_count = (layer_count - merge_count).min(1 + MAX_SHUFFLE_LAYER_COUNT) / 2;
+        let pair_count = layer_count.min(1 + MAX_SHUFFLE_LAYER_COUNT) / 2;
         let product_count = pair_count.min(MAX_PRODUCTS_BYTES / product_bytes).max(1);
         Self {
             index_size_bytes,
@@ -143,26 +144,20 @@ impl OrderedReport<'_> {
         Step::Stage(builder.compile_stage())
     }
 
-    /// The products join the conversion mask's first round, which is large enough for the coded form anyway.
     fn prepare_shuffle(&self, builder: &mut Builder) {
         let (report, plan, row_count) = (self.report, self.preparation, self.get_row_count());
         let masks = report.read_total_masks(builder);
         let mask_planes =
             pack_totals(builder, report.layout, &masks, row_count).split_off(plan.index_size_bytes);
-        let first_mask = self.shuffle.arrange_blocks(builder, &mask_planes);
+        let shuffle = self.shuffle.prepare_matrices(builder, ROUND_COUNT);
+        let first_mask = shuffle.arrange_blocks(builder, &mask_planes);
         for index in 0..plan.product_count {
-            let product = self.shuffle.compute_product(builder, first_mask, index);
+            let product = shuffle.compute_product(builder, first_mask, index);
             builder.store_variable(VariableArray::MaskProducts.get_id(index), product);
-        }
-        for (index, &dealers) in (0..plan.merge_count).zip(report.context.dealers.array_windows()) {
-            let matrices = self.shuffle.merge_matrices(builder, dealers);
-            builder.store_variable(VariableArray::MergedMatrices.get_id(index), matrices);
         }
         let index_planes: Vec<NodeId> = (0..plan.index_size_bytes)
             .map(|byte| create_index_plane(builder, report.layout, byte, row_count))
             .collect();
-        let mut shuffle = Shuffle::new(self.shuffle.layout, &report.contributors);
-        shuffle.assert_permutations(builder);
         if !index_planes.is_empty() {
             let indices = shuffle.arrange_blocks(builder, &index_planes);
             let indices = shuffle.apply_layers(builder, indices, 0..shuffle.get_layer_count());

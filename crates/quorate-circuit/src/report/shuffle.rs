@@ -1,6 +1,7 @@
 //! The shuffle: one layer for the permutation of a PRSS key, if there is one, then one layer of
 //! matrix products per dealer and network stage.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use quorate_math::{MatrixShape, PermutationShape, Subset};
@@ -11,7 +12,7 @@ use super::one_hot::{assert_odd_lines, assert_orthogonal};
 use super::preparation::PreparationPlan;
 use super::variables::VariableArray;
 use crate::Builder;
-use crate::stage::{InputId, NodeId};
+use crate::stage::{InputId, NodeId, VariableId};
 
 /// The factor of one layer.
 #[derive(Clone, Copy)]
@@ -20,9 +21,22 @@ enum Layer {
     Permutation(Subset),
     /// The matrices of one network stage of a dealer.
     Matrices { dealer: usize, stage: usize },
-    /// The prepared product of the last matrices of the dealer with this index and the first
-    /// matrices of the next one, which have the same blocks.
-    MergedMatrices(usize),
+    /// The prepared product of the last matrices of one dealer and the first matrices of the next,
+    /// which have the same blocks.
+    MergedMatrices {
+        variable: VariableId,
+        dealers: [usize; 2],
+    },
+}
+
+/// Where the layers get their matrices.
+enum MatrixSource {
+    /// From the bundles. Each layer asserts that they are permutations.
+    Unchecked,
+    /// From the bundles and the variables of a preparation, which has checked them.
+    Prepared,
+    /// From these values of the current stage, by layer.
+    Loaded(BTreeMap<usize, NodeId>),
 }
 
 /// The layers that permute the keys.
@@ -36,8 +50,7 @@ pub(super) struct Shuffle<'a> {
     /// published as `c = x + r` for a prepared mask `r`, and that layer with the factor `M` is the
     /// local `cM + rM`. Without it, the compiler opens `rM` in the round of `c`.
     product_count: usize,
-    /// Whether [`Self::assert_permutations`] covers the matrices, so that the layers need not.
-    has_checked_matrices: bool,
+    source: MatrixSource,
 }
 
 impl<'a> Shuffle<'a> {
@@ -53,32 +66,62 @@ impl<'a> Shuffle<'a> {
             layout,
             layers: contributors.iter().flat_map(list_layers).collect(),
             product_count: 0,
-            has_checked_matrices: false,
+            source: MatrixSource::Unchecked,
         }
     }
 
-    /// Returns the same permutation, computed from the results of `plan`.
-    pub fn with_preparation(mut self, plan: PreparationPlan) -> Self {
-        for index in 0..plan.merge_count {
+    /// Returns the same permutation, computed from the results of `plan` for its `dealers`.
+    pub fn with_preparation(mut self, plan: PreparationPlan, dealers: &[usize]) -> Self {
+        for (index, &dealers) in (0..plan.merge_count).zip(dealers.array_windows()) {
             let layer = 1 + (index + 1) * (self.layout.network.get_stage_count() - 1);
-            self.layers
-                .splice(layer..layer + 2, [Layer::MergedMatrices(index)]);
+            let variable = VariableArray::MergedMatrices.get_id(index);
+            self.layers.splice(
+                layer..layer + 2,
+                [Layer::MergedMatrices { variable, dealers }],
+            );
         }
         self.product_count = plan.product_count;
-        self.has_checked_matrices = true;
+        self.source = MatrixSource::Prepared;
         self
     }
 
-    /// Asserts that the matrices of all layers are permutations.
-    pub fn assert_permutations(&mut self, builder: &mut Builder) {
-        self.has_checked_matrices = true;
-        for &layer in &self.layers {
-            if let Layer::Matrices { dealer, stage } = layer {
+    /// Checks all matrices and stores the merged ones. Returns the shuffle for the rest of this
+    /// preparation, which reads no prepared mask.
+    ///
+    /// The layers are spread over `round_count` rounds, and all products of a matrix are in the same
+    /// one. So its shares are expanded once, and few are in memory at a time.
+    pub fn prepare_matrices(&self, builder: &mut Builder, round_count: usize) -> Self {
+        let last_stage = self.layout.network.get_stage_count() - 1;
+        let mut loaded = BTreeMap::new();
+        for (index, &layer) in self.layers.iter().enumerate() {
+            let round = loaded.len() * round_count / round_count.max(self.layers.len() - 1);
+            let mut load_matrices = |dealer, stage, round| {
                 let size = self.layout.network.get_block_size(stage);
                 let matrices = self.read_matrices(builder, dealer, stage);
+                let matrices = builder.delay_value(matrices, round);
                 assert_odd_lines(builder, matrices, size);
                 assert_orthogonal(builder, matrices, size);
-            }
+                matrices
+            };
+            let matrices = match layer {
+                Layer::Permutation(_) => continue,
+                Layer::Matrices { dealer, stage } => load_matrices(dealer, stage, round),
+                Layer::MergedMatrices { variable, dealers } => {
+                    let left = load_matrices(dealers[0], last_stage, round.saturating_sub(1));
+                    let right = load_matrices(dealers[1], 0, round.saturating_sub(1));
+                    let product = self.multiply_blocks(builder, left, right, 0);
+                    let product = builder.open_sum(product);
+                    builder.store_variable(variable, product);
+                    builder.delay_value(product, round)
+                }
+            };
+            loaded.insert(index, matrices);
+        }
+        Self {
+            layout: self.layout,
+            layers: self.layers.clone(),
+            product_count: 0,
+            source: MatrixSource::Loaded(loaded),
         }
     }
 
@@ -138,17 +181,13 @@ impl<'a> Shuffle<'a> {
         self.apply_layer(builder, mask, 2 * index)
     }
 
-    /// Returns the last matrices of the first of `dealers` times the first matrices of the second.
-    pub fn merge_matrices(&self, builder: &mut Builder, dealers: [usize; 2]) -> NodeId {
-        let last_stage = self.layout.network.get_stage_count() - 1;
-        let left = self.read_matrices(builder, dealers[0], last_stage);
-        let right = self.read_matrices(builder, dealers[1], 0);
-        self.multiply_blocks(builder, left, right, 0)
-    }
-
     fn apply_layer(&self, builder: &mut Builder, keys: NodeId, layer: usize) -> NodeId {
         let network = &self.layout.network;
         let (row_count, block_size) = (network.get_row_count(), network.get_block_size(0));
+        let loaded = match &self.source {
+            MatrixSource::Loaded(matrices) => matrices.get(&layer).copied(),
+            MatrixSource::Unchecked | MatrixSource::Prepared => None,
+        };
         let (matrices, stage) = match self.layers[layer] {
             Layer::Permutation(subset) => {
                 let shape = PermutationShape {
@@ -159,15 +198,19 @@ impl<'a> Shuffle<'a> {
                 return builder.permute_rows(keys, subset, shape);
             }
             Layer::Matrices { dealer, stage } => {
-                (self.read_matrices(builder, dealer, stage), stage)
+                let matrices = loaded.unwrap_or_else(|| self.read_matrices(builder, dealer, stage));
+                if let MatrixSource::Unchecked = self.source {
+                    assert_odd_lines(builder, matrices, network.get_block_size(stage));
+                    // This test is in the first round. A node of its own is freed after that round.
+                    let copy = self.read_matrices(builder, dealer, stage);
+                    assert_orthogonal(builder, copy, network.get_block_size(stage));
+                }
+                (matrices, stage)
             }
-            Layer::MergedMatrices(index) => {
-                let variable = VariableArray::MergedMatrices.get_id(index);
-                (
-                    builder.read_bits(variable, row_count * block_size),
-                    network.get_stage_count() - 1,
-                )
-            }
+            Layer::MergedMatrices { variable, .. } => (
+                loaded.unwrap_or_else(|| builder.read_bits(variable, row_count * block_size)),
+                network.get_stage_count() - 1,
+            ),
         };
         // A dealer's first stage has the blocks of the previous dealer's last stage.
         let previous_digit = network.get_digit(stage.saturating_sub(1));
@@ -180,14 +223,7 @@ impl<'a> Shuffle<'a> {
         let source = InputId::from_dealer(dealer, SHUFFLE_PART);
         let offset = self.layout.matrix_offsets[stage];
         let length = self.layout.network.get_row_count() * size;
-        let matrices = builder.read_input(source, offset, length);
-        if !self.has_checked_matrices {
-            assert_odd_lines(builder, matrices, size);
-            // This test runs in the first round. With a node of its own, it frees the shares at once.
-            let copy = builder.read_input(source, offset, length);
-            assert_orthogonal(builder, copy, size);
-        }
-        matrices
+        builder.read_input(source, offset, length)
     }
 
     fn multiply_blocks(

@@ -185,7 +185,7 @@ impl<'a> OrderedReport<'a> {
         if report.is_prepared() {
             let dealer_count = report.context.dealers.len();
             preparation = PreparationPlan::new(report.layout, dealer_count, report.key_bit_count);
-            shuffle = shuffle.with_preparation(preparation);
+            shuffle = shuffle.with_preparation(preparation, &report.context.dealers);
         }
         let low_bit_count = 8 * preparation.index_size_bytes;
         Some(Self {
