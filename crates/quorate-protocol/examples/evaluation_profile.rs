@@ -1,7 +1,7 @@
 //! Times one party's evaluation of the concentration report, with all parties on one thread.
 //!
-//! Usage: `cargo run --release --example evaluation_profile [PARTIES] [COUNTERPARTIES] [JOBS] [PREPARED]`,
-//! where `PREPARED` is 1 for jobs with a preparation.
+//! Usage: `cargo run --release --example evaluation_profile [PARTIES] [COUNTERPARTIES] [JOBS] [PREPARED] [BIT_INPUTS]`,
+//! where `PREPARED` is 0 for jobs without a preparation, and `BIT_INPUTS` banks use the bit encoding.
 
 #[path = "../tests/evaluation/cluster.rs"]
 mod cluster;
@@ -15,9 +15,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::{Hooks, Party, Phase};
+use quorate_circuit::ProgramContext;
 use quorate_circuit::machine::BitShares;
+use quorate_circuit::report::ReportParameters;
 use quorate_circuit::stage::Stage;
-use report_job::ReportJob;
+use quorate_math::SharingParameters;
+use report_job::{ReportJob, TOP_COUNT};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -83,8 +86,14 @@ fn main() -> Result<(), ParseIntError> {
     };
     let (party_count, counterparty_count) = (get_argument(1, 11)?, get_argument(2, 40_000)?);
     for seed in 0..get_argument(3, 3)? {
-        let mut job = ReportJob::new(party_count, counterparty_count, seed as u64);
-        if get_argument(4, 0)? == 1 {
+        let threshold = SharingParameters::get_default_threshold(party_count);
+        let context = ProgramContext {
+            bit_input_banks: (0..get_argument(5, 0)?).collect(),
+            ..ProgramContext::with_banks(threshold, 0..party_count)
+        };
+        let parameters = ReportParameters::new(counterparty_count, TOP_COUNT);
+        let mut job = ReportJob::with_context(context, parameters, seed as u64);
+        if get_argument(4, 1)? == 1 {
             let timer = Timer::default();
             timer.print_stages(
                 &format!("preparation {seed}"),

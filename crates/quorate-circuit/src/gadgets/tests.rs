@@ -1,10 +1,10 @@
-use quorate_math::Field;
+use quorate_math::{Field, PRIME_MODULUS};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::InputKind;
-use crate::stage::{InputId, Stage};
+use crate::stage::{InputId, PRIME_BIT_COUNT, Stage};
 use crate::testing::evaluate_value;
 
 const LENGTH: usize = 128;
@@ -126,5 +126,49 @@ fn division_is_exact_around_multiples_of_the_divisor() {
             quotients,
             values.map(|value| (value + u128::from(addend)) / wide_divisor)
         );
+    }
+}
+
+#[test]
+fn both_conversions_remove_the_mask_at_every_wrap_around() {
+    const MODULUS: u128 = PRIME_MODULUS as u128;
+    const EXTREMES: [u128; 6] = [0, 1, (1 << 60) - 1, 1 << 60, MODULUS - 1, MODULUS];
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (summand_count, bit_count) in
+        (2..=7).flat_map(|count| (51..=60).map(move |bits| (count, bits)))
+    {
+        let mut values = draw_integers(&mut rng, bit_count);
+        let mut operands =
+            Vec::from_iter((0..summand_count).map(|_| draw_integers(&mut rng, PRIME_BIT_COUNT)));
+        for index in 0..LENGTH / 2 {
+            values[index] = [0, 1, (1 << bit_count) - 1][index % 3];
+            for summand in &mut operands {
+                summand[index] = EXTREMES[if index < 18 {
+                    index / 3
+                } else {
+                    rng.random_range(0..EXTREMES.len())
+                }];
+            }
+        }
+        let mask_value = |index: usize| {
+            operands
+                .iter()
+                .fold(values[index], |sum, summand| sum + summand[index])
+                % MODULUS
+        };
+        operands.insert(0, std::array::from_fn(mask_value));
+        let (prepared, _) = evaluate_gadget(&operands, PRIME_BIT_COUNT, |builder, mut planes| {
+            let masked = planes.remove(0);
+            ReducedMask::add_summands(builder, planes, bit_count).subtract_from(builder, &masked)
+        });
+        let (direct, _) = evaluate_gadget(&operands, PRIME_BIT_COUNT, |builder, mut planes| {
+            let masked = planes.remove(0);
+            let ([left, right], carry) = compress_difference(builder, masked, planes);
+            let columns = (0..bit_count)
+                .map(|bit| vec![left[bit], right[bit]])
+                .collect();
+            sum_columns_with_carry(builder, columns, Some(carry), LENGTH, SumReader::NextLayer)
+        });
+        assert_eq!([prepared, direct], [values; 2]);
     }
 }

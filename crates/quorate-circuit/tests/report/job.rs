@@ -7,6 +7,7 @@ use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::report::{ReportParameters, ReportRow, ReportView, TopKAlgorithm};
 use quorate_circuit::stage::{InputSource, Step};
 use quorate_circuit::{Phase, Program, ProgramContext};
+use quorate_math::MAX_PARTY_COUNT;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -204,12 +205,29 @@ impl Job {
             ));
         };
         let views = evaluator.evaluate_release(&release)?;
-        let stored_release = program.build_release(&self.context, &revealed, |id| {
+        // The keys of a stored result can be narrower than the cluster requires.
+        let stored_context = ProgramContext {
+            party_count: MAX_PARTY_COUNT,
+            bit_input_banks: Vec::new(),
+            dealers: Vec::new(),
+            ..self.context.clone()
+        };
+        let stored_release = program.build_release(&stored_context, &revealed, |id| {
             evaluator.get_variable_length(id)
         })?;
-        assert!(evaluator.evaluate_release(&stored_release)? == views);
+        let stored_views = evaluator.evaluate_release(&stored_release)?;
+        assert!(self.decode_views(&stored_views)? == self.decode_views(&views)?);
         assert!(!program.needs_dealers(&context, &revealed));
         Ok(Outcome { revealed, views })
+    }
+
+    fn decode_views(&self, views: &[Vec<u8>]) -> TestResult<Vec<Vec<ReportRow>>> {
+        let views = [ReportView::Totals, ReportView::Ranks]
+            .into_iter()
+            .zip(views);
+        views
+            .map(|(view, elements)| Ok(self.parameters.decode_output(view, elements)?))
+            .collect()
     }
 
     pub fn create_evaluator(&self) -> CleartextEvaluator {

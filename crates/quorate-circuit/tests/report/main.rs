@@ -112,6 +112,22 @@ fn a_preparation_gives_the_same_rows_with_a_sample_and_every_network() -> TestRe
 }
 
 #[test]
+fn the_prepared_main_job_takes_19_rounds_and_opens_under_3_mb() -> TestResult {
+    let estimate_cost = |phase| {
+        let context = ProgramContext {
+            phase,
+            ..ProgramContext::with_banks(3, 0..11)
+        };
+        Program::Report(ReportParameters::new(40_000, 200)).estimate_cost(&context)
+    };
+    let remainder = estimate_cost(Phase::Remainder)?;
+    assert_eq!(remainder.round_count, 19);
+    assert!(remainder.opened_bytes < 3_000_000);
+    assert!(estimate_cost(Phase::Preparation)?.opened_bytes < 5_200_000);
+    Ok(())
+}
+
+#[test]
 fn each_prepared_mask_covers_one_value() -> TestResult {
     let context = ProgramContext {
         phase: Phase::Remainder,

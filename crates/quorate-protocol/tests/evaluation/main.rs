@@ -1,6 +1,7 @@
 //! Runs stages on the shares of several parties, in one process and in lock step.
 
 mod cluster;
+mod conversion_mask;
 mod corruption;
 mod dealt_report;
 mod fixture;

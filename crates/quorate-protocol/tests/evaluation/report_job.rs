@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::{Cluster, Hooks};
 
-const TOP_COUNT: usize = 200;
+pub const TOP_COUNT: usize = 200;
 pub const PREPARATION: Digest = Digest([1; 32]);
 
 pub struct ReportJob {
@@ -27,6 +27,7 @@ pub struct ReportJob {
 
 impl ReportJob {
     /// Shares heavy-tailed amounts of one bank per party.
+    #[allow(dead_code, reason = "not every binary that includes this file uses it")]
     pub fn new(party_count: usize, counterparty_count: usize, seed: u64) -> Self {
         let sharing = SharingParameters::with_default_threshold(party_count).expect("allowed size");
         Self::with_context(
