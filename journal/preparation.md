@@ -1,5 +1,7 @@
 # Work before a report is due
 
+This preparation read the early inputs. [Ring inputs](ring-inputs.md) replaced its sum, and kept its work on the shuffle.
+
 ## Problem
 
 A burst of 30 reports was bound by its bytes and its CPU time: 8.8 MB opened per job, of which the sum was 3.1 MB.

@@ -1,5 +1,7 @@
 # Which coalition must not know which permutation
 
+The permutations first came from the banks' inputs. [With dealers](#with-dealers) says which parts of this argument hold today.
+
 ## Problem
 
 The shuffle applied the permutations of t+1 banks, each hidden from every coalition that excludes its
@@ -89,6 +91,24 @@ over, given these points.
   latter. The local products with `c` are linear. Their results are operands of the next opening, where check A finds a wrong copy of
   `c` or of the permutation (`corrupted_public_variable_or_its_local_permutation_is_caught_or_harmless`).
 
+## With dealers
+
+With [ring inputs](ring-inputs.md), any t parties P deal the permutations, and the key of P supplies the last one as before.
+
+- **Every set of dealers is usable.** A dealer does not know the others when it deals, so the rule for banks 1 and 2 is gone.
+  Every part of a bundle is masked with the keys of all coalitions that exclude its dealer: 120 at n=11. Each T other than P
+  excludes a dealer, and lacks its own key of that dealer's mask.
+  `every_coalition_lacks_a_contribution_for_every_set_of_dealers` replaces the test for fresh banks.
+  A party expands 261 keys per matrix bit of the three dealers instead of 119.
+- **The sample** takes its last digits from the key of P too, instead of from a further bank. They are derived under another
+  context than the permutation, so the two are independent. For every T, one contributor's digits and permutation are hidden.
+- **Attempts.** With PRSS a retry has new dealers and a new preparation, whose digest names the key's contribution. So all
+  permutations change together, and each attempt reveals ranks under an independent order. A retry that keeps its bundles
+  keeps all of them and the conversion mask, and reveals the same bits.
+- **Tentative plans** send nothing: the first round already has the conversion mask.
+- **The check.** The preparation asserts that all matrices are permutations, whether or not it shuffles the indices.
+  `verify_result` in the report's tests asserts that a run with a preparation reveals the same bits as one without.
+
 ## Evidence
 
 | removed | failing tests |
@@ -96,7 +116,6 @@ over, given these points.
 | the permutation's share in check A | `corrupted_permutation_or_permuted_operand_is_caught` |
 | packed matrices in check A | `corrupted_share_of_a_packed_matrix_is_caught` |
 | the plan's keys, replaced by the attempt's | `the_permutation_depends_on_the_plan_and_not_on_the_attempt` |
-| the condition on which banks are usable | `every_coalition_lacks_a_permutation_for_every_set_of_fresh_banks` |
 
 ## Rejected on paper
 
