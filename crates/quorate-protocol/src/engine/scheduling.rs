@@ -8,6 +8,7 @@ use super::progress::Progress;
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::ids::{Digest, PartySet};
+use crate::time::Timestamp;
 
 /// Changes are announced on the next tick; everything is repeated at this interval.
 const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,7 +31,7 @@ impl Engine {
         self.shared.mask_recovery.expire_requests(context);
         self.advance_open_jobs(context);
         self.start_audit(context);
-        if self.active_jobs.is_empty() {
+        if self.active_jobs.is_empty() && !self.is_link_report_due(context) {
             return;
         }
         let healthy_parties =
@@ -50,6 +51,17 @@ impl Engine {
         self.announce_progress(context);
         self.active_jobs
             .retain(|plan| !self.jobs[plan].is_idle(context));
+    }
+
+    /// Keeps this party out of new jobs until `time`, while the others are a quorum without it.
+    pub fn reserve_link_until(&mut self, context: &Context, time: Timestamp) {
+        self.shared.health.reserve_link_until(context.party, time);
+    }
+
+    /// Returns whether the peers have to learn that the link is reserved, or that it is free again.
+    fn is_link_report_due(&self, context: &Context) -> bool {
+        self.shared.health.is_link_reserved(context.now)
+            || self.announced_suspects.contains(context.party)
     }
 
     /// Admits jobs in rank order while they fit the memory budget. The first job is admitted at
@@ -128,6 +140,11 @@ impl Engine {
             let row = self.shared.latencies.publish_row(context.party);
             let message = crate::message::Message::Engine(Message::Latencies(row));
             (context.outbox).send_message(context.peers, message, Delivery::Control);
+            if self.active_jobs.is_empty() {
+                let jobs = Vec::new();
+                let message = crate::message::Message::Engine(Message::Progress { suspects, jobs });
+                (context.outbox).send_message(context.peers, message, Delivery::Control);
+            }
         }
         let parameters = self.shared.parameters;
         let is_layer_due = !parameters.is_dealt || context.now >= self.next_layer_announcement_at;

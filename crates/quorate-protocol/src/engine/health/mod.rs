@@ -29,6 +29,7 @@ pub struct PeerHealth {
     threshold: usize,
     hop_time: Duration,
     thawed_at: Timestamp,
+    link_reserved_until: Timestamp,
     suspect_until: Vec<Timestamp>,
     reports: Vec<(PartySet, Timestamp)>,
 }
@@ -42,6 +43,7 @@ impl PeerHealth {
             threshold,
             hop_time: INITIAL_HOP_TIME,
             thawed_at: Timestamp::default(),
+            link_reserved_until: Timestamp::default(),
             suspect_until: vec![Timestamp::default(); party_count],
             reports: vec![Default::default(); party_count],
         }
@@ -78,6 +80,33 @@ impl PeerHealth {
         for party in parties.iter() {
             self.suspect_until[party.to_index()] = now + SUSPICION_DURATION;
         }
+    }
+
+    /// Leaves this party's link to its bank's uploads until `time`, and reports the party as slow.
+    pub fn reserve_link_until(&mut self, party: PartyId, time: Timestamp) {
+        self.link_reserved_until = time;
+        let suspect_until = &mut self.suspect_until[party.to_index()];
+        *suspect_until = time.max(*suspect_until);
+    }
+
+    /// Returns whether the bank's uploads need the link.
+    pub fn is_link_reserved(&self, now: Timestamp) -> bool {
+        now < self.link_reserved_until
+    }
+
+    /// Returns whether this party keeps out of jobs, because the others are a quorum without its link.
+    pub fn is_standby(&self, now: Timestamp, healthy_parties: PartySet) -> bool {
+        self.is_link_reserved(now) && healthy_parties.len() > 2 * self.threshold
+    }
+
+    /// Returns the peers that report themselves as slow, if the others are a quorum without them.
+    pub fn get_standbys(&self, healthy_parties: PartySet) -> PartySet {
+        let is_standby = |party: &PartyId| {
+            healthy_parties.len() > 2 * self.threshold
+                && self.reports[party.to_index()].0.contains(*party)
+        };
+        let parties = PartySet::with_all(self.reports.len()) - healthy_parties;
+        parties.iter().filter(is_standby).collect()
     }
 
     /// Records the suspects of `sender`.

@@ -66,7 +66,8 @@ impl Committee {
             is_handoff_counted: false,
             serving_members: PartySet::default(),
             receivers: if size == party_count {
-                context.peers
+                let healthy_parties = shared.health.get_healthy_parties(context);
+                context.peers - shared.health.get_standbys(healthy_parties)
             } else {
                 PartySet::default()
             },
@@ -193,6 +194,7 @@ impl Job {
             is_first && now - self.committee.front.1 > shared.health.get_timeout(2000, 6);
         let is_everyone_member = self.committee.size == shared.parameters.party_count;
         if !self.committee.is_member()
+            && (is_stalled || !shared.health.is_standby(now, healthy_parties))
             && (is_everyone_member || is_stalled || recruits.contains(context.party))
         {
             self.join_committee(
@@ -211,6 +213,7 @@ impl Job {
             } else {
                 responsive_members
             };
+        let recruits = recruits - shared.health.get_standbys(healthy_parties);
         let new_receivers =
             (members | recruits).without_party(context.party) - self.committee.receivers;
         if !new_receivers.is_empty() {

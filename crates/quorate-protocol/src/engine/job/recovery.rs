@@ -168,7 +168,9 @@ impl Job {
         shared: &mut Shared,
         healthy_parties: PartySet,
     ) {
-        if self.commit.is_reading() {
+        let is_standby =
+            !self.committee.is_member() && shared.health.is_standby(context.now, healthy_parties);
+        if self.commit.is_reading() || is_standby {
             return;
         }
         // After a freeze of this party, old heartbeats make a peer that has stopped since then look
