@@ -12,9 +12,9 @@ pub(super) struct ContinuityGuard {
     value: Option<ContinuityValue>,
     /// The plan that the job is bound to under `value`.
     bound_plan: Option<Digest>,
-    /// The least and the greatest value that the base and the claims of each attempt name.
-    /// Decisions of release 0.1.0 name none.
-    attempts: BTreeMap<u32, [Option<ContinuityValue>; 2]>,
+    /// The value that the base and all claims of each attempt name, if there is one. Decisions of
+    /// release 0.1.0 name none.
+    attempts: BTreeMap<u32, Option<ContinuityValue>>,
 }
 
 impl ContinuityGuard {
@@ -30,8 +30,8 @@ impl ContinuityGuard {
 
     /// Records that the base or a claim of `attempt` names `value`.
     pub fn record_decision(&mut self, attempt: u32, value: Option<ContinuityValue>) {
-        let [least, greatest] = self.attempts.entry(attempt).or_insert([value; 2]);
-        (*least, *greatest) = (value.min(*least), value.max(*greatest));
+        let common_value = self.attempts.entry(attempt).or_insert(value);
+        common_value.take_if(|known| Some(*known) != value);
     }
 
     pub fn record_binding(&mut self, plan: Digest, value: ContinuityValue) {
@@ -52,12 +52,13 @@ impl ContinuityGuard {
     /// Returns whether every decision about `attempt` names the value.
     pub fn is_current(&self, attempt: u32) -> bool {
         self.value.is_some()
-            && (self.attempts.get(&attempt)).is_none_or(|values| *values == [self.value; 2])
+            && (self.attempts.get(&attempt)).is_none_or(|value| *value == self.value)
     }
 
-    /// Returns whether `attempt` can never be current again.
+    /// Returns whether a decision about `attempt` names another value. That one may be greater,
+    /// because the order of the values starts anew when all parties restart.
     pub fn is_outdated(&self, attempt: u32) -> bool {
-        (self.attempts.get(&attempt)).is_some_and(|&[least, _]| least < self.value)
+        self.value.is_some() && !self.is_current(attempt)
     }
 
     pub fn may_consume(&self, plan: Digest, attempt: u32) -> bool {
@@ -92,11 +93,12 @@ mod tests {
     }
 
     #[test]
-    fn attempt_whose_decision_names_no_value_is_outdated() {
+    fn attempt_whose_decision_names_no_value_or_a_greater_one_is_outdated() {
         let mut guard = ContinuityGuard::default();
         guard.record_decision(0, None);
         assert!(!guard.is_current(0));
         guard.set_value(Some(FIRST));
-        assert!(guard.is_outdated(0) && !guard.needs_binding());
+        guard.record_decision(1, Some(SECOND));
+        assert!(guard.is_outdated(0) && guard.is_outdated(1) && !guard.needs_binding());
     }
 }

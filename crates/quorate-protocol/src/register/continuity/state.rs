@@ -9,8 +9,8 @@ use crate::register::incarnation::{Incarnation, IncarnationVector};
 use crate::register::quorums::Quorums;
 
 /// Names a period during which the parties' memory has kept every binding of a job to a plan. It
-/// is public, and no restored disk makes an earlier value current again. A greater value replaces
-/// a smaller one.
+/// is public, and no restored disk makes an earlier value current again. The order selects among the
+/// values that running parties know; a value from a disk may be greater than the current one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ContinuityValue {
     round: u64,
