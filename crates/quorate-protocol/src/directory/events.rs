@@ -37,6 +37,7 @@ impl Directory {
             content::Event::Loaded(digest, data) => {
                 self.decode_programs(context, digest, &data);
                 self.open_inputs(context, digest, &data);
+                self.expand_inputs(context, digest, &data);
                 self.preparations.handle_blob(context, digest, &data);
                 self.send_content(context, digest, &data);
                 if let Some(inputs) = &mut self.dealt_inputs {

@@ -9,12 +9,20 @@ use quorate_circuit::stage::InputId;
 use super::Directory;
 use super::dealt_inputs::{PartId, Reader};
 use super::job::Job;
+use super::job_id::JobId;
 use super::opener::BundleOpener;
 use super::plan::InputRecord;
+use super::slot::Certainty;
 use super::task::{Computed, spawn_task};
 use crate::context::Context;
+use crate::engine::Engine;
+use crate::evaluation::InputShares;
 use crate::ids::{Digest, PartyId};
 
+/// The shares that are derived early take at most this fraction of the memory budget.
+const EXPANSION_BUDGET_DIVISOR: usize = 4;
+/// They are derived after all other work.
+const EXPANSION_PRIORITY: u64 = u64::MAX;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -54,6 +62,11 @@ impl Directory {
                 Reader::Engine(plan, input),
             );
             return inputs.read_share(context, &mut self.content, id, reader, priority);
+        }
+        if let Some(shares) = self.take_expanded_shares(plan, input) {
+            return spawn_task(context, priority, move || {
+                Computed::Input(plan, input, Ok(shares))
+            });
         }
         let Some(load) = self.build_input_load(context.party, request) else {
             return;
@@ -108,24 +121,86 @@ impl Directory {
         (self.input_retries).retain(|(_, request)| request.plan != plan);
     }
 
+    /// Loads the stored inputs of the job for [`Self::expand_inputs`], while it waits for other banks.
+    pub(super) fn load_early_inputs(&mut self, context: &mut Context, engine: &Engine, id: &JobId) {
+        let is_collecting = |job: &&Job| !job.is_closing && self.dealt_inputs.is_none();
+        let Some(job) = self.jobs.get(id).filter(is_collecting) else {
+            return;
+        };
+        let limit_bytes = (engine.get_memory_budget_bytes() / EXPANSION_BUDGET_DIVISOR) as u64;
+        for (bank, slot) in job.slots.iter().enumerate() {
+            if let Some(InputRecord { bundle, .. }) = slot.find_end(Certainty::Decided).record
+                && bundle
+                    .iter_content()
+                    .all(|blob| self.content.is_stored(blob.digest))
+                && (self.expanded_inputs).add_input((id.clone(), bank), bundle, limit_bytes)
+            {
+                for blob in bundle.iter_content() {
+                    self.content
+                        .load_blob(context, blob.digest, EXPANSION_PRIORITY);
+                }
+            }
+        }
+    }
+
+    /// Derives the shares of the early inputs that the blob `digest` completes.
+    pub(super) fn expand_inputs(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        for expansion in self.expanded_inputs.handle_blob(digest, data) {
+            let (id, bank) = &expansion.key;
+            let Some(opener) = self.jobs.get(id).and_then(|job| {
+                let record = job.slots.get(*bank)?.find_end(Certainty::Decided).record?;
+                self.build_opener(context.party, job, *bank, record)
+            }) else {
+                continue;
+            };
+            spawn_task(context, EXPANSION_PRIORITY, move || {
+                let [header, part] = expansion.blobs.clone();
+                let shares = match expansion.is_cancelled() {
+                    true => None,
+                    false => opener.open_part(&header, 0, part).ok(),
+                };
+                Computed::ExpandedInput(expansion, shares.map(InputShares::expand_integers))
+            });
+        }
+    }
+
+    fn take_expanded_shares(&mut self, plan: Digest, input: InputId) -> Option<InputShares> {
+        let header = self.find_record(plan, input)?.1.bundle.header.digest;
+        let key = (
+            self.started_plans.get(&plan)?.clone(),
+            input.source.get_party(),
+        );
+        self.expanded_inputs.take_shares(&key, header)
+    }
+
     fn find_record(&self, plan: Digest, input: InputId) -> Option<(&Job, &InputRecord)> {
         let job = self.jobs.get(self.started_plans.get(&plan)?)?;
         let inputs = &job.started_plan.as_ref()?.value.inputs;
         Some((job, inputs.get(input.source.get_party())?.as_ref()?))
     }
 
-    fn build_input_load(&self, party: PartyId, request: InputRequest) -> Option<InputLoad> {
-        let InputRequest { plan, input, .. } = request;
-        let (job, record) = self.find_record(plan, input)?;
-        let part = record.bundle.parts.get(input.part)?;
-        let opener = BundleOpener {
+    fn build_opener(
+        &self,
+        party: PartyId,
+        job: &Job,
+        bank: usize,
+        record: &InputRecord,
+    ) -> Option<BundleOpener> {
+        Some(BundleOpener {
             roster: self.roster.clone(),
             identity: self.identity.clone(),
             party,
             program: job.program.clone()?,
-            bank: PartyId(input.source.get_party() as u8),
+            bank: PartyId(bank as u8),
             job: job.instance.compute_occurrence_digest(record.occurrence),
-        };
+        })
+    }
+
+    fn build_input_load(&self, party: PartyId, request: InputRequest) -> Option<InputLoad> {
+        let InputRequest { plan, input, .. } = request;
+        let (job, record) = self.find_record(plan, input)?;
+        let part = record.bundle.parts.get(input.part)?;
+        let opener = self.build_opener(party, job, input.source.get_party(), record)?;
         Some(InputLoad {
             opener,
             request,

@@ -101,6 +101,7 @@ impl Directory {
         }
 
         self.open_stock(context, engine, id);
+        self.load_early_inputs(context, engine, id);
         self.start_run(context, engine, id);
         self.grant_preparation(context, engine, id);
     }

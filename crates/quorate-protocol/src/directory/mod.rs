@@ -8,6 +8,7 @@ mod continuity;
 mod dealt_inputs;
 mod events;
 mod execution;
+mod expanded_inputs;
 mod input_loads;
 mod job;
 mod job_id;
@@ -46,6 +47,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::dealt_inputs::DealtInputs;
+use self::expanded_inputs::ExpandedInputs;
 use self::input_loads::{InputLoads, InputRequest};
 use self::job::Job;
 pub use self::job_id::{JobId, JobIdError};
@@ -146,6 +148,7 @@ pub struct Directory {
     /// The jobs that wait for each program blob.
     program_loads: BTreeMap<Digest, Vec<JobId>>,
     input_loads: InputLoads,
+    expanded_inputs: ExpandedInputs,
     /// The loads whose header was corrupted, with the time of the next attempt.
     input_retries: Vec<(Timestamp, InputRequest)>,
     /// Present with dealt randomness, where it replaces `keys` and `input_loads`.
@@ -191,6 +194,7 @@ impl Directory {
             stocked_jobs: BTreeMap::new(),
             program_loads: BTreeMap::new(),
             input_loads: InputLoads::new(),
+            expanded_inputs: ExpandedInputs::default(),
             input_retries: Vec::new(),
             dealt_inputs: (roster.get_parameters().is_dealt)
                 .then(|| DealtInputs::new(PairwiseKeys::new(&roster, &identity, context.party))),
@@ -295,6 +299,8 @@ impl Directory {
         self.registers.handle_tick(context);
         self.content.handle_tick(context);
         self.retry_inputs(context);
+        (self.expanded_inputs)
+            .retain_jobs(|id| self.jobs.get(id).is_some_and(|job| job.ended_at.is_none()));
         self.advance_dealt_inputs(context);
         if self.registers.is_synced() && self.dealt_inputs.is_none() {
             self.keys
@@ -367,6 +373,10 @@ impl Directory {
             Computed::Input(plan, input, Err(error)) => {
                 tracing::error!(%plan, ?input, %error, "an input part does not open");
             }
+            Computed::ExpandedInput(expansion, Some(shares)) => {
+                self.expanded_inputs.store_shares(&expansion, shares)
+            }
+            Computed::ExpandedInput(_, None) => {}
             Computed::CorruptedHeader(request) => self.schedule_input_retry(context, request),
             Computed::RelayedRequest(requester, body) => {
                 self.renew_relayed_origin(context.now, requester.origin);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use quorate_circuit::Program;
 use quorate_circuit::stage::InputId;
 
+use super::expanded_inputs::Expansion;
 use super::input_loads::InputRequest;
 use super::job_id::JobId;
 use super::pending::Requester;
@@ -29,6 +30,7 @@ pub(super) enum Computed {
     Upload(VerifiedUpload),
     Program(JobId, Result<Program, SpecificationError>),
     Input(Digest, InputId, Result<InputShares, BundleError>),
+    ExpandedInput(Expansion, Option<InputShares>),
     /// The header of an input was corrupted in memory, so it is loaded again.
     CorruptedHeader(InputRequest),
     RepairPiece(PartyId, RepairMessage),

@@ -149,7 +149,7 @@ fn register_labels(backend: &StageBackend) {
     let mut hasher = DefaultHasher::new();
     backend.stage.hash(&mut hasher);
     for id in backend.stage.get_inputs() {
-        backend.inputs[&id].get_masked().data.hash(&mut hasher);
+        backend.inputs[&id].compute_fingerprint().hash(&mut hasher);
     }
     let identity = StageIdentity {
         checkpoint: backend.checkpoint.get_digest(),

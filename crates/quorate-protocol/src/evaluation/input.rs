@@ -1,11 +1,12 @@
 //! One party's shares of one input part: explicit shares, or the public masked part plus a
 //! pseudorandom sharing.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::InputKind;
-use quorate_circuit::machine::{BitInput, WireVector};
+use quorate_circuit::machine::{BitInput, Buffer, WireVector};
 use quorate_math::{PrssDealer, PrssKeys};
 
 /// A bank expands this much of a mask at a time.
@@ -17,6 +18,8 @@ pub struct InputShares {
     masked: WireVector,
     /// The keys and the stream of the mask. Without them, `masked` holds the shares.
     mask: Option<(Arc<PrssKeys>, u64)>,
+    /// The fingerprint that the part had before [`Self::expand_integers`].
+    masked_fingerprint: Option<u64>,
 }
 
 /// Returns the packed input `part` minus the secrets that `dealer` shares in `stream`.
@@ -42,6 +45,7 @@ impl InputShares {
         Self {
             masked: WireVector::from_input(kind, masked),
             mask: Some((keys, stream)),
+            masked_fingerprint: None,
         }
     }
 
@@ -50,7 +54,35 @@ impl InputShares {
         Self {
             masked: shares,
             mask: None,
+            masked_fingerprint: None,
         }
+    }
+
+    /// Replaces masked integers by their shares, which take the same memory and need no keystream when
+    /// a stage reads them. Bits stay masked, because their shares are larger.
+    pub fn expand_integers(self) -> Self {
+        if self.mask.is_none() || self.masked.is_packed {
+            return self;
+        }
+        let mut shares = Buffer::new(self.masked.data.len());
+        self.write_shares(0, &mut shares);
+        Self {
+            masked_fingerprint: Some(self.compute_fingerprint()),
+            masked: WireVector {
+                data: Bytes::from_owner(shares),
+                ..self.masked
+            },
+            mask: None,
+        }
+    }
+
+    /// Returns a hash that identifies the part, for the detection of reused labels.
+    pub(super) fn compute_fingerprint(&self) -> u64 {
+        self.masked_fingerprint.unwrap_or_else(|| {
+            let mut hasher = DefaultHasher::new();
+            self.masked.data.hash(&mut hasher);
+            hasher.finish()
+        })
     }
 
     /// Returns the public masked part, or the explicit shares.

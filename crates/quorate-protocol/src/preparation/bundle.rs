@@ -96,7 +96,7 @@ impl BundleCodec {
                 .open_seeds(&self.roster, &self.identity, self.party)?;
         Result::from_iter(layout.iter().enumerate().map(|(index, part)| {
             let masked = take_bytes(part.get_size_bytes())?;
-            bundle.open_part(index, masked).map(Arc::new)
+            Ok(Arc::new(bundle.open_part(index, masked)?.expand_integers()))
         }))
     }
 }
