@@ -17,6 +17,7 @@ class Server:
 
     url: str
     token: str
+    process: subprocess.Popen[str]
 
 
 @dataclass(frozen=True)
@@ -49,7 +50,7 @@ class LocalCluster:
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 url = process.stdout.readline().split()[-1]
-                yield Server(url, config_path.with_name("api.token").read_text().strip())
+                yield Server(url, config_path.with_name("api.token").read_text().strip(), process)
             finally:
                 process.terminate()
 

@@ -1,16 +1,22 @@
 """The dashboard in a real browser: `chromium` on PATH, or the program in QUORATE_BROWSER."""
 
+import contextlib
 import csv
 import json
 import os
 import re
 import shutil
+import signal
+import time
 import urllib.request
+from datetime import UTC, datetime
 
 import openapi_spec_validator
 import pytest
 from local_cluster import RISK_DESK, TIMEOUT_SECONDS, start_cluster
 from playwright.sync_api import expect, sync_playwright
+
+import quorate
 
 HTML_NAME = '<img src="icon.svg" onerror="document.title=1"><b>Acme</b>'
 FORMULA_NAME = "=SUM(1,2)"
@@ -120,6 +126,7 @@ def test_a_bank_sees_whether_its_party_may_go_down(page, executable, tmp_path):
 
             cluster.run_command("cluster", "link", cluster.directory, "--party=3", "--cut")
             expect(values.first).to_have_text("No quorum")
+            expect(page.locator("#quorum-error")).to_contain_text("Jobs are paused")
 
         expect(page.locator("#cluster-error")).to_contain_text("the server does not respond")
         expect(values).to_have_count(0)
@@ -146,3 +153,96 @@ def test_the_openapi_document_is_valid(cluster):
         opener.open(f"{server.url}openapi.json") as body,
     ):
         openapi_spec_validator.validate(json.load(body))
+
+
+def test_a_status_expires_while_the_server_hangs(page, cluster):
+    with cluster.start_server("bank-01") as server:
+        sign_in(page, server)
+        expect(page.locator("#stop strong")).to_have_text("Yes")
+        server.process.send_signal(signal.SIGSTOP)
+        try:
+            expect(page.locator("#cluster-error")).to_contain_text("The status is unknown")
+            expect(page.locator("#stop")).to_have_count(0)
+        finally:
+            server.process.send_signal(signal.SIGCONT)
+        expect(page.locator("#stop strong")).to_have_text("Yes")
+
+
+def test_a_link_shows_its_own_job_and_a_bank_its_own_input(page, cluster, clients):
+    desk, *banks = clients
+    desk.create_report("linked", ["A"], every="1day", deadline="1h", start_at=datetime.now(UTC))
+    with cluster.start_server("bank-01") as server:
+        sign_in(page, server)
+        cells = page.locator("#own-inputs tr", has_text="linked@1").locator("td")
+        deadline = desk.get_status("linked")["deadline_at"][:19].replace("T", " ")
+        expect(cells).to_have_text(["linked@1", "not saved yet", deadline])
+        for bank in banks:
+            bank.submit_exposures("linked", {"A": 1})
+        expect(cells).to_have_text(["linked@1", "saved", deadline])
+        page.set_viewport_size({"width": 1280, "height": 400})
+        for fragment in ("linked%401", "linked"):
+            page.goto(f"{server.url}#{fragment}")
+            expect(page.locator("#details h2")).to_have_text("linked@1finished")
+            expect(page.locator("#details h2")).to_be_in_viewport()
+            page.goto(f"{server.url}#nonexistent")
+            expect(page.locator("#details")).to_contain_text("nonexistentThe job cannot be shown")
+            expect(page.locator("#report")).to_be_empty()
+
+
+def test_a_report_is_labelled_and_searchable_and_stays_while_jobs_change(page, cluster, clients):
+    desk, *banks = clients
+
+    def run_report(job_id):
+        counterparties = "counterparty_id,name,group_id\nA,Acme,\nB,Société,G\n".encode()
+        desk.create_report(job_id, counterparties, round_to=1000, floor=True)
+        for bank in banks:
+            bank.submit_exposures(job_id, {"A": 1000, "B": 260})
+        desk.get_report(job_id)
+
+    run_report("read-first")
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        expect(page.locator("#qualifiers")).to_have_text(re.compile("1,000.00.*floored.*grouped"))
+        page.get_by_label("Search by name or ID").fill("societe")
+        link = page.locator("#jobs").get_by_role("link", name="read-first")
+        link.focus()
+        run_report("read-second")
+        expect(page.locator("#details a")).to_have_text("read-second")
+        expect(page.locator("#details h2")).to_have_text("read-firstfinished")
+        expect(page.locator("#report tbody td")).to_have_text(["2", "Société", "G", "1,000.00"])
+        expect(link).to_be_focused()
+        page.get_by_label("Search jobs").fill("READ-S")
+        expect(page.locator("#jobs a")).to_have_text(["read-second"])
+
+
+def test_a_stale_input_is_named_and_does_not_count_as_submitted(page, cluster, clients):
+    desk, *banks = clients
+    desk.create_report("carried", ["A"], every="3s", start_at=datetime.now(UTC))
+
+    def run_occurrence(suppliers):
+        """Repeats the submissions until they all reach one occurrence."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            job_id = desk.get_status("carried")["id"]
+            with contextlib.suppress(quorate.RefusedError):
+                for bank in suppliers:
+                    bank.submit_exposures(job_id, {"A": len(suppliers)})
+                return desk.get_report(job_id).job_id
+            time.sleep(0.1)
+        raise TimeoutError
+
+    run_occurrence(banks)
+    job_id = run_occurrence(banks[:3])
+    desk.cancel_job("carried")
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        page.locator("#jobs").get_by_role("link", name=job_id, exact=True).click()
+        expect(page.locator("#details h2")).to_have_text(f"{job_id}finished")
+        expect(page.locator("#jobs tr.selected td").nth(2)).to_have_text("3+1 stale")
+        expect(page.locator("#qualifiers")).to_contain_text("carried forward for bank-04")
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Export CSV").click()
+        assert download.value.path().read_text().splitlines() == [
+            "rank,counterparty_id,total_exposure,name,absent_banks,stale_banks",
+            "1,A,13.00,,,bank-04",
+        ]

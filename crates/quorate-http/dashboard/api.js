@@ -1,15 +1,19 @@
 // Calls the API. The token lasts as long as the tab and is never a cookie.
 
 const TOKEN_KEY = "quorate-token";
+/** How long after its own timeout the server may answer. */
+const RESPONSE_MARGIN_SECONDS = 2;
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const saveToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 /** Returns the response, or throws an error with the server's `message` and `code`. */
-export async function fetchResponse(path) {
+export async function fetchResponse(path, timeoutSeconds = 8) {
   const headers = new Headers({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` });
-  const response = await fetch(`v1/${path}`, { headers }).catch(() => {
+  const signal = AbortSignal.timeout(1000 * (timeoutSeconds + RESPONSE_MARGIN_SECONDS));
+  const url = `v1/${path}${path.includes("?") ? "&" : "?"}timeout=${timeoutSeconds}s`;
+  const response = await fetch(url, { headers, signal }).catch(() => {
     throw new Error("the server does not respond");
   });
   if (!response.ok) {
@@ -19,10 +23,10 @@ export async function fetchResponse(path) {
   return response;
 }
 
-export async function fetchJson(path) {
-  return (await fetchResponse(path)).json();
+export async function fetchJson(path, timeoutSeconds) {
+  return (await fetchResponse(path, timeoutSeconds)).json();
 }
 
-export function buildJobPath(id, suffix) {
-  return `jobs/${encodeURIComponent(id)}/${suffix}`;
+export function buildJobPath(id, ...segments) {
+  return ["jobs", encodeURIComponent(id), ...segments].join("/");
 }

@@ -1,6 +1,7 @@
 // Builds elements. Strings become text nodes, so users' text is never parsed as markup.
 
-/** Returns an element. `selector` is a tag with optional classes, such as "td.number". */
+/** Returns an element. `selector` is a tag with optional classes, such as "td.number".
+ * The property `key` identifies it among its siblings in `replaceContent`. */
 export function createElement(selector, properties = {}, ...children) {
   const [tag, ...classNames] = selector.split(".");
   const { variables = {}, ...attributes } = properties;
@@ -27,17 +28,49 @@ export function createBadge(tone, text) {
   return createElement(`span.badge.${tone}`, {}, text);
 }
 
-/** Replaces the content of the element `id` if it differs, which keeps the focus and the selection. */
-export function replaceContent(id, ...children) {
-  const element = document.getElementById(id);
-  const isCurrent = (child, index) => child.isEqualNode(element.childNodes[index]);
-  if (children.length !== element.childNodes.length || !children.every(isCurrent)) {
-    element.replaceChildren(...children);
+export function createJobLink(id) {
+  return createElement("a", { href: `#${id}` }, id);
+}
+
+function updateNode(node, template) {
+  if (node.isEqualNode(template)) return;
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = template.data;
+    return;
+  }
+  for (const name of node.getAttributeNames()) {
+    if (!template.hasAttribute(name)) node.removeAttribute(name);
+  }
+  for (const { name, value } of template.attributes) {
+    // The content security policy forbids setting the attribute `style`.
+    if (name === "style") node.style.cssText = value;
+    else node.setAttribute(name, value);
+  }
+  updateChildren(node, [...template.childNodes]);
+}
+
+function updateChildren(parent, templates) {
+  const indexNodes = (nodes) => new Map(nodes.map((node, index) => [`${node.nodeName} ${node.key ?? index}`, node]));
+  const [oldNodes, newNodes] = [[...parent.childNodes], templates].map(indexNodes);
+  for (const [key, node] of oldNodes) {
+    if (!newNodes.has(key)) node.remove();
+  }
+  let nextNode = parent.firstChild;
+  for (const [key, template] of newNodes) {
+    const node = oldNodes.get(key) ?? template;
+    if (node !== template) updateNode(node, template);
+    if (node === nextNode) nextNode = node.nextSibling;
+    else parent.insertBefore(node, nextNode);
   }
 }
 
+/** Updates the element `id` in place, which keeps the focus and the selection. Event handlers are not copied. */
+export function replaceContent(id, ...children) {
+  updateChildren(document.getElementById(id), children);
+}
+
 export function setText(id, text) {
-  document.getElementById(id).textContent = text;
+  replaceContent(id, ...(text ? [new Text(text)] : []));
 }
 
 export function formatCount(count, singular, plural = `${singular}s`) {

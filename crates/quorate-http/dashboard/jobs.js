@@ -1,6 +1,6 @@
 // The table of jobs.
 
-import { createBadge, createElement, createTable, formatTime, replaceContent } from "./dom.js";
+import { createBadge, createElement, createJobLink, createTable, formatTime, replaceContent } from "./dom.js";
 
 const STATE_TONES = { collecting: "neutral", running: "active", paused: "warning", finished: "good", failed: "bad" };
 /** With more banks, a set is shown as a count only. */
@@ -10,15 +10,16 @@ export function createStateBadge(job) {
   return createBadge(STATE_TONES[job.state], job.state);
 }
 
-/** Returns a cell with one dot per bank, and the number of `members` and `staleMembers`. */
+/** Returns a cell with one dot per bank, and the number of `members`. `staleMembers` are counted apart. */
 function createBankCell(banks, members, staleMembers = []) {
   const createDot = (bank) => {
     const kind = members.includes(bank) ? "member" : staleMembers.includes(bank) ? "stale" : "absent";
     return createElement(`i.dot.${kind}`, { title: `${bank}: ${kind}` });
   };
   const dots = banks.length <= MAX_DOT_COUNT ? banks.map(createDot) : [];
-  const count = createElement("span.count", {}, members.length + staleMembers.length);
-  return createElement("td", {}, count, dots);
+  const count = createElement("span.count", {}, members.length);
+  const staleCount = staleMembers.length > 0 && createBadge("warning", `+${staleMembers.length} stale`);
+  return createElement("td", {}, count, dots, staleCount);
 }
 
 function createLayerCell(job, largestLayer) {
@@ -37,17 +38,19 @@ function formatJobTime(job) {
 }
 
 /** Shows `jobs`, or nothing if it is null. */
-export function renderJobs(jobs, selectedJob, { banks }) {
+export function renderJobs(jobs, selectedId, { banks }) {
   if (!jobs) return replaceContent("jobs");
   if (jobs.length === 0) {
     return replaceContent("jobs", createElement("p.note", {}, "No jobs yet. The risk desk creates them with “quorate job create”."));
   }
   const largestLayer = Math.max(...jobs.map((job) => job.layer));
-  const rows = jobs.map((job) =>
+  const query = document.getElementById("job-search").value.trim().toLowerCase();
+  const matches = jobs.filter((job) => job.id.toLowerCase().includes(query));
+  const rows = matches.map((job) =>
     createElement(
-      job === selectedJob ? "tr.selected" : "tr",
-      {},
-      createElement("td.name", {}, createElement("a", { href: `#${job.id}` }, job.id)),
+      job.id === selectedId ? "tr.selected" : "tr",
+      { key: job.id },
+      createElement("td.name", {}, createJobLink(job.id)),
       createElement("td", {}, createStateBadge(job)),
       createBankCell(banks, job.submitted_banks, job.stale_banks),
       createLayerCell(job, largestLayer),

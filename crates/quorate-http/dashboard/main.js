@@ -3,31 +3,91 @@
 import { deleteToken, fetchJson, hasToken, saveToken } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { formatCount, setText } from "./dom.js";
+import { renderOwnInputs } from "./inputs.js";
 import { renderJobs } from "./jobs.js";
-import { renderSelectedJob } from "./report.js";
+import { renderSelectedJob, renderUnknownJob } from "./report.js";
+import { JobSelection } from "./selection.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
+const MAX_STATUS_AGE_MILLISECONDS = 7000;
 
 function signOut() {
   deleteToken();
   location.reload();
 }
 
-/** Calls `render` with each answer, or with null after a failure, so that no old state looks current. */
+/** Calls `render` with each answer, and with null after a failure or once the answer is too old. */
 async function pollResource(path, errorId, render) {
+  let expiresAt = Infinity;
+  const clearStatus = (cause) => {
+    expiresAt = Infinity;
+    render(null);
+    setText(errorId, `The status is unknown: ${cause}.`);
+  };
+  const checkAge = () => Date.now() > expiresAt && clearStatus("there is no recent answer from the server");
+  setInterval(checkAge, POLL_INTERVAL_MILLISECONDS / 4);
+  document.addEventListener("visibilitychange", checkAge);
   for (;;) {
     if (!document.hidden) {
       try {
-        render(await fetchJson(`${path}?timeout=8s`));
+        render(await fetchJson(path));
+        expiresAt = Date.now() + MAX_STATUS_AGE_MILLISECONDS;
         setText(errorId, "");
       } catch (error) {
         if (error.code === "unauthorized") return signOut();
-        render(null);
-        setText(errorId, `The status is unknown: ${error.message}.`);
+        clearStatus(error.message);
       }
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLISECONDS));
   }
+}
+
+function pollCluster(organization) {
+  pollResource("cluster", "cluster-error", (status) => {
+    renderCluster(status, organization);
+    const message = "There is no quorum. Jobs are paused, inputs cannot be saved and reports cannot be loaded.";
+    setText("quorum-error", status?.slack < 0 ? message : "");
+  });
+}
+
+function pollJobs(organization) {
+  let jobs = null;
+  let selection = new JobSelection();
+  let shouldScroll = Boolean(selection.id);
+  const showSelection = async (current, knownJobs) => {
+    try {
+      if (!knownJobs) throw new Error("its status is unknown");
+      const job = await current.findJob(knownJobs);
+      if (!job || current !== selection) return;
+      renderJobs(jobs, job.id, organization);
+      await renderSelectedJob(job, current.findNewerJob(knownJobs, job), organization);
+    } catch (error) {
+      if (current.id && current === selection) renderUnknownJob(current.id, error.message);
+    }
+  };
+  const showJobs = async () => {
+    const isScrolling = shouldScroll;
+    shouldScroll = false;
+    renderOwnInputs(jobs, organization);
+    renderJobs(jobs, selection.id, organization);
+    const current = selection;
+    await showSelection(current, jobs);
+    if (isScrolling && current === selection) {
+      for (const selector of ["#jobs tr.selected", "#job"]) {
+        document.querySelector(selector)?.scrollIntoView({ block: "nearest" });
+      }
+    }
+  };
+  window.addEventListener("hashchange", () => {
+    selection = new JobSelection();
+    shouldScroll = true;
+    showJobs();
+  });
+  document.getElementById("job-search").addEventListener("input", () => renderJobs(jobs, selection.id, organization));
+  pollResource("jobs", "jobs-error", (statuses) => {
+    jobs = statuses;
+    showJobs();
+  });
 }
 
 function showDashboard(organization) {
@@ -39,20 +99,8 @@ function showDashboard(organization) {
   document.getElementById("sign-in").hidden = true;
   document.getElementById("sign-out").hidden = false;
   document.querySelector("main").hidden = false;
-
-  let jobs = null;
-  const showJobs = () => {
-    const requested = jobs?.find((job) => job.id === location.hash.slice(1));
-    const selected = requested ?? jobs?.find((job) => job.state === "finished") ?? jobs?.[0];
-    renderJobs(jobs, selected, organization);
-    if (selected) renderSelectedJob(selected, organization);
-  };
-  window.addEventListener("hashchange", showJobs);
-  pollResource("cluster", "cluster-error", (status) => renderCluster(status, organization));
-  pollResource("jobs", "jobs-error", (statuses) => {
-    jobs = statuses;
-    showJobs();
-  });
+  pollCluster(organization);
+  pollJobs(organization);
 }
 
 async function signIn() {

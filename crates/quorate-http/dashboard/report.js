@@ -1,11 +1,12 @@
 // The selected job: its details and, for a recipient, its report.
 
 import { buildJobPath, fetchJson, fetchResponse } from "./api.js";
-import { createElement, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
+import { createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
 import { createStateBadge } from "./jobs.js";
 
 const CHART_ROW_COUNT = 12;
 const TABLE_ROW_COUNT = 1000;
+const DOWNLOAD_TIMEOUT_SECONDS = 60;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** The selected job's ID and what has been loaded for it. Both documents are immutable. */
@@ -20,7 +21,8 @@ function createNote(text, className = "note") {
   return createElement(`p.${className}`, {}, text);
 }
 
-function renderDetails(job, specification, { banks }) {
+function renderDetails({ job, newerJob, specification }, { banks }) {
+  if (!job) return;
   const summary = specification?.job;
   const isIncluded = (bank) => job.submitted_banks.includes(bank) || job.stale_banks.includes(bank);
   const fields = [
@@ -33,9 +35,11 @@ function renderDetails(job, specification, { banks }) {
     [job.state === "collecting" ? "Waiting for" : "Absent", banks.filter((bank) => !isIncluded(bank)).join(", ")],
     ["Plan", job.plan_digest?.slice(0, 16)],
     ["Failure", job.failure],
+    ["Status", job.has_quorum === false && "may be outdated: no quorum answered"],
+    ["Newer result", newerJob && createJobLink(newerJob.id)],
   ];
   const createField = ([label, value]) =>
-    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value));
+    createElement("div", { key: label }, createElement("dt", {}, label), createElement("dd", {}, value));
   const list = createElement("dl", {}, fields.filter(([, value]) => value).map(createField));
   replaceContent("details", createElement("h2", {}, job.id, createStateBadge(job)), list);
 }
@@ -57,13 +61,31 @@ function createChart(rows) {
 }
 
 async function downloadCsv(id) {
-  const response = await fetchResponse(buildJobPath(id, "result?format=csv&names=true"));
+  const response = await fetchResponse(buildJobPath(id, "result?format=csv&names=true"), DOWNLOAD_TIMEOUT_SECONDS);
   const href = URL.createObjectURL(await response.blob());
   createElement("a", { href, download: `${id}.csv` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60000);
 }
 
-function createReport(id, { rows }) {
+/** Returns what the totals are, beyond the exact sums of fresh inputs from all banks. */
+function listQualifiers(result, options) {
+  const qualifiers = [
+    options.rounding_unit !== "0.01" && `Totals are rounded to multiples of ${formatAmount(options.rounding_unit)}.`,
+    options.is_floored && "Totals are floored: each bank's negative net amounts count as zero.",
+    options.group_count !== null && "Totals are grouped: each row adds up connected counterparties.",
+    result.stale_banks.length > 0 && `Stale inputs were carried forward for ${result.stale_banks.join(", ")}.`,
+    result.absent_banks.length > 0 && `Totals exclude ${result.absent_banks.join(", ")}.`,
+  ];
+  return qualifiers.filter(Boolean);
+}
+
+/** Ignores letter case and accents. */
+function normalizeText(text) {
+  return text.normalize("NFD").replace(/\p{Mark}/gu, "").toLowerCase();
+}
+
+function createReport(id, result, options) {
+  const { rows } = result;
   const createRow = (row) =>
     createElement(
       "tr",
@@ -73,22 +95,35 @@ function createReport(id, { rows }) {
       createElement("td.text.muted", { title: row.counterparty_id }, row.counterparty_id),
       createElement("td.number", {}, formatAmount(row.total_exposure)),
     );
-  const table = createTable([">Rank", "Name", "ID", ">Total exposure"], rows.slice(0, TABLE_ROW_COUNT).map(createRow));
+  const [table, count] = [createElement("div.scroll"), createElement("small")];
+  const showRows = (query) => {
+    const isMatch = (row) => [row.name, row.counterparty_id].some((text) => normalizeText(text).includes(query));
+    const matches = query ? rows.filter(isMatch) : rows;
+    const headings = [">Rank", "Name", options.group_count === null ? "ID" : "Group ID", ">Total exposure"];
+    table.replaceChildren(createTable(headings, matches.slice(0, TABLE_ROW_COUNT).map(createRow)));
+    const truncation = matches.length > TABLE_ROW_COUNT ? `; the first ${TABLE_ROW_COUNT} are shown` : "";
+    count.textContent = (query ? `${matches.length} of ` : "") + formatCount(rows.length, "row") + truncation;
+  };
+  showRows("");
+  const oninput = ({ target }) => showRows(normalizeText(target.value.trim()));
+  const searchLabel = "Search by name or ID";
   const error = createNote("", "error");
   const showError = ({ message }) => (error.textContent = `The export failed: ${message}.`);
   const onclick = () => downloadCsv(id).then(() => (error.textContent = ""), showError);
-  const truncation = rows.length > TABLE_ROW_COUNT ? `; the first ${TABLE_ROW_COUNT} are shown` : "";
   const heading = createElement(
     "h2",
     {},
     "Largest combined exposures",
-    createElement("small", {}, formatCount(rows.length, "row") + truncation),
+    count,
+    createElement("input", { type: "search", placeholder: searchLabel, ariaLabel: searchLabel, oninput }),
     createElement("button.primary", { id: "export", type: "button", onclick }, "Export CSV"),
   );
   const chart = rows.some((row) => row.total_exposure === null)
     ? createNote("A bank receives the ranks without the totals.")
     : createChart(rows.slice(0, CHART_ROW_COUNT));
-  return [heading, error, createElement("div.columns", {}, createElement("div.scroll", {}, table), chart)];
+  const qualifiers = listQualifiers(result, options).join(" ");
+  const note = createElement("p.note", { id: "qualifiers", hidden: !qualifiers }, qualifiers);
+  return [heading, error, note, createElement("div.columns", {}, table, chart)];
 }
 
 /** Returns the content of the report area. */
@@ -99,24 +134,41 @@ async function loadReport(job, specification, organization) {
   if (!specification.report) {
     return [createNote("This job runs a user program. Fetch its outputs with “quorate job result” or the API.")];
   }
-  return createReport(job.id, await fetchJson(buildJobPath(job.id, "result")));
+  const result = await fetchJson(buildJobPath(job.id, "result"), DOWNLOAD_TIMEOUT_SECONDS);
+  return createReport(job.id, result, specification.report);
 }
 
-/** Shows `job`. Each poll calls it, which also retries a failed download. */
-export async function renderSelectedJob(job, organization) {
-  if (selection.id !== job.id) {
-    selection = { id: job.id };
-    replaceContent("report");
+function showReport(...content) {
+  document.getElementById("report").replaceChildren(...content);
+}
+
+function selectJob(id, ...initialContent) {
+  if (selection.id !== id) {
+    selection = { id };
+    showReport(...initialContent);
   }
-  const current = selection;
   document.getElementById("job").hidden = false;
-  renderDetails(job, current.specification, organization);
+  return selection;
+}
+
+/** Shows why the job `id` has no status. A report that was loaded for it stays, since it is final. */
+export function renderUnknownJob(id, cause) {
+  selectJob(id).job = null;
+  replaceContent("details", createElement("h2", {}, id), createNote(`The job cannot be shown: ${cause}.`, "error"));
+}
+
+/** Shows `job`, with a link to `newerJob`. Each poll calls it, which also retries a failed download. */
+export async function renderSelectedJob(job, newerJob, organization) {
+  const current = Object.assign(selectJob(job.id, createNote("Loading…")), { job, newerJob });
+  renderDetails(current, organization);
   if (current.isLoading || current.hasReport) return;
   current.isLoading = true;
   let content = [];
   try {
-    current.specification ??= await fetchJson(buildJobPath(job.id, "specification"));
-    if (job.state === "finished") {
+    current.specification ??= await fetchJson(buildJobPath(job.id, "specification"), DOWNLOAD_TIMEOUT_SECONDS);
+    if (job.state === "finished" && job.has_quorum === false) {
+      content = [createNote("The report cannot be loaded until a quorum is back.", "error")];
+    } else if (job.state === "finished") {
       content = await loadReport(job, current.specification, organization);
       current.hasReport = true;
     }
@@ -125,7 +177,7 @@ export async function renderSelectedJob(job, organization) {
   }
   current.isLoading = false;
   if (current === selection) {
-    renderDetails(job, current.specification, organization);
-    replaceContent("report", ...content);
+    renderDetails(current, organization);
+    showReport(...content);
   }
 }

@@ -7,7 +7,7 @@ use axum::routing::get;
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 
 /// The path, the content type and the content of each file.
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 11] = [
     (
         "/",
         "text/html; charset=utf-8",
@@ -27,6 +27,16 @@ const FILES: [(&str, &str, &str); 9] = [
         "/main.js",
         SCRIPT_TYPE,
         include_str!("../dashboard/main.js"),
+    ),
+    (
+        "/inputs.js",
+        SCRIPT_TYPE,
+        include_str!("../dashboard/inputs.js"),
+    ),
+    (
+        "/selection.js",
+        SCRIPT_TYPE,
+        include_str!("../dashboard/selection.js"),
     ),
     ("/api.js", SCRIPT_TYPE, include_str!("../dashboard/api.js")),
     ("/dom.js", SCRIPT_TYPE, include_str!("../dashboard/dom.js")),

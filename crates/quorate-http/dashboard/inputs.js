@@ -1,0 +1,35 @@
+// A bank's own inputs: whether each is saved, and its deadline.
+
+import { createBadge, createElement, createJobLink, createTable, formatTime, replaceContent } from "./dom.js";
+import { getSeriesName } from "./selection.js";
+
+/** Returns the jobs that collect inputs, and the newest occurrence of each series. */
+function listCurrentJobs(jobs) {
+  const series = Map.groupBy(jobs, (job) => getSeriesName(job.id));
+  const isNewestOccurrence = (job) => job.id.includes("@") && series.get(getSeriesName(job.id))[0] === job;
+  return jobs.filter((job) => job.state === "collecting" || isNewestOccurrence(job));
+}
+
+function createInputBadge(job, bank) {
+  if (job.submitted_banks.includes(bank)) return createBadge("good", "saved");
+  if (job.has_quorum === false) return createBadge("warning", "unknown: no quorum");
+  if (job.stale_banks.includes(bank)) return createBadge("warning", "missed; an earlier input was carried forward");
+  return createBadge("bad", job.state === "collecting" ? "not saved yet" : "missed");
+}
+
+/** Shows the inputs of a bank to `jobs`, which is null if their status is unknown. */
+export function renderOwnInputs(jobs, { name, is_bank: isBank }) {
+  document.getElementById("own-inputs-panel").hidden = !isBank;
+  if (!isBank) return;
+  const rows = listCurrentJobs(jobs ?? []).map((job) =>
+    createElement(
+      "tr",
+      { key: job.id },
+      createElement("td.name", {}, createJobLink(job.id)),
+      createElement("td", {}, createInputBadge(job, name)),
+      createElement("td.number", {}, formatTime(job.deadline_at)),
+    ),
+  );
+  const note = createElement("p.note", {}, jobs ? "No job is collecting inputs." : "The status is unknown.");
+  replaceContent("own-inputs", rows.length ? createTable(["Job", `Input of ${name}`, ">Deadline (UTC)"], rows) : note);
+}
