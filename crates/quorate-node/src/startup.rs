@@ -1,5 +1,7 @@
 //! Assembles a party process from its configuration.
 
+mod listener;
+
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
@@ -178,7 +180,7 @@ fn forward_shutdown_signals(sender: &EventSender) -> io::Result<()> {
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
     let deadline = Instant::now() + BIND_TIMEOUT;
     loop {
-        match TcpListener::bind(address) {
+        match listener::create_listener(address) {
             Ok(listener) => {
                 listener.set_nonblocking(true)?;
                 return Ok(listener);

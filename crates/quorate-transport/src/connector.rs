@@ -1,5 +1,7 @@
 //! Establishes authenticated connections, over real or emulated links.
 
+mod dial;
+
 use std::future::Future;
 use std::io;
 use std::net::Ipv4Addr;
@@ -105,7 +107,7 @@ impl Connector {
             if let Some(network) = &self.network {
                 network.delay_dial(member).await;
             }
-            let socket = TcpStream::connect(&self.party_addresses[party.to_index()]).await?;
+            let socket = dial::connect_host(&self.party_addresses[party.to_index()]).await?;
             socket.set_nodelay(true)?;
             let socket: Box<dyn Socket> = match &self.network {
                 Some(network) => Box::new(network.wrap_dialed_socket(socket, member).await?),

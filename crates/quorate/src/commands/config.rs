@@ -134,8 +134,9 @@ impl CreateCommand {
         })?;
         Ok(match address.parse::<SocketAddr>() {
             Ok(address) if address.ip().is_loopback() => address,
-            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+            Ok(SocketAddr::V4(_)) => (Ipv4Addr::UNSPECIFIED, port).into(),
+            // A host name may resolve to either family, and this address accepts both.
+            _ => (Ipv6Addr::UNSPECIFIED, port).into(),
         })
     }
 }

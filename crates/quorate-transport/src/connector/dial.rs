@@ -1,0 +1,80 @@
+//! Connects to whichever address of a host answers first, as in RFC 8305.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
+
+use super::HANDSHAKE_TIMEOUT;
+
+/// The longest time before the next address is tried beside the pending ones.
+const MAX_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// Connects to `address`, which is a host and a port.
+pub(super) async fn connect_host(address: &str) -> io::Result<TcpStream> {
+    match Vec::from_iter(lookup_host(address).await?)[..] {
+        [address] => TcpStream::connect(address).await,
+        ref addresses => race_addresses(addresses, TcpStream::connect).await,
+    }
+}
+
+async fn race_addresses<T: Send + 'static, F>(
+    addresses: &[SocketAddr],
+    connect_address: impl Fn(SocketAddr) -> F,
+) -> io::Result<T>
+where
+    F: Future<Output = io::Result<T>> + Send + 'static,
+{
+    // The last attempt still gets half of the timeout.
+    let attempt_delay =
+        MAX_ATTEMPT_DELAY.min(HANDSHAKE_TIMEOUT / 2 / addresses.len().max(1) as u32);
+    let (mut attempts, mut addresses) = (JoinSet::new(), addresses.iter());
+    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host has no address");
+    loop {
+        if let Some(&address) = addresses.next() {
+            attempts.spawn(connect_address(address));
+        }
+        tokio::select! {
+            outcome = attempts.join_next() => match outcome.transpose()? {
+                Some(Ok(socket)) => return Ok(socket),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(attempt_delay), if addresses.len() > 0 => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SILENT_PORT: u16 = 1;
+    const CLOSED_PORT: u16 = 2;
+
+    async fn race_ports(ports: &[u16]) -> Result<u16, io::ErrorKind> {
+        let addresses = Vec::from_iter(ports.iter().map(|&port| ([127, 0, 0, 1], port).into()));
+        let connect_mock = |address: SocketAddr| async move {
+            match address.port() {
+                SILENT_PORT => std::future::pending().await,
+                CLOSED_PORT => Err(io::ErrorKind::ConnectionRefused.into()),
+                port => Ok(port),
+            }
+        };
+        race_addresses(&addresses, connect_mock)
+            .await
+            .map_err(|error| error.kind())
+    }
+
+    #[tokio::test]
+    async fn a_silent_or_closed_address_does_not_block_the_next() {
+        assert_eq!(race_ports(&[SILENT_PORT, CLOSED_PORT, 3]).await, Ok(3));
+        assert_eq!(
+            race_ports(&[CLOSED_PORT; 2]).await,
+            Err(io::ErrorKind::ConnectionRefused)
+        );
+        assert_eq!(race_ports(&[]).await, Err(io::ErrorKind::NotFound));
+    }
+}
