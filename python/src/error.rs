@@ -40,5 +40,5 @@ pub(crate) fn decode_json<T: serde::de::DeserializeOwned>(text: &str) -> serde_j
 }
 
 pub(crate) fn convert_program_error(error: impl ToString) -> PyErr {
-    ProgramError::new_err(error.to_string())
+    ProgramError::new_err(quorate_files::escape_terminal_text(&error.to_string()))
 }

@@ -25,6 +25,7 @@ pub use error::{FileError, FileErrorKind};
 pub use exposures::Exposures;
 pub use input_file::InputFile;
 pub use options::InputOptions;
+pub use output::escape_terminal_text;
 pub use program_input::parse_program_input;
 pub use program_result::ProgramResult;
 pub use report::{OutputFormat, Report, ReportRow, UnknownFormatError};

@@ -2,22 +2,46 @@
 
 use std::borrow::Cow;
 
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula.
+/// Where a spreadsheet that expects another separator starts a cell, even between quotes.
+const CELL_BOUNDARIES: [char; 5] = [';', '\t', '|', '\r', '\n'];
+
+/// Prefixes an apostrophe to each part of `text` that a spreadsheet would evaluate as a formula.
 pub(crate) fn escape_formula(text: &str) -> Cow<'_, str> {
-    if text.trim_start().starts_with(['=', '+', '-', '@']) {
-        Cow::Owned(format!("'{text}"))
-    } else {
-        Cow::Borrowed(text)
+    let is_formula = |part: &str| {
+        part.trim_start_matches(|character: char| character.is_whitespace() || character == '"')
+            .starts_with(['=', '+', '-', '@'])
+    };
+    let parts = text.split_inclusive(CELL_BOUNDARIES);
+    if !parts.clone().any(is_formula) {
+        return Cow::Borrowed(text);
     }
+    parts
+        .flat_map(|part| [if is_formula(part) { "'" } else { "" }, part])
+        .collect()
 }
 
 /// Replaces the characters that move the cursor or reverse the text direction.
-pub(crate) fn escape_terminal_text(text: &str) -> String {
+pub fn escape_terminal_text(text: &str) -> String {
     let is_unsafe = |character: char| {
         character.is_control()
             || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
     };
     text.replace(is_unsafe, " ")
+}
+
+/// Like [`write_csv`]. If a bank is absent or stale, two last columns name those banks in each row.
+pub(crate) fn write_result_csv<'a>(
+    header: &[&str],
+    rows: impl Iterator<Item = impl IntoIterator<Item = Cow<'a, str>>>,
+    [absent_banks, stale_banks]: [&[String]; 2],
+) -> String {
+    if absent_banks.is_empty() && stale_banks.is_empty() {
+        return write_csv(header, rows);
+    }
+    let cells =
+        [absent_banks, stale_banks].map(|banks| escape_formula(&banks.join(" ")).into_owned());
+    let rows = rows.map(|row| row.into_iter().chain(cells.clone().map(Cow::Owned)));
+    write_csv(&[header, &["absent_banks", "stale_banks"]].concat(), rows)
 }
 
 /// Writes a header and rows of the same length.
@@ -38,4 +62,20 @@ pub(crate) fn write_csv<'a>(
     };
     let bytes = write_rows().expect("rows have the length of the header");
     String::from_utf8(bytes).expect("cells are UTF-8")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_separator_turns_a_part_of_a_cell_into_a_formula() {
+        for (text, expected) in [
+            ("a;=1+1", "a;'=1+1"),
+            ("-a\t @b\n\"+c", "'-a\t' @b\n'\"+c"),
+            ("a-b; c=d", "a-b; c=d"),
+        ] {
+            assert_eq!(escape_formula(text), expected);
+        }
+    }
 }

@@ -6,10 +6,13 @@ use quorate_circuit::custom::{Notation, OutputArray};
 use serde::{Serialize, Serializer};
 
 use crate::amount::format_decimal;
-use crate::output::write_csv;
+use crate::output::{write_csv, write_result_csv};
 use crate::report::{OutputFormat, list_notes};
 
 const COLUMN_NAMES: [&str; 3] = ["output", "index", "value"];
+
+/// A longer cell of a table does not widen its column.
+const MAX_COLUMN_WIDTH: usize = 128;
 
 /// One recipient's outputs of a job.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -42,16 +45,7 @@ impl ProgramResult {
     /// Returns the result in `format`, ending in a line break. A table and CSV have one row per
     /// value, with its row-major index.
     pub fn render_text(&self, format: OutputFormat) -> String {
-        let rows = self.outputs.iter().map(format_output).flat_map(|output| {
-            let values = output.values.into_iter().enumerate();
-            values.map(move |(index, value)| {
-                [
-                    Cow::from(output.name),
-                    index.to_string().into(),
-                    value.into(),
-                ]
-            })
-        });
+        let rows = self.iter_rows();
         match format {
             OutputFormat::Json => {
                 serde_json::to_string_pretty(self).expect("a result has no maps") + "\n"
@@ -61,8 +55,12 @@ impl ProgramResult {
                 let rows: Vec<_> = std::iter::once(COLUMN_NAMES.map(Cow::from))
                     .chain(rows)
                     .collect();
-                let [name_width, index_width, value_width] = [0, 1, 2]
-                    .map(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+                let [name_width, index_width, value_width] = [0, 1, 2].map(|column| {
+                    rows.iter()
+                        .map(|row| row[column].len().min(MAX_COLUMN_WIDTH))
+                        .max()
+                        .unwrap_or(0)
+                });
                 let lines = rows.iter().map(|[name, index, value]| {
                     format!("{name:<name_width$}  {index:>index_width$}  {value:>value_width$}")
                 });
@@ -72,6 +70,29 @@ impl ProgramResult {
                     .collect()
             }
         }
+    }
+
+    /// Returns the CSV form, for a reader who does not see [`Self::list_notes`]. It has the columns
+    /// `absent_banks` and `stale_banks` if there are any.
+    pub fn render_csv(&self) -> String {
+        write_result_csv(
+            &COLUMN_NAMES,
+            self.iter_rows(),
+            [&self.absent_banks, &self.stale_banks],
+        )
+    }
+
+    fn iter_rows(&self) -> impl Iterator<Item = [Cow<'_, str>; 3]> {
+        self.outputs.iter().map(format_output).flat_map(|output| {
+            let values = output.values.into_iter().enumerate();
+            values.map(move |(index, value)| {
+                [
+                    Cow::from(output.name),
+                    index.to_string().into(),
+                    value.into(),
+                ]
+            })
+        })
     }
 
     /// Returns the lines that qualify the outputs: the occurrence, currency, time and missing inputs.
@@ -122,4 +143,30 @@ fn format_hexadecimal(bits: &[i64]) -> String {
         )
     };
     bits.chunks(4).rev().map(format_digit).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_holds_a_value_of_any_width() {
+        let output = OutputArray {
+            name: "wide".to_owned(),
+            shape: vec![400_000],
+            notation: Notation::Hexadecimal,
+            values: vec![1; 400_000],
+        };
+        let result = ProgramResult {
+            outputs: vec![output],
+            absent_banks: vec!["a".to_owned(), "b".to_owned()],
+            ..ProgramResult::default()
+        };
+        let digits = "f".repeat(100_000);
+        assert!(result.render_text(OutputFormat::Table).contains(&digits));
+        assert_eq!(
+            result.render_csv(),
+            format!("output,index,value,absent_banks,stale_banks\nwide,0,{digits},a b,\n")
+        );
+    }
 }

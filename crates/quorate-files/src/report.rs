@@ -5,7 +5,7 @@ use std::str::FromStr;
 use serde::{Serialize, Serializer};
 
 use crate::amount::format_amount;
-use crate::output::{escape_formula, escape_terminal_text, write_csv};
+use crate::output::{escape_formula, escape_terminal_text, write_result_csv};
 
 const COLUMN_NAMES: [&str; 3] = ["rank", "counterparty_id", "total_exposure"];
 
@@ -82,7 +82,7 @@ impl Report {
     pub fn render_text(&self, format: OutputFormat) -> String {
         match format {
             OutputFormat::Table => self.render_table(),
-            OutputFormat::Csv => self.render_csv(false),
+            OutputFormat::Csv => self.write_rows(false, [&[], &[]]),
             OutputFormat::Json => {
                 serde_json::to_string_pretty(self).expect("a report has no maps") + "\n"
             }
@@ -98,8 +98,13 @@ impl Report {
         )
     }
 
-    /// Returns the CSV form, with a last column `name` if `has_names`.
+    /// Returns the CSV form, for a reader who does not see [`Self::list_notes`]. It has the column
+    /// `name` if `has_names`, and the columns `absent_banks` and `stale_banks` if there are any.
     pub fn render_csv(&self, has_names: bool) -> String {
+        self.write_rows(has_names, [&self.absent_banks, &self.stale_banks])
+    }
+
+    fn write_rows(&self, has_names: bool, missing_banks: [&[String]; 2]) -> String {
         let mut header = COLUMN_NAMES.to_vec();
         header.extend(has_names.then_some("name"));
         let rows = self.rows.iter().map(|row| {
@@ -110,7 +115,7 @@ impl Report {
             ];
             (cells.into_iter()).chain(has_names.then(|| escape_formula(&row.name)))
         });
-        write_csv(&header, rows)
+        write_result_csv(&header, rows, missing_banks)
     }
 
     /// The name comes last, so that wide characters in it do not shift other columns.

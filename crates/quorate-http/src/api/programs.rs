@@ -5,7 +5,7 @@ use axum::extract::{Request, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use quorate_client::{AuditDocument, JobDescription, JobOptions};
-use quorate_files::{InputOptions, OutputFormat, ProgramResult};
+use quorate_files::{InputOptions, ProgramResult};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -136,7 +136,7 @@ async fn get_outputs(
                 certificate,
             })
             .into_response(),
-            ResultFormat::Csv => build_csv_response(result.render_text(OutputFormat::Csv)),
+            ResultFormat::Csv => build_csv_response(result.render_csv()),
         })
     };
     state.run_blocking(render_outputs).await

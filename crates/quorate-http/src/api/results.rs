@@ -31,7 +31,8 @@ pub(super) struct ResultQuery {
     wait: bool,
     /// Takes the newest occurrence of the series that has a result.
     last_finished: bool,
-    /// The CSV is that of `quorate job result`.
+    /// The CSV is that of `quorate job result`. If a bank is absent or stale, it also has the
+    /// columns `absent_banks` and `stale_banks`.
     #[param(inline)]
     pub format: ResultFormat,
     /// Adds the column `name` to the CSV of a report.

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::sync::OnceLock;
 
+use quorate_files::escape_terminal_text;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -26,7 +27,13 @@ pub fn print_result(text: &str) -> io::Result<()> {
 
 /// Prints a line of progress. A failure to do so does not affect the command.
 pub fn print_progress(line: impl Display) {
-    let _ = get_error_output().write_all(format!("{line}\n").as_bytes());
+    // An error may quote a file of another organization, which must not control the terminal.
+    let text = String::from_iter(
+        line.to_string()
+            .split('\n')
+            .map(|line| escape_terminal_text(line) + "\n"),
+    );
+    let _ = get_error_output().write_all(text.as_bytes());
 }
 
 /// Logs JSON lines, filtered by `QUORATE_LOG`. By default only a party and the HTTP server log.

@@ -3,6 +3,9 @@
 use serde::Serialize;
 use serde_json::Value;
 
+/// A longer cell does not widen its column.
+const MAX_COLUMN_WIDTH: usize = 128;
+
 /// Returns `header` and `rows` in left-aligned columns.
 pub fn format_table<const N: usize>(
     header: [&str; N],
@@ -13,7 +16,7 @@ pub fn format_table<const N: usize>(
         .collect();
     let widths: [usize; N] = std::array::from_fn(|column| {
         let lengths = rows.iter().map(|row| row[column].chars().count());
-        lengths.max().unwrap_or(0)
+        lengths.max().unwrap_or(0).min(MAX_COLUMN_WIDTH)
     });
     let format_row = |row: &[String; N]| {
         let cells = row.iter().zip(widths);

@@ -3,6 +3,7 @@
 use rust_xlsxwriter::Workbook;
 use serde_json::json;
 
+use crate::command::run_quorate;
 use crate::harness::{RISK_DESK, TestCluster};
 use crate::http_server::TestServer;
 
@@ -94,4 +95,24 @@ fn an_export_is_renamed_rounded_and_checked_against_its_series() {
             .stdout,
         "rank,counterparty_id,total_exposure\n1,B,2.00\n2,A,0.13\n"
     );
+}
+
+#[test]
+fn the_samples_of_the_readme_fit_their_list() {
+    let root_directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    for bank in 1..=11 {
+        let arguments =
+            format!("input check samples/bank-{bank:02}.csv --counterparties samples/list.csv");
+        run_quorate(&root_directory, &arguments).expect_success();
+    }
+}
+
+#[test]
+fn an_error_does_not_pass_the_escape_sequences_of_a_file_on() {
+    let directory = tempfile::tempdir().unwrap();
+    let text = json!({"format": "quorate-program", "version": 1, "program": {"\x1b[2Jfield": 1}});
+    std::fs::write(directory.path().join("program.json"), text.to_string()).unwrap();
+    let outcome =
+        run_quorate(directory.path(), "program inspect program.json").expect_error(2, "[2Jfield");
+    assert!(!outcome.stderr.contains('\x1b'));
 }
