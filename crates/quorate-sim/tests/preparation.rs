@@ -1,4 +1,4 @@
-//! Reports on 11 parties whose early inputs are summed before they are due.
+//! Reports on 11 parties that are prepared before they are due.
 
 mod common;
 
@@ -29,9 +29,21 @@ fn build_job(delay: Duration) -> JobScript {
     job
 }
 
+/// Returns a job to which all banks submit after `delay`.
+fn build_delayed_job(id: &str, delay: Duration) -> JobScript {
+    let mut job = JobScript::new(id, SHAPE, PartySet::with_all(PARTY_COUNT).iter());
+    for submission in &mut job.submissions {
+        submission.delay = delay;
+    }
+    job
+}
+
+fn build_config() -> ClusterConfig {
+    ClusterConfig::new(SharingParameters::new(PARTY_COUNT, 3).expect("the parameters are allowed"))
+}
+
 fn start_job(job: JobScript, seed: u64) -> TestResult<Simulation> {
-    let parameters = SharingParameters::new(PARTY_COUNT, 3).expect("the parameters are allowed");
-    let mut simulation = start_cluster(ClusterConfig::new(parameters), seed)?;
+    let mut simulation = start_cluster(build_config(), seed)?;
     simulation.start_job(job);
     Ok(simulation)
 }
@@ -66,37 +78,15 @@ fn finish_job(simulation: &mut Simulation) -> TestResult<Duration> {
 }
 
 #[test]
-fn a_late_input_finds_the_others_summed_and_the_job_is_shorter() -> TestResult {
-    let mut late = start_job(build_job(LATE_DELAY), 1)?;
-    wait_for_preparations(&mut late, 11)?;
-    assert_eq!(count_submissions(&late), 10);
-    assert_eq!(
-        sum_statistics(&late, |engine| engine.running_job_count as u64),
-        0
-    );
-    let prepared_time = finish_job(&mut late)?;
-    assert_eq!(count_preparations(&late), 11);
+fn a_job_is_prepared_before_its_first_input_and_is_then_shorter() -> TestResult {
+    let mut prepared = start_job(build_delayed_job("job", LATE_DELAY), 1)?;
+    wait_for_preparations(&mut prepared, 11)?;
+    assert_eq!(count_submissions(&prepared), 0);
+    let prepared_time = finish_job(&mut prepared)?;
+    assert_eq!(count_preparations(&prepared), 11);
 
-    let mut simultaneous = start_job(build_job(Duration::ZERO), 1)?;
-    let unprepared_time = finish_job(&mut simultaneous)?;
-    assert_eq!(count_preparations(&simultaneous), 0);
-    assert!(prepared_time < unprepared_time);
-    Ok(())
-}
-
-/// The check does not relate a prepared product to the matrices of the plan, so the plan must keep
-/// the preparation's permutations although the late bank would supply one.
-#[test]
-fn a_late_bank_that_would_supply_a_permutation_supplies_none() -> TestResult {
-    for late_bank in 0..3 {
-        let mut job = build_job(Duration::ZERO);
-        job.submissions[late_bank].delay = LATE_DELAY;
-        let mut simulation = start_job(job, 6)?;
-        wait_for_preparations(&mut simulation, 11)?;
-        finish_job(&mut simulation)?;
-        let stopped_count = sum_statistics(&simulation, |engine| engine.stopped_attempt_count);
-        assert_eq!(stopped_count, 0);
-    }
+    let mut unprepared = start_job(build_job(Duration::ZERO), 1)?;
+    assert!(prepared_time < finish_job(&mut unprepared)?);
     Ok(())
 }
 
@@ -113,7 +103,7 @@ fn a_job_with_an_absent_bank_reads_the_same_preparation() -> TestResult {
 }
 
 #[test]
-fn a_replaced_input_is_summed_again() -> TestResult {
+fn a_replaced_input_keeps_the_preparation() -> TestResult {
     let mut job = build_job(2 * LATE_DELAY);
     job.submissions.push(SubmissionScript {
         delay: LATE_DELAY,
@@ -122,12 +112,13 @@ fn a_replaced_input_is_summed_again() -> TestResult {
         ..job.submissions[0].clone()
     });
     let mut simulation = start_job(job, 3)?;
-    wait_for_preparations(&mut simulation, 22)?;
-    finish_job(&mut simulation).map(drop)
+    finish_job(&mut simulation)?;
+    assert_eq!(count_preparations(&simulation), 11);
+    Ok(())
 }
 
 #[test]
-fn a_preparation_is_computed_again_after_a_total_power_loss() -> TestResult {
+fn a_job_is_prepared_again_after_a_total_power_loss() -> TestResult {
     let mut simulation = start_job(build_job(LATE_DELAY), 4)?;
     wait_for_preparations(&mut simulation, 11)?;
     simulation.start_fault(FaultKind::PowerLoss, select_parties(0..4));
@@ -139,14 +130,84 @@ fn a_preparation_is_computed_again_after_a_total_power_loss() -> TestResult {
 }
 
 #[test]
-fn parties_that_missed_a_preparation_fetch_it_from_its_last_three_holders() -> TestResult {
+fn a_quorum_prepares_again_if_its_three_holders_could_all_be_slow() -> TestResult {
     let mut simulation = start_job(build_job(LATE_DELAY), 5)?;
     let outage = simulation.start_fault(FaultKind::Kill, select_parties(7..11));
     wait_for_preparations(&mut simulation, 7)?;
     simulation.start_fault(FaultKind::Kill, select_parties(0..4));
     simulation.end_fault(outage);
     finish_job(&mut simulation)?;
-    assert_eq!(count_preparations(&simulation), 7);
+    assert_eq!(count_preparations(&simulation), 3 + 7);
+    Ok(())
+}
+
+#[test]
+fn a_rolling_restart_keeps_the_preparation() -> TestResult {
+    let mut simulation = start_job(build_delayed_job("job", 5 * LATE_DELAY), 8)?;
+    wait_for_preparations(&mut simulation, 11)?;
+    for party in 0..11 {
+        let restart = simulation.start_fault(FaultKind::Kill, select_parties([party]));
+        simulation.end_fault(restart);
+        wait_for_preparations(&mut simulation, 11)?;
+    }
+    finish_job(&mut simulation)?;
+    // A second preparation would have counted at every party.
+    assert_eq!(count_preparations(&simulation), 11);
+    Ok(())
+}
+
+/// Every party deals first in some job, and the faults hit each step from dealing to the claim.
+#[test]
+fn jobs_are_prepared_although_dealers_die_or_are_restored() -> TestResult {
+    for (step, kind) in (0..8).zip(
+        [FaultKind::PowerLoss, FaultKind::RestoredDisk]
+            .iter()
+            .cycle(),
+    ) {
+        let mut simulation = start_cluster(build_config(), step)?;
+        simulation.take_backup(select_parties(0..4));
+        for id in ["job", "second", "third", "fourth"] {
+            simulation.start_job(build_delayed_job(id, 2 * LATE_DELAY));
+        }
+        simulation.run_for(Duration::from_millis(700 + 120 * step));
+        let fault = simulation.start_fault(*kind, select_parties(0..4));
+        let mut party_count = 7;
+        if *kind == FaultKind::RestoredDisk {
+            simulation.end_fault(fault);
+            party_count = 11;
+        }
+        wait_for_preparations(&mut simulation, 4 * party_count)?;
+        assert_eq!(count_submissions(&simulation), 0);
+        finish_job(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn only_the_earliest_deadline_is_prepared_if_the_budget_holds_one_preparation() -> TestResult {
+    let mut config = build_config();
+    config.engine.memory_budget_bytes = 1;
+    let mut simulation = start_cluster(config, 9)?;
+    simulation.start_job(build_delayed_job("later", 4 * LATE_DELAY));
+    simulation.start_job(JobScript {
+        delay: LATE_DELAY / 2,
+        deadline: 2 * LATE_DELAY,
+        ..build_delayed_job("job", LATE_DELAY)
+    });
+    // The second job takes the memory of the first, which is prepared again afterwards.
+    wait_for_preparations(&mut simulation, 22)?;
+    assert_eq!(count_submissions(&simulation), 0);
+    finish_job(&mut simulation)?;
+    assert_eq!(count_preparations(&simulation), 33);
+    Ok(())
+}
+
+#[test]
+fn a_series_prepares_its_next_occurrence_before_that_opens() -> TestResult {
+    let mut simulation = start_job(build_delayed_job("series@1", Duration::ZERO), 10)?;
+    simulation.run_for(2 * LATE_DELAY);
+    assert!(simulation.count_results() > 0);
+    assert_eq!(count_preparations(&simulation), 22);
     Ok(())
 }
 
@@ -191,10 +252,10 @@ fn parties_that_hold_the_preparation_fetch_smaller_snapshots() -> TestResult {
 }
 
 #[test]
-fn a_job_whose_preparation_met_corruption_runs_from_the_inputs() -> TestResult {
+fn a_preparation_that_meets_corruption_is_replaced_before_its_job_is_due() -> TestResult {
     let mut failed_count = 0;
     for seed in 0..6 {
-        let mut simulation = start_job(build_job(LATE_DELAY), seed)?;
+        let mut simulation = start_job(build_job(3 * LATE_DELAY), seed)?;
         simulation.start_fault(FaultKind::Kill, select_parties(7..11));
         simulation.run_until("the preparation opens a layer", TIMEOUT, |simulation| {
             sum_statistics(simulation, |engine| engine.opened_bytes) > 0
@@ -203,8 +264,10 @@ fn a_job_whose_preparation_met_corruption_runs_from_the_inputs() -> TestResult {
         simulation.run_for(LATE_DELAY / 2);
         simulation.end_fault(corruption);
         let has_stopped = sum_statistics(&simulation, |engine| engine.stopped_attempt_count) > 0;
+        wait_for_preparations(&mut simulation, 7)?;
+        assert_eq!(count_submissions(&simulation), 10);
         finish_job(&mut simulation)?;
-        failed_count += usize::from(has_stopped && count_preparations(&simulation) == 0);
+        failed_count += usize::from(has_stopped);
     }
     assert!(failed_count > 0);
     Ok(())

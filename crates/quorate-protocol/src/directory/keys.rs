@@ -24,6 +24,9 @@ use crate::roster::Roster;
 use crate::time::Timestamp;
 
 const GROUP_PREFIX: &[u8] = b"k";
+/// A rotation replaces the preparations of all open jobs. It follows the start of its period by this
+/// fraction, 18 minutes of a day, so that it does not fall on the hour at which jobs become due.
+const ROTATION_DELAY_DIVISOR: u32 = 80;
 
 pub(super) struct KeyEpochs {
     setup: KeySetup,
@@ -73,7 +76,8 @@ impl KeyEpochs {
 
     pub(super) fn handle_tick(&mut self, context: &Context, rotation_period: Option<Duration>) {
         let current_epoch = rotation_period.map_or(0, |period| {
-            let seconds = (context.now - Timestamp::default()).as_secs();
+            let delay = period / ROTATION_DELAY_DIVISOR;
+            let seconds = (context.now - (Timestamp::default() + delay)).as_secs();
             seconds - seconds % period.as_secs().max(1)
         });
         if self.get_latest_epoch() < Some(current_epoch) {

@@ -1,15 +1,10 @@
 //! No planted amount or total occurs in a party's files, logs or metrics, or in a bank's output.
 
-use std::time::Duration;
-
 use quorate::dataset::Dataset;
 use quorate_sim::planted::{CleartextSearcher, generate_planted_amounts};
 
 use crate::command::wait_until;
 use crate::harness::{RISK_DESK, TestCluster, to_party};
-
-/// Exceeds the lead from which a plan reads a preparation.
-const LATE_DELAY: Duration = Duration::from_secs(1);
 
 /// Runs a report whose last input follows work before due, which `early_work_metric` counts.
 fn search_cluster(bank_count: usize, options: &str, early_work_metric: &str) {
@@ -22,7 +17,7 @@ fn search_cluster(bank_count: usize, options: &str, early_work_metric: &str) {
     wait_until(&format!("{early_work_metric} is positive"), || {
         cluster.get_metric(1, early_work_metric) > 0.0
     });
-    std::thread::sleep(LATE_DELAY);
+
     job.submit_inputs([bank_count]).verify_complete_result();
     // The recovery of a lost disk adds its own files and log lines.
     cluster.kill_banks([bank_count]);
