@@ -192,10 +192,9 @@ fn bad_input_names_the_file_line_and_cause_and_changes_nothing() {
 #[test]
 fn a_job_with_too_few_inputs_fails() {
     let cluster = TestCluster::start_cluster("--parties 4");
-    let job = cluster.create_generated_job("report", 10, "--deadline 10s");
-    job.submit_inputs([1, 2]);
+    let job = cluster.create_expiring_job(10, &[1, 2]);
     cluster
-        .run_as(RISK_DESK, "job result report --wait")
+        .run_as(RISK_DESK, &format!("job result {} --wait", job.id))
         .expect_error(1, "failed");
     assert_eq!(job.get_status()["state"], "failed");
 }

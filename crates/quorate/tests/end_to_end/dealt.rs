@@ -3,15 +3,16 @@
 use serde_json::json;
 
 use crate::command::run_concurrently;
-use crate::harness::{RISK_DESK, TestCluster, to_party};
+use crate::harness::{RISK_DESK, TestCluster, has_opened_two_layers, to_party};
 use crate::programs::{build_limit_program, format_adder, get_digest, run_circuit_with_faults};
 
 #[test]
 fn a_report_survives_five_killed_parties_and_then_five_lost_disks() {
-    let cluster = TestCluster::start_cluster("--parties 16 --latency-ms 100");
+    let cluster = TestCluster::start_cluster("--parties 16 --latency-ms 20");
     let job = cluster.create_generated_job("report", 2000, "");
-    job.submit_all_inputs().wait_for_layer(2);
-    cluster.kill_banks([1, 4, 6, 11, 16]);
+    job.submit_and_interrupt(has_opened_two_layers, |_gate, _| {
+        cluster.kill_banks([1, 4, 6, 11, 16]);
+    });
     job.verify_complete_result();
 
     // The last quorum consists of five parties that were away and six that computed the result.

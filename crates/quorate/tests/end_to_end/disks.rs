@@ -3,8 +3,6 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quorate::cluster::{LinkChange, LinkSelection};
-
 use crate::command::wait_until;
 use crate::harness::{RISK_DESK, TestCluster, to_parties, to_party};
 
@@ -50,47 +48,41 @@ fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
 fn every_party_in_turn_loses_its_disk_during_one_job() {
     let cluster = TestCluster::start_cluster("--latency-ms 1");
     let job = cluster.create_generated_job("report", 10_000, "");
-    job.submit_inputs(1..=10);
-    let change_party_links = |change| {
-        for (bank, peer) in (1..=11).flat_map(|bank| (1..bank).map(move |peer| (bank, peer))) {
-            let selection = LinkSelection {
-                member: to_party(bank).into(),
-                peer: Some(to_party(peer).into()),
-                is_one_way: false,
-            };
-            cluster.change_links(selection, change).unwrap();
-        }
-    };
-    change_party_links(LinkChange::LatencyMs(500.0));
-    job.submit_inputs([11]).wait_for_layer(1);
-    for (wiped_banks, intact_banks) in [
-        (&[1, 2, 3][..], [4, 5, 6, 7, 8, 9]),
-        (&[4, 5, 6], [1, 2, 3, 7, 8, 9]),
-        (&[7, 8, 9], [1, 2, 3, 4, 5, 6]),
-        (&[10, 11], [4, 5, 6, 7, 8, 9]),
-    ] {
-        // Six intact parties are below quorum, so the job advances only through a wiped party.
-        cluster.kill_banks((1..=11).filter(|bank| !intact_banks.contains(bank)));
-        for &bank in wiped_banks {
-            cluster.wipe_party(to_party(bank)).unwrap();
-        }
-        cluster.start_parties(to_parties(intact_banks)).unwrap();
-        let layer = job.get_status()["layer"].as_u64().unwrap();
-        cluster.start_banks(wiped_banks.iter().copied());
-        wiped_banks
-            .iter()
-            .for_each(|&bank| cluster.wait_until_recovered(bank));
-        job.wait_for_layer(layer + 1);
+    job.submit_and_interrupt(
+        |status| status.layer >= 1,
+        |gate, _| {
+            for (wiped_banks, intact_banks) in [
+                (&[1, 2, 3][..], [4, 5, 6, 7, 8, 9]),
+                (&[4, 5, 6], [1, 2, 3, 7, 8, 9]),
+                (&[7, 8, 9], [1, 2, 3, 4, 5, 6]),
+                (&[10, 11], [4, 5, 6, 7, 8, 9]),
+            ] {
+                // Six intact parties are below quorum, so the job advances only through a wiped party.
+                cluster.kill_banks((1..=11).filter(|bank| !intact_banks.contains(bank)));
+                for &bank in wiped_banks {
+                    cluster.wipe_party(to_party(bank)).unwrap();
+                }
+                let layer = gate.open_during(|| {
+                    cluster.start_parties(to_parties(intact_banks)).unwrap();
+                    gate.get_status(&job.id).layer
+                });
+                cluster.start_banks(wiped_banks.iter().copied());
+                wait_until("the wiped parties have recovered", || {
+                    gate.take_step();
+                    wiped_banks.iter().all(|&bank| cluster.is_recovered(bank))
+                });
+                gate.advance_until(&job.id, |status| status.layer > layer);
 
-        // The job pauses until the inputs are repaired, because only t disks may be lost at a time.
-        cluster.kill_banks(intact_banks[..3].iter().copied());
-        change_party_links(LinkChange::Heal);
-        wiped_banks
-            .iter()
-            .for_each(|&bank| wait_until_repaired(&cluster, bank, intact_banks[5]));
-        change_party_links(LinkChange::LatencyMs(500.0));
-    }
-    change_party_links(LinkChange::Heal);
+                // The job pauses until the inputs are repaired, because only t disks may be lost at a time.
+                cluster.kill_banks(intact_banks[..3].iter().copied());
+                gate.open_during(|| {
+                    for &bank in wiped_banks {
+                        wait_until_repaired(&cluster, bank, intact_banks[5]);
+                    }
+                });
+            }
+        },
+    );
     cluster.run_quorate("cluster up cluster").expect_success();
     job.verify_complete_result();
     assert!(job.get_status()["handoff_count"].as_u64() > Some(0));

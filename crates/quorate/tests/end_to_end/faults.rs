@@ -1,28 +1,16 @@
 //! Jobs finish correctly while parties are killed, frozen or cut off.
-//!
-//! The link latency sets a lower bound on the job time, so that a fault hits a running job.
 
 use std::time::Duration;
 
-use quorate_client::NetworkClient;
-use serde_json::Value;
+use quorate_client::{JobStatus, NetworkClient};
 
-use crate::harness::{RISK_DESK, TestCluster, to_party};
+use crate::harness::{RISK_DESK, TestCluster, has_opened_two_layers, to_party};
 
-/// A status request takes about 4 hops, and a job at least 20.
-const SLOW_LINKS: &str = "--latency-ms 150";
+const EMULATED_LINKS: &str = "--latency-ms 20";
 
-fn get_committee(status: &Value) -> Vec<usize> {
-    let names = status["committee"].as_array().unwrap().iter();
-    names
-        .map(|name| {
-            name.as_str()
-                .unwrap()
-                .strip_prefix("bank-")
-                .unwrap()
-                .parse()
-                .unwrap()
-        })
+fn get_committee(status: &JobStatus) -> Vec<usize> {
+    (status.committee.iter())
+        .map(|name| name.strip_prefix("bank-").unwrap().parse().unwrap())
         .collect()
 }
 
@@ -46,21 +34,23 @@ fn four_parties_killed_or_frozen_before_the_job() {
 
 #[test]
 fn four_parties_killed_during_the_job() {
-    let cluster = TestCluster::start_cluster(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(EMULATED_LINKS);
     let job = cluster.create_generated_job("report", 2000, "");
-    job.submit_all_inputs().wait_for_layer(2);
-    cluster.kill_banks([1, 4, 6, 11]);
+    job.submit_and_interrupt(has_opened_two_layers, |_gate, _| {
+        cluster.kill_banks([1, 4, 6, 11]);
+    });
     job.verify_complete_result();
 }
 
 #[test]
 fn four_parties_frozen_during_the_job() {
-    let cluster = TestCluster::start_cluster(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(EMULATED_LINKS);
     let job = cluster.create_generated_job("report", 2000, "");
-    job.submit_all_inputs().wait_for_layer(2);
-    for bank in [2, 3, 8, 9] {
-        cluster.freeze_party(to_party(bank)).unwrap();
-    }
+    job.submit_and_interrupt(has_opened_two_layers, |_gate, _| {
+        for bank in [2, 3, 8, 9] {
+            cluster.freeze_party(to_party(bank)).unwrap();
+        }
+    });
     job.verify_complete_result();
 
     for bank in [2, 3, 8, 9] {
@@ -74,20 +64,26 @@ fn four_parties_frozen_during_the_job() {
 fn a_bank_and_its_party_are_absent_past_the_deadline() {
     let cluster = TestCluster::start_cluster("");
     cluster.kill_banks([3]);
-    let job = cluster.create_generated_job("report", 500, "--deadline 20s");
-    let banks = (1..=11).filter(|&bank| bank != 3);
-    job.submit_inputs(banks.clone()).verify_result(banks);
+    let banks = Vec::from_iter((1..=11).filter(|&bank| bank != 3));
+    let job = cluster.create_expiring_job(500, &banks);
+    job.verify_result(banks);
     job.submit_input(3, "").expect_error(1, "closed");
 }
 
 #[test]
 fn a_standby_replaces_a_dead_or_frozen_committee_member() {
-    let cluster = TestCluster::start_cluster(&format!("--committee-size 7 {SLOW_LINKS}"));
+    let cluster = TestCluster::start_cluster(&format!("--committee-size 7 {EMULATED_LINKS}"));
+    // A running standby would join early if the machine's load made a member late.
+    cluster.kill_banks(8..=11);
     let job = cluster.create_generated_job("report", 2000, "");
-    let committee = get_committee(&job.submit_all_inputs().wait_for_layer(2));
-    assert_eq!(committee.len(), 7);
-    cluster.kill_banks([committee[0]]);
-    cluster.freeze_party(to_party(committee[1])).unwrap();
+    let is_running =
+        |status: &JobStatus| has_opened_two_layers(status) && status.committee.len() >= 7;
+    job.submit_and_interrupt(is_running, |_gate, status| {
+        assert_eq!(get_committee(&status), Vec::from_iter(1..=7));
+        cluster.kill_banks([1]);
+        cluster.freeze_party(to_party(2)).unwrap();
+        cluster.start_banks(8..=11);
+    });
     job.verify_complete_result();
     let status = job.get_status();
     assert!(status["handoff_count"].as_u64() >= Some(2), "{status}");
@@ -95,26 +91,26 @@ fn a_standby_replaces_a_dead_or_frozen_committee_member() {
 
 #[test]
 fn a_job_pauses_below_quorum_and_resumes_with_another_quorum_after_all_parties_died() {
-    let cluster = TestCluster::start_cluster(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(EMULATED_LINKS);
     cluster.kill_banks(8..=11);
     let job = cluster.create_generated_job("report", 2000, "");
-    job.submit_all_inputs();
-    let status = job.wait_for_status("a layer is committed", |status| {
-        status["committed_layer"].as_u64() > Some(0)
-    });
-    cluster.kill_banks([7]);
-    job.wait_for_status("the job pauses", |status| status["state"] == "paused");
-    cluster
-        .run_as(RISK_DESK, "job result report --wait --timeout 2s")
-        .expect_error(3, "");
+    let is_committed = |status: &JobStatus| status.committed_layer > 0;
+    job.submit_and_interrupt(is_committed, |gate, status| {
+        cluster.kill_banks([7]);
+        drop(gate);
+        job.wait_for_status("the job pauses", |status| status["state"] == "paused");
+        cluster
+            .run_as(RISK_DESK, "job result report --wait --timeout 2s")
+            .expect_error(3, "");
 
-    cluster.kill_banks(1..=6);
-    cluster.start_banks(5..=11);
-    let resumed = job.wait_for_status("the job resumes", |status| status["state"] != "paused");
-    assert!(
-        resumed["layer"].as_u64() >= status["committed_layer"].as_u64(),
-        "{status} then {resumed}"
-    );
+        cluster.kill_banks(1..=6);
+        cluster.start_banks(5..=11);
+        let resumed = job.wait_for_status("the job resumes", |status| status["state"] != "paused");
+        assert!(
+            resumed["layer"].as_u64() >= Some(status.committed_layer.into()),
+            "{status:?} then {resumed}"
+        );
+    });
     job.verify_complete_result();
 }
 
@@ -167,19 +163,24 @@ fn banks_behind_a_cut_link_inside_the_quorum_can_submit() {
 
 #[test]
 fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
-    let cluster = TestCluster::start_cluster(SLOW_LINKS);
+    let cluster = TestCluster::start_cluster(EMULATED_LINKS);
     let job = cluster.create_generated_job("report", 2000, "");
-    job.submit_all_inputs().wait_for_layer(2);
-    for (bank, change) in [
-        (1, "--cut"),
-        (2, "--one-way --cut"),
-        (3, "--bandwidth-mbit 0.1"),
-        (4, "--latency-ms 5000"),
-    ] {
-        cluster
-            .run_quorate(&format!("cluster link cluster --party {bank} {change}"))
-            .expect_success();
-    }
+    job.submit_and_interrupt(has_opened_two_layers, |gate, _| {
+        // The parties are frozen while the gate's cuts are replaced by the faults.
+        (1..=11).for_each(|bank| cluster.freeze_party(to_party(bank)).unwrap());
+        drop(gate);
+        for (bank, change) in [
+            (1, "--cut"),
+            (2, "--one-way --cut"),
+            (3, "--bandwidth-mbit 0.1"),
+            (4, "--latency-ms 5000"),
+        ] {
+            cluster
+                .run_quorate(&format!("cluster link cluster --party {bank} {change}"))
+                .expect_success();
+        }
+        (1..=11).for_each(|bank| cluster.thaw_party(to_party(bank)).unwrap());
+    });
     job.verify_complete_result();
     let isolated_status = cluster
         .run_as("bank-01", "job status report --json")

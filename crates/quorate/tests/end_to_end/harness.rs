@@ -1,8 +1,12 @@
 //! A cluster started by `cluster up`, with shorthands for the commands. Banks are numbered from 1.
 
+mod gate;
+
 use std::ops::Deref;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex};
+use std::time::{Duration, Instant};
 
 use quorate::cluster::LocalCluster;
 use quorate::dataset::Dataset;
@@ -11,6 +15,7 @@ use quorate_protocol::ids::{PartyId, PartySet};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+pub use self::gate::has_opened_two_layers;
 use crate::command::{Outcome, TIMEOUT, get_executable, run_concurrently, run_quorate, wait_until};
 
 pub const RISK_DESK: &str = "risk-desk";
@@ -133,11 +138,40 @@ impl TestCluster {
         self.fetch_metrics(to_party(bank)).unwrap()[&format!("quorate_{name}")]
     }
 
+    pub fn is_recovered(&self, bank: usize) -> bool {
+        self.get_metric(bank, "is_ready") == 1.0 && self.get_metric(bank, "is_disk_damaged") == 0.0
+    }
+
     pub fn wait_until_recovered(&self, bank: usize) {
         wait_until(&format!("bank {bank} has recovered"), || {
-            self.get_metric(bank, "is_ready") == 1.0
-                && self.get_metric(bank, "is_disk_damaged") == 0.0
+            self.is_recovered(bank)
         });
+    }
+
+    /// Returns a job with a near deadline and the inputs of `banks`. If a submission misses that
+    /// deadline, the next job has twice as long.
+    pub fn create_expiring_job(&self, counterparty_count: usize, banks: &[usize]) -> TestJob<'_> {
+        let mut deadline = Duration::from_secs(5);
+        loop {
+            let (id, started_at) = (format!("report-{deadline:?}"), Instant::now());
+            let options = format!("--deadline {deadline:?}");
+            let job = self.create_generated_job(&id, counterparty_count, &options);
+            let is_late = AtomicBool::new(false);
+            run_concurrently(banks, |&bank| {
+                let outcome = job.submit_input(bank, "");
+                if outcome.exit_status == Some(0) || started_at.elapsed() < deadline {
+                    outcome.expect_success();
+                } else {
+                    outcome.expect_error(1, "closed");
+                    is_late.store(true, Ordering::Relaxed);
+                }
+            });
+            if !is_late.into_inner() {
+                return job;
+            }
+            deadline *= 2;
+            assert!(deadline < TIMEOUT, "the submissions missed every deadline");
+        }
     }
 
     /// Creates a job for the top 200 of `counterparty_count` heavy-tailed totals.
@@ -249,19 +283,6 @@ impl TestJob<'_> {
             status = self.get_status();
             is_met(&status)
         });
-        status
-    }
-
-    /// Waits until the job has passed `layer`, and checks that it has not finished.
-    #[track_caller]
-    pub fn wait_for_layer(&self, layer: u64) -> Value {
-        let status = self.wait_for_status("the job runs", |status| {
-            status["layer"].as_u64() >= Some(layer)
-        });
-        assert_eq!(
-            status["state"], "running",
-            "the fault would not hit a running job"
-        );
         status
     }
 

@@ -5,8 +5,8 @@ use std::path::Path;
 use quorate_circuit::custom::{Input, Notation, Output, ProgramBuilder};
 use serde_json::{Value, json};
 
-use crate::command::{run_concurrently, wait_until};
-use crate::harness::{RISK_DESK, TestCluster, to_party};
+use crate::command::run_concurrently;
+use crate::harness::{RISK_DESK, TestCluster, has_opened_two_layers, to_party};
 
 /// Banks supply exposures, and bank-01 secret limits. The risk desk gets the two largest totals,
 /// and bank-01 learns which limits are breached.
@@ -136,7 +136,7 @@ pub fn run_circuit_with_faults(
     key: &str,
     blocks: &[&str],
 ) -> Value {
-    let cluster = TestCluster::start_cluster(&format!("--parties {party_count} --latency-ms 150"));
+    let cluster = TestCluster::start_cluster(&format!("--parties {party_count} --latency-ms 20"));
     cluster.write_file("circuit.txt", circuit);
     let program = cluster.run_quorate(&format!(
         "program import-bristol circuit.txt --roster cluster/roster.toml --input key=bank-02 \
@@ -153,26 +153,19 @@ pub fn run_circuit_with_faults(
         .run_as(RISK_DESK, "job create circuit --program circuit.json")
         .expect_success();
     let digest = get_digest(&cluster, "circuit.json");
-    run_concurrently(["bank-02", "bank-09"], |bank| {
-        cluster
-            .run_as(
-                bank,
-                &format!("input submit circuit {bank}.csv --approve {digest}"),
-            )
-            .expect_success();
-    });
-    let mut status = Value::Null;
-    wait_until("the job runs", || {
-        status = cluster
-            .run_as(RISK_DESK, "job status circuit --json")
-            .parse_json();
-        status["layer"].as_u64() >= Some(2)
-    });
-    assert_eq!(
-        status["state"], "running",
-        "the fault would not hit a running job"
+    let submit_input = |bank| {
+        cluster.run_as(
+            bank,
+            &format!("input submit circuit {bank}.csv --approve {digest}"),
+        )
+    };
+    submit_input("bank-02").expect_success();
+    cluster.interrupt_job(
+        "circuit",
+        || submit_input("bank-09"),
+        has_opened_two_layers,
+        |_gate, _| cluster.kill_banks([2, 4, 9, 11]),
     );
-    cluster.kill_banks([2, 4, 9, 11]);
     let result = cluster
         .run_as(RISK_DESK, "job result circuit --wait --format json")
         .parse_json();
