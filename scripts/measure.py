@@ -10,10 +10,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from measurement import commands, kernels, scaling, scenarios
+from measurement import commands, hourly, kernels, scaling, scenarios
 from measurement.runner import REPOSITORY_DIRECTORY, Options
 
 GROUPS: dict[str, Callable[[Options], list[str]]] = {
+    "hourly": hourly.measure_hourly,
+    "arrivals": hourly.measure_arrivals,
+    "slow-bank": hourly.measure_slow_bank,
     "single": scenarios.measure_single,
     "burst": scenarios.measure_burst,
     "faults": scenarios.measure_faults,
