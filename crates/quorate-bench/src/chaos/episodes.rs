@@ -24,6 +24,8 @@ const MAX_FAULT_DURATION: Duration = Duration::from_secs(6);
 const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(12);
 /// Faults that are meant to overlap start up to this long after each other.
 const MAX_START_GAP: Duration = Duration::from_millis(400);
+/// A fault that starts within this time of a job's creation may hit any step of its preparation.
+const MAX_PREPARATION_DURATION: Duration = Duration::from_secs(3);
 /// The longest deadline, the 30 s of P4, and the time of a job.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(75);
 
@@ -51,12 +53,22 @@ enum Episode {
     BelowQuorum,
     /// One quorum works alone, all parties are killed, and the most different quorum restarts.
     TotalRestart,
+    /// Parties die while new jobs are prepared, and some restart before the submissions.
+    KillsBeforeSubmissions,
+    /// n-(2t+1) parties fail in any way before the submissions of new jobs, until those have ended.
+    FaultsBeforeSubmissions,
+    /// The same with slow links, which the banks' clients share.
+    SlowSubmissions,
     /// Dealers fail while the parties that lack their dealings return, and again in the new epoch.
     DealerFailures,
 }
 
 /// Each episode, and whether it damages disks.
-const EPISODES: [(Episode, bool); 10] = [
+const EPISODES: [(Episode, bool); 14] = [
+    (Episode::KillsBeforeSubmissions, false),
+    (Episode::KillsBeforeSubmissions, true),
+    (Episode::FaultsBeforeSubmissions, false),
+    (Episode::SlowSubmissions, false),
     (Episode::Churn, false),
     (Episode::Churn, true),
     (Episode::ExactQuorum, false),
@@ -215,11 +227,38 @@ impl<'a> Script<'a> {
                 sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
                 faults
             }
+            Episode::KillsBeforeSubmissions => {
+                let restart_count = self.random.random_range(0..=self.slack);
+                self.fail_before_submissions(&[Kill], restart_count)?
+            }
+            Episode::FaultsBeforeSubmissions => {
+                self.fail_before_submissions(&[OUTAGE_KINDS, DEGRADATION_KINDS].concat(), 0)?
+            }
+            Episode::SlowSubmissions => self.fail_before_submissions(&[SlowLink], 0)?,
             Episode::TotalRestart => self.restart_cluster()?,
             Episode::DealerFailures => self.fail_dealers()?,
         };
         run.end_faults(faults)?;
         run.wait_until_ready(self.select_parties(0..party_count))
+    }
+
+    /// Starts faults between the creation and the submissions of new jobs, and ends the first
+    /// `ended_count` of them there too. Returns the others when the jobs have ended.
+    fn fail_before_submissions(
+        &mut self,
+        kinds: &[FaultKind],
+        ended_count: usize,
+    ) -> anyhow::Result<Vec<ActiveFault>> {
+        let gate = self.run.gate.close_gate();
+        wait_until("a new job is created", PROGRESS_TIMEOUT, || {
+            Ok(gate.get_waiting_count() > 0)
+        })?;
+        sleep(draw_duration(MAX_PREPARATION_DURATION, &mut self.random));
+        let mut faults = self.start_faults(self.slack, kinds)?;
+        self.run.end_faults(faults.drain(..ended_count).collect())?;
+        drop(gate);
+        self.wait_for_current_jobs();
+        Ok(faults)
     }
 
     /// Returns the faults of the parties that have not restarted.

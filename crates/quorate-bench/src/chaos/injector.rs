@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use quorate::cluster::{LinkChange, LinkSelection};
+use quorate_node::storage::StorageConfig;
 use quorate_protocol::ids::{MemberId, PartyId, PartySet};
 use quorate_sim::checker::RESUME_TIMEOUT;
 use quorate_sim::history::{EventKind, FaultKind};
@@ -65,7 +66,15 @@ impl Run {
         match kind {
             FaultKind::Kill => cluster.kill_party(party)?,
             FaultKind::Freeze => cluster.freeze_party(party)?,
-            FaultKind::LostDisk => cluster.wipe_party(party)?,
+            FaultKind::LostDisk => {
+                cluster.wipe_party(party)?;
+                // A lost volume also takes the state file.
+                if random.random() {
+                    std::fs::remove_file(
+                        data_directory.with_file_name(StorageConfig::default().state_file),
+                    )?;
+                }
+            }
             FaultKind::RestoredDisk => {
                 cluster.wipe_party(party)?;
                 std::fs::rename(backup_directory, data_directory)?;

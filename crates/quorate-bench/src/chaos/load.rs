@@ -26,6 +26,8 @@ pub const MAX_CLIENT_LIFETIME: Duration = Duration::from_millis(1800);
 const MAX_CREATION_DELAY: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const DEADLINES_SECONDS: [u64; 5] = [6, 8, 8, 12, 20];
+/// The deadline of a job that is created while the gate is closed.
+const HELD_JOB_DEADLINE: Duration = Duration::from_secs(20);
 const MAX_REFETCH_DELAY: Duration = Duration::from_secs(20);
 const ABSENT_BANK_PROBABILITY: f64 = 0.15;
 /// The probability of each irregular action of the risk desk.
@@ -102,11 +104,16 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
     sleep(draw_duration(MAX_CREATION_DELAY, random)).await;
     let bank_count = run.testbed.cluster.get_parties().len();
     let shape = JobShape::draw_shape(number, run.options.chaos.scale, bank_count, random);
+    let deadline = Duration::from_secs(*DEADLINES_SECONDS.choose(random).context("no deadline")?);
+    let is_held = run.gate.is_closed();
     let parameters = JobParameters {
-        deadline: Duration::from_secs(*DEADLINES_SECONDS.choose(random).context("no deadline")?),
+        deadline: if is_held { HELD_JOB_DEADLINE } else { deadline },
         ..shape.build_parameters(build_job_id(number)?)?
     };
     let job = create_job(run, &parameters, shape, random).await?;
+    if is_held {
+        run.gate.wait_until_open().await;
+    }
 
     let banks = Vec::from_iter(run.testbed.cluster.get_parties().iter());
     let absent_count = match random.random_bool(ABSENT_BANK_PROBABILITY) {

@@ -4,6 +4,7 @@ mod check;
 mod dealing;
 mod disks;
 mod episodes;
+mod gate;
 mod injector;
 mod load;
 mod options;
@@ -28,6 +29,7 @@ use crate::measurement::Summary;
 use crate::options::Options;
 use crate::testbed::{Testbed, copy_logs};
 use dealing::DealingCounts;
+use gate::SubmissionGate;
 use injector::Injector;
 use load::JobTable;
 pub use options::ChaosOptions;
@@ -46,6 +48,7 @@ struct Run {
     injector: Injector,
     dealing: DealingCounts,
     jobs: JobTable,
+    gate: SubmissionGate,
     /// Client calls, which may outlive their job.
     tasks: TaskTracker,
     is_stopping: AtomicBool,
@@ -89,6 +92,7 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
         injector: Injector::default(),
         dealing: DealingCounts::default(),
         jobs: JobTable::default(),
+        gate: SubmissionGate::default(),
         tasks: TaskTracker::new(),
         is_stopping: AtomicBool::new(false),
         options,

@@ -53,12 +53,12 @@ impl Submitter {
         sleep(draw_duration(MAX_SUBMISSION_DELAY, random)).await;
         match random.random_range(0..100) {
             0..3 => {
-                self.submit_and_die(first, random).await?;
+                self.submit_and_die(first, false, random).await?;
                 submit(first, false).await
             }
-            3 => self.submit_and_die(first, random).await,
+            3 => self.submit_and_die(first, false, random).await,
             4 => {
-                self.submit_and_die(first, random).await?;
+                self.submit_and_die(first, false, random).await?;
                 submit(second, random.random()).await
             }
             5..8 => {
@@ -80,15 +80,25 @@ impl Submitter {
                 sleep(self.job.job.instance.get_deadline() - now).await;
                 submit(first, false).await
             }
+            16..18 => {
+                submit(first, false).await?;
+                self.submit_and_die(second, true, random).await?;
+                submit(first, true).await
+            }
             _ => submit(first, false).await,
         }
     }
 
     /// Submits through a new client, whose connections close at a random time.
-    async fn submit_and_die(&self, input: InputSeed, random: &mut impl Rng) -> anyhow::Result<()> {
+    async fn submit_and_die(
+        &self,
+        input: InputSeed,
+        is_replacement: bool,
+        random: &mut impl Rng,
+    ) -> anyhow::Result<()> {
         let client = connect_client(&self.run, self.bank)?;
         let lifetime = draw_duration(MAX_CLIENT_LIFETIME, random);
-        let submission = timeout(lifetime, self.submit_input(&client, input, false));
+        let submission = timeout(lifetime, self.submit_input(&client, input, is_replacement));
         submission.await.unwrap_or(Ok(()))
     }
 
