@@ -102,7 +102,7 @@ impl Party {
         Self {
             party,
             peers,
-            router: Router::new(party, peers.len() + 1, now),
+            router: Router::new(party, roster.get_parameters(), now),
             engine: Engine::new(engine, roster.clone(), identity.clone(), &stored),
             directory: Directory::new(
                 &mut context,
@@ -193,6 +193,7 @@ impl Party {
 
     /// Sets the round-trip time to each party.
     pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
+        self.router.set_round_trip_times(&round_trip_times);
         self.engine.set_round_trip_times(round_trip_times.clone());
         self.directory.links.round_trip_times = round_trip_times;
     }

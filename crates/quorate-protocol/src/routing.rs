@@ -5,9 +5,10 @@
 //! follows a shortest path. Routes affect only progress, never safety.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PartyId, PartySet};
@@ -17,14 +18,18 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the heartbeat rate of a party constant in large clusters.
 const HEARTBEAT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(6);
 const SILENT_INTERVAL_COUNT: u32 = 4;
-/// A peer is sent to through a relay only after its direct link has failed for this long. A party
-/// that returns is heard by its nearest peers first, and must not send everything through them.
+/// Unless the quorum needs it, a peer is sent to through a relay only after its direct link has failed
+/// for this long. So is a peer that returns, because the nearest parties hear it first.
 const RELAY_DELAY: Duration = Duration::from_millis(600);
-/// While either end is congested, a relay is used only after the direct link has failed for this
-/// long. The relay would feed the same bottleneck, with copies that the sender cannot cancel.
+/// While either end is congested and a quorum has direct links, a relay is used only after this long.
+/// The relay would feed the same bottleneck, with copies that the sender cannot cancel.
 const CONGESTED_RELAY_DELAY: Duration = Duration::from_secs(10);
 /// A link counts as intermittent for this long after a silence has ended.
 const INTERMITTENT_DURATION: Duration = Duration::from_secs(3);
+/// A working relay is replaced only by one whose round trip is shorter by a quarter and by this much.
+const MIN_RELAY_GAIN_MS: u32 = 20;
+/// After this long, the time in a report no longer rejects other reports. It may have been wrong.
+const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
 /// A longer gap between two events means that this process was frozen.
 const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 
@@ -36,6 +41,8 @@ pub struct LinkReport {
     heard_parties: PartySet,
     /// See [`Router::is_congested`].
     is_congested: bool,
+    /// The round-trip time between `party` and the party that has passed the report on.
+    round_trip_ms: Option<u16>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,12 +50,15 @@ struct Peer {
     last_message_at: Option<Timestamp>,
     /// When the last silence of the peer ended.
     resumed_at: Timestamp,
+    /// When the peer was last unresponsive.
+    unresponsive_at: Timestamp,
     /// When the peer was last known to hear this party.
     last_direct_at: Timestamp,
     /// The latest report and the local time of its arrival.
     report: Option<(LinkReport, Timestamp)>,
     /// Since when every path to the peer has led through other parties.
     indirect_since: Option<Timestamp>,
+    round_trip_ms: Option<u16>,
     /// The party that forwards messages to the peer.
     relay: Option<PartyId>,
 }
@@ -56,7 +66,10 @@ struct Peer {
 /// One party's view of the links.
 pub struct Router {
     party: PartyId,
+    quorum_size: usize,
     peers: Vec<Peer>,
+    /// The round-trip time from each possible relay to each target, by relay and target.
+    onward_round_trips_ms: BTreeMap<(PartyId, PartyId), u16>,
     responsive_peers: PartySet,
     heartbeat_interval: Duration,
     next_heartbeat_at: Timestamp,
@@ -86,10 +99,13 @@ pub struct RouteChanges {
 
 impl Router {
     /// Creates a router that has heard from no peer.
-    pub fn new(party: PartyId, party_count: usize, now: Timestamp) -> Self {
+    pub fn new(party: PartyId, parameters: SharingParameters, now: Timestamp) -> Self {
+        let party_count = parameters.party_count;
         Self {
             party,
+            quorum_size: parameters.get_quorum_size(),
             peers: vec![Peer::default(); party_count],
+            onward_round_trips_ms: BTreeMap::new(),
             responsive_peers: PartySet::default(),
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
@@ -102,6 +118,13 @@ impl Router {
     /// Returns the peers that report their links and that a path leads to.
     pub fn get_responsive_peers(&self) -> PartySet {
         self.responsive_peers
+    }
+
+    /// Sets the measured round-trip time to each party.
+    pub fn set_round_trip_times(&mut self, round_trip_times: &[Option<Duration>]) {
+        for (peer, time) in self.peers.iter_mut().zip(round_trip_times) {
+            peer.round_trip_ms = time.and_then(|time| time.as_millis().try_into().ok());
+        }
     }
 
     /// Returns the party that must forward messages to `target`, unless they go directly.
@@ -196,15 +219,18 @@ impl Router {
             let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
                 continue;
             };
+            if let Some(time_ms) = report.round_trip_ms {
+                (self.onward_round_trips_ms).insert((sender, report.party), time_ms);
+            }
             // A report from the time of this party's freeze says nothing about the link from it.
             let was_heard =
                 (peer.report).is_some_and(|(known, _)| known.heard_parties.contains(self.party));
             if is_thawing && was_heard {
                 report.heard_parties.insert(self.party);
             }
-            let is_newer = peer
-                .report
-                .is_none_or(|(known, _)| report.time > known.time);
+            let is_newer = peer.report.is_none_or(|(known, received_at)| {
+                report.time > known.time || now - received_at > REPORT_ORDER_LIFETIME
+            });
             if report.party == sender || (is_newer && !heard_parties.contains(report.party)) {
                 peer.report = Some((report, now));
             }
@@ -222,7 +248,7 @@ impl Router {
         PartySet::with_all(self.peers.len()).without_party(self.party)
     }
 
-    /// Returns this party's report, and those that `receiver` does not get directly.
+    /// Returns this party's report, and those of the parties without a two-way link to `receiver`.
     pub fn build_heartbeat(&self, now: Timestamp, receiver: PartyId) -> Vec<LinkReport> {
         let heard_parties = self.get_heard_parties(now);
         let own_report = LinkReport {
@@ -230,16 +256,22 @@ impl Router {
             time: now,
             heard_parties,
             is_congested: self.is_congested(now),
+            round_trip_ms: None,
         };
         let receiver_report = self.get_report(now, receiver);
         let direct_parties = receiver_report
             .map(|report| report.heard_parties)
             .unwrap_or_default();
-        let other_parties =
-            PartySet::with_all(self.peers.len()).without_party(receiver) - direct_parties;
-        let other_reports = other_parties
-            .iter()
-            .filter_map(|party| self.get_report(now, party));
+        let other_parties = PartySet::with_all(self.peers.len()).without_party(receiver);
+        let other_reports = (other_parties.iter())
+            .filter_map(|party| self.get_report(now, party))
+            .filter(|report| {
+                !(direct_parties.contains(report.party) && report.heard_parties.contains(receiver))
+            })
+            .map(|report| LinkReport {
+                round_trip_ms: self.peers[report.party.to_index()].round_trip_ms,
+                ..report
+            });
         std::iter::once(own_report).chain(other_reports).collect()
     }
 
@@ -270,29 +302,62 @@ impl Router {
         let mut changes = RouteChanges::default();
         let previous_peers = std::mem::take(&mut self.responsive_peers);
         let is_congested = self.is_congested(now);
+        let is_indirect = |(index, hop): (usize, &Option<PartyId>)| {
+            hop.is_some_and(|hop| hop.to_index() != index)
+        };
+        let needs_relays = next_hops.iter().enumerate().any(is_indirect)
+            && self.find_clique(now).len() < self.quorum_size;
         for party in PartySet::with_all(self.peers.len()).iter() {
-            let peer = &mut self.peers[party.to_index()];
             let next_hop = next_hops[party.to_index()];
-            let relay = next_hop.filter(|&hop| hop != party);
+            let relay = (next_hop.filter(|&hop| hop != party))
+                .map(|hop| self.find_fastest_relay(now, party).unwrap_or(hop));
+            let peer = &mut self.peers[party.to_index()];
             peer.indirect_since = relay.map(|_| peer.indirect_since.unwrap_or(now));
             if next_hop == Some(party) {
                 peer.last_direct_at = now;
             }
             let may_be_delayed = now - peer.last_direct_at < CONGESTED_RELAY_DELAY
                 && (is_congested || peer.report.is_some_and(|(report, _)| report.is_congested));
-            let relay = relay.filter(|_| {
-                !may_be_delayed
-                    && (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY)
+            let relay = relay.filter(|_| match needs_relays {
+                true => now - peer.unresponsive_at >= RELAY_DELAY,
+                false => {
+                    !may_be_delayed
+                        && (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY)
+                }
             });
             if std::mem::replace(&mut peer.relay, relay) != relay {
                 changes.rerouted_peers.insert(party);
             }
             if next_hop.is_some() {
                 self.responsive_peers.insert(party);
+            } else {
+                peer.unresponsive_at = now;
             }
         }
         changes.returned_peers = self.responsive_peers - previous_peers;
         changes
+    }
+
+    /// Returns the relay with the shortest round trip to `target`, if a single relay reaches it.
+    fn find_fastest_relay(&self, now: Timestamp, target: PartyId) -> Option<PartyId> {
+        let parties =
+            self.get_report(now, target)?.heard_parties & PartySet::with_all(self.peers.len());
+        let relays = (parties
+            .iter()
+            .filter_map(|party| self.get_report(now, party)))
+        .filter(|relay| relay.heard_parties.contains(self.party));
+        let fastest = relays.min_by_key(|relay| {
+            let times_ms = (self.peers[relay.party.to_index()].round_trip_ms)
+                .zip(self.onward_round_trips_ms.get(&(relay.party, target)));
+            let cost_ms =
+                match times_ms.map(|(first, &onward)| u32::from(first) + u32::from(onward)) {
+                    Some(time_ms) if self.get_relay(target) == Some(relay.party) => time_ms,
+                    Some(time_ms) => time_ms + time_ms / 3 + MIN_RELAY_GAIN_MS,
+                    None => u32::MAX,
+                };
+            (relay.is_congested, cost_ms, relay.party < self.party)
+        });
+        Some(fastest?.party)
     }
 
     /// Returns the peers whose messages arrive without a relay.

@@ -336,7 +336,7 @@ impl Network {
             .contains_key(&(impairment, sender.get_member(), receiver.get_member()))
     }
 
-    fn get_latency(&self, route: Route) -> Duration {
+    pub fn get_latency(&self, route: Route) -> Duration {
         let members = (route.0.get_member(), route.1.get_member());
         let latency = self
             .latencies

@@ -93,7 +93,7 @@ impl Simulation {
         else {
             return;
         };
-        if let Body::Stock(StockBody::Correction(id)) = body {
+        if let Body::Stock(StockBody::Correction(id, _)) = body {
             let label = format!("the correction of {sender} to {receivers:?} for {id:?}");
             self.observe_masked_value(label, payload);
         }

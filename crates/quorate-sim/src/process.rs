@@ -127,6 +127,13 @@ impl Simulation {
             ProcessEvent::Tick => {
                 let next_tick = Event::Process(id, machine.incarnation, ProcessEvent::Tick);
                 self.queue.schedule_after(TICK_INTERVAL, next_tick);
+                let routes = (self.roster.get_parties().iter())
+                    .map(|peer| (Endpoint::Party(id), Endpoint::Party(peer)));
+                party.set_round_trip_times(
+                    routes
+                        .map(|route| Some(2 * self.network.get_latency(route)))
+                        .collect(),
+                );
                 party.handle_tick(now);
                 self.observe_dealing_faults(id);
             }

@@ -5,6 +5,10 @@ use crate::time::TICK_INTERVAL;
 
 const START: Timestamp = Timestamp(1_000_000_000);
 
+fn create_router(index: u8) -> Router {
+    Router::new(PartyId(index), SharingParameters::new(4, 1).unwrap(), START)
+}
+
 /// Runs four routers for three seconds over the links for which `is_linked(sender, receiver)`.
 fn run_routers(is_linked: impl Fn(u8, u8) -> bool) -> (Vec<Router>, Timestamp) {
     run_routers_for(3000, |_, sender, receiver| is_linked(sender, receiver))
@@ -15,9 +19,7 @@ fn run_routers_for(
     duration_ms: u128,
     is_linked: impl Fn(u128, u8, u8) -> bool,
 ) -> (Vec<Router>, Timestamp) {
-    let mut routers: Vec<_> = (0..4)
-        .map(|index| Router::new(PartyId(index), 4, START))
-        .collect();
+    let mut routers: Vec<_> = (0..4).map(create_router).collect();
     let mut now = START;
     while (now - START).as_millis() < duration_ms {
         now = now + TICK_INTERVAL;
@@ -71,7 +73,7 @@ fn clique_omits_the_party_with_missing_links() {
 
 #[test]
 fn heartbeats_go_early_only_with_another_message() {
-    let mut router = Router::new(PartyId(0), 4, START);
+    let mut router = create_router(0);
     let mut count_receivers = |elapsed_ms, is_sending| {
         let now = START + Duration::from_millis(elapsed_ms);
         router.poll_heartbeat_receivers(now, is_sending).len()
@@ -103,6 +105,7 @@ fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
         time: now,
         heard_parties: PartySet::from_iter([PartyId(1)]),
         is_congested: false,
+        round_trip_ms: None,
     };
     routers[0].handle_heartbeat(now, PartyId(3), &[report]);
     assert!(routers[0].update_routes(now).rerouted_peers.is_empty());
@@ -165,6 +168,7 @@ fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
                 time: now,
                 heard_parties: peers,
                 is_congested: false,
+                round_trip_ms: None,
             };
             routers[0].handle_heartbeat(now, party, &[report]);
         }
@@ -172,4 +176,28 @@ fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
         routers[0].get_responsive_peers().len()
     });
     assert_eq!(responsive_counts, [3, 3, 3, 0]);
+}
+
+#[test]
+fn healed_partition_does_not_delay_a_relay_that_the_quorum_needs() {
+    let (routers, _) = run_routers_for(3100, |elapsed_ms, sender, receiver| match elapsed_ms {
+        1000..2000 => sender != 3 && receiver != 3,
+        2500.. => (sender, receiver) != (0, 3) && sender != 2,
+        _ => true,
+    });
+    assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(1)));
+}
+
+#[test]
+fn relay_is_replaced_only_by_a_much_faster_one() {
+    let (mut routers, now) = run_routers(|sender, receiver| (sender, receiver) != (0, 3));
+    routers[0].set_round_trip_times(&[Some(Duration::from_millis(100)); 4]);
+    let relays = [30, 200].map(|onward_ms| {
+        routers[1].set_round_trip_times(&[Some(Duration::from_millis(onward_ms)); 4]);
+        let reports = routers[1].build_heartbeat(now, PartyId(0));
+        routers[0].handle_heartbeat(now, PartyId(1), &reports);
+        routers[0].update_routes(now);
+        routers[0].get_relay(PartyId(3))
+    });
+    assert_eq!(relays, [Some(PartyId(1)), Some(PartyId(2))]);
 }

@@ -123,7 +123,10 @@ impl Stock {
         }
         let keys = self.keys.clone();
         self.spawn_task(context, move || {
-            StockOutput::Corrections(id, id.deal_corrections(&keys, receivers))
+            let corrections = (id.deal_corrections(&keys, receivers).into_iter()).map(
+                |(receiver, correction)| (receiver, (crc32fast::hash(&correction), correction)),
+            );
+            StockOutput::Corrections(id, corrections.collect())
         });
     }
 
@@ -132,7 +135,7 @@ impl Stock {
         context: &mut Context,
         shared: &mut Shared,
         id: SegmentId,
-        corrections: BTreeMap<PartyId, Bytes>,
+        corrections: BTreeMap<PartyId, (u32, Bytes)>,
     ) {
         self.is_dealing = false;
         let is_dealer = match self.claims.get_claim(id) {
@@ -154,13 +157,16 @@ impl Stock {
                 sequence: compute_sequence(id),
             }),
         };
-        for (receiver, correction) in corrections {
+        for (receiver, (checksum, correction)) in corrections {
             if receiver == context.party {
                 self.add_correction(context, shared, receiver, id, correction);
                 continue;
             }
             shared.statistics.dealt_sent_bytes += correction.len() as u64;
-            let (receivers, body) = (PartySet::from_iter([receiver]), StockBody::Correction(id));
+            let (receivers, body) = (
+                PartySet::from_iter([receiver]),
+                StockBody::Correction(id, checksum),
+            );
             self.send_body(context, receivers, body, correction, delivery);
         }
     }

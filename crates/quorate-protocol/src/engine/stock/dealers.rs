@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{Claim, Decision, Stock, StockBody};
 use crate::context::Context;
 use crate::dealing::SegmentId;
+use crate::engine::job::EPOCHS_PER_RETRY;
 use crate::engine::shared::Shared;
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -46,6 +47,23 @@ pub fn get_proposer_rank(candidates: PartySet, party: PartyId, seed: u64) -> u32
     let candidates = candidates | PartySet::from_iter([party]);
     let position = candidates.iter().take_while(|&other| other < party).count();
     ((position as u64 + seed % 1024) % candidates.len() as u64) as u32
+}
+
+/// Returns the `candidates` without `faulty_parties`. A wrong dealing shows only in the shares of
+/// its receivers, so from the second retry on, each retry also leaves out other candidates.
+fn select_preferred_dealers(
+    candidates: PartySet,
+    faulty_parties: PartySet,
+    retry: usize,
+    dealer_count: usize,
+) -> PartySet {
+    let mut dealers = Vec::from_iter((candidates - faulty_parties).iter());
+    if retry >= 2 && dealers.len() > dealer_count {
+        let offset = (retry - 1) * (dealers.len() - dealer_count) % dealers.len();
+        dealers.rotate_left(offset);
+        dealers.truncate(dealer_count);
+    }
+    dealers.into_iter().collect()
 }
 
 /// Returns the `dealer_count` dealers that most of `holdings` have, and how many have them all.
@@ -122,15 +140,28 @@ impl Stock {
             }
             let holdings = reporters.iter().map(|party| selection.holdings[&party]);
             let holdings: Vec<_> = holdings.chain([entry.held]).collect();
+            let candidates = context.responsive_peers | own_party;
+            let preferred_dealers = select_preferred_dealers(
+                candidates,
+                shared.health.faults.select_excluded_parties(candidates),
+                (consumer.attempt / EPOCHS_PER_RETRY) as usize,
+                quorum_size,
+            );
             let (dealers, holder_count) =
-                choose_dealers(&holdings, context.responsive_peers | own_party, quorum_size);
+                Some(choose_dealers(&holdings, preferred_dealers, quorum_size))
+                    .filter(|&(_, holder_count)| {
+                        holder_count >= quorum_size || preferred_dealers == candidates
+                    })
+                    .unwrap_or_else(|| choose_dealers(&holdings, candidates, quorum_size));
             if holder_count < quorum_size {
                 selection.viable_since = None;
                 continue;
             }
             // A segment that is not needed yet waits for more holders, which are its slack.
             let is_ahead = id.stage_index > consumer.stage_index || consumer.limit_bytes.is_some();
-            let slack_delay = match is_ahead && holder_count <= members.len() {
+            let slack_delay = match (is_ahead && holder_count <= members.len())
+                || !(dealers - preferred_dealers).is_empty()
+            {
                 true => shared.health.get_timeout(200, 3),
                 false => Duration::ZERO,
             };
@@ -174,6 +205,20 @@ mod tests {
         assert_eq!(
             choose_dealers(&[all, complete, complete, all], all, 3),
             (complete, 4)
+        );
+    }
+
+    #[test]
+    fn later_retries_leave_out_every_dealer_in_turn() {
+        let parties = PartySet::with_all(9);
+        let select_dealers =
+            |retry| select_preferred_dealers(parties, PartySet::default(), retry, 7);
+        assert_eq!(select_dealers(1), parties);
+        assert!(
+            (2..7)
+                .map(select_dealers)
+                .fold(parties, |common, dealers| common & dealers)
+                .is_empty()
         );
     }
 

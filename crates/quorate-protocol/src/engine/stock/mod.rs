@@ -52,8 +52,9 @@ const UNCLAIMED_SIZE_FACTOR: usize = 2;
 /// A message about the segments of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StockBody {
-    /// The payload is the sender's correction for this segment.
-    Correction(SegmentId),
+    /// The payload is the sender's correction for this segment, with this CRC-32. A corrupted
+    /// correction would make its receiver look faulty.
+    Correction(SegmentId, u32),
     /// For each of these segments, the dealers whose dealings the sender has.
     Holdings(Vec<(SegmentId, PartySet)>),
     /// Asks for the receiver's correction for this segment.
@@ -66,7 +67,8 @@ pub enum StockBody {
 pub enum StockOutput {
     /// The value of `Stock::forecast_count` at the start, and the forecasts by stage index.
     Forecasts(u64, Vec<(u32, Forecast)>),
-    Corrections(SegmentId, BTreeMap<PartyId, Bytes>),
+    /// Each correction with its CRC-32.
+    Corrections(SegmentId, BTreeMap<PartyId, (u32, Bytes)>),
     Segment(SegmentId, Segment),
 }
 
@@ -244,7 +246,12 @@ impl Stock {
         payload: Bytes,
     ) {
         match body {
-            StockBody::Correction(id) => self.add_correction(context, shared, sender, id, payload),
+            StockBody::Correction(_, checksum) if crc32fast::hash(&payload) != checksum => {
+                tracing::warn!(%sender, "a correction does not match its checksum")
+            }
+            StockBody::Correction(id, _) => {
+                self.add_correction(context, shared, sender, id, payload)
+            }
             StockBody::Holdings(holdings) => self.record_holdings(context.now, sender, holdings),
             StockBody::RequestCorrection(id) => self.queue_correction(sender, id),
             StockBody::RequestOldCorrection(id) => {
