@@ -109,7 +109,8 @@ class Array:
         return self._derive("divide", 0, operand=self, divisor=scaled_divisor)
 
     def __mod__(self, divisor: int) -> Array:
-        return self - self // divisor * divisor
+        scaled_divisor = operator.index(divisor) * 10**self.decimal_places
+        return self._derive("remainder", operand=self, divisor=scaled_divisor)
 
     def __pow__(self, exponent: int) -> Array:
         if operator.index(exponent) < 1:

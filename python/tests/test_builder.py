@@ -159,3 +159,9 @@ def test_a_saved_program_stays_vectorized_and_is_the_command_lines(cluster, tmp_
     path.write_text("{}")
     with pytest.raises(ProgramError, match="format"):
         quorate.Program.load_file(path)
+
+
+def test_a_remainder_has_the_bounds_of_its_divisor():
+    values = quorate.ProgramBuilder(["a"]).declare_input("x", minimum=-1000, maximum=1000)
+    assert (values % 2).bounds == (0, 1)
+    assert quorate.where(values % 2, 5, 7).bounds == (5, 7)

@@ -33,11 +33,22 @@ pub(super) fn fuse_sums(graph: &mut Graph, roots: &[NodeId]) -> Vec<bool> {
         if usage.read_count == 0 || vertex.layer == 0 && vertex.expression.get_terms().is_none() {
             continue;
         }
-        let mut expression = vertex.expression.clone();
+        let (mut expression, length) = (vertex.expression.clone(), vertex.length);
         if let Some(terms) = expression.get_terms_mut() {
-            *terms = expand_terms(graph, terms, &is_merged);
+            let expanded_terms = expand_terms(graph, terms, &is_merged);
+            for term in std::mem::replace(terms, expanded_terms) {
+                // Otherwise every sum of a chain would keep a copy of all earlier terms.
+                if let Term::Scaled(_, NodeId(id)) = term
+                    && is_merged[id as usize]
+                    && usages[id as usize].read_count == 1
+                    && let Some(merged_terms) =
+                        graph.vertices[id as usize].expression.get_terms_mut()
+                {
+                    *merged_terms = Vec::new();
+                }
+            }
         }
-        graph.vertices[index] = graph.analyze_expression(expression, vertex.length);
+        graph.vertices[index] = graph.analyze_expression(expression, length);
         is_merged[index] = is_mergeable(graph, index, usage);
     }
     count_usages(graph, roots)

@@ -77,6 +77,16 @@ impl BooleanCircuit {
         )
     }
 
+    /// Returns, per wire, the number of AND gates on its longest path. The circuit must be valid.
+    pub(super) fn compute_depths(&self) -> Vec<usize> {
+        let mut depths = vec![0; self.count_input_wires()];
+        for gate in &self.gates {
+            let depth = gate.iter_operands().map(|wire| depths[wire]).max();
+            depths.push(depth.unwrap_or(0) + usize::from(matches!(gate, Gate::And(..))));
+        }
+        depths
+    }
+
     /// Returns the bits of all outputs for the bits of all inputs. The circuit must be valid.
     pub(super) fn evaluate_bits(&self, mut wires: Vec<bool>) -> Vec<bool> {
         for &gate in &self.gates {

@@ -76,7 +76,10 @@ pub(super) fn apply_circuit(
                 .enumerate()
                 .map(|(row, &wire)| (wire, (vectors.len(), row))),
         );
-        let cost = TaskCost::new(usize::from(!layer.gates.is_empty()), layer.gates.len());
+        let cost = TaskCost {
+            slice_count: imports.len() + layer.exports.len(),
+            ..TaskCost::new(usize::from(!layer.gates.is_empty()), layer.gates.len())
+        };
         let (circuit, length) = (Arc::clone(circuit), layer.exports.len() * instance_count);
         vectors.extend(
             planner.add_task(&operands, &[length], cost, move |builder, nodes| {
@@ -146,15 +149,7 @@ impl Layer {
 /// Groups the gates that an output depends on by their AND depth.
 fn split_layers(circuit: &BooleanCircuit) -> Vec<Layer> {
     let input_count = circuit.count_input_wires();
-    let mut depths = vec![0; input_count];
-    for gate in &circuit.gates {
-        let depth = gate
-            .iter_operands()
-            .map(|wire| depths[wire])
-            .max()
-            .unwrap_or(0);
-        depths.push(depth + usize::from(matches!(gate, Gate::And(..))));
-    }
+    let depths = circuit.compute_depths();
     // Per wire, the depth of its deepest reader.
     let mut reader_depths = vec![None; depths.len()];
     for &wire in circuit.outputs.iter().flatten() {

@@ -165,6 +165,11 @@ impl ProgramBuilder {
         self.push_operation(Operation::Divide { operand, divisor })
     }
 
+    /// Returns `operand` modulo `divisor`, which is never negative, at the cost of a division.
+    pub fn compute_remainder(&mut self, operand: Array, divisor: i64) -> Outcome {
+        self.push_operation(Operation::Remainder { operand, divisor })
+    }
+
     /// Returns `left @ right`. For two vectors that is their inner product. It costs as much
     /// communication as one multiplication per element of the result.
     pub fn multiply_matrices(&mut self, left: Array, right: Array) -> Outcome {

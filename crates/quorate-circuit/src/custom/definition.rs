@@ -263,6 +263,8 @@ pub enum Operation {
         circuit: Arc<BooleanCircuit>,
         operands: Vec<Array>,
     },
+    /// What [`Self::Divide`] leaves: from 0 to `divisor - 1`.
+    Remainder { operand: Array, divisor: i64 },
 }
 
 impl Operation {
@@ -287,6 +289,7 @@ impl Operation {
             },
             Self::Select { .. } => "select",
             Self::Divide { .. } => "divide",
+            Self::Remainder { .. } => "remainder",
             Self::MatrixProduct { .. } => "matrix_product",
             Self::Reduce { reduction, .. } => match reduction {
                 Reduction::Sum => "sum",
@@ -306,6 +309,35 @@ impl Operation {
         }
     }
 
+    /// Returns the arrays that the operation reads.
+    pub(super) fn list_operands(&self) -> Vec<Array> {
+        match *self {
+            Self::Input(_) | Self::Presence | Self::Constant { .. } => Vec::new(),
+            Self::Binary { left, right, .. } | Self::MatrixProduct { left, right } => {
+                vec![left, right]
+            }
+            Self::Select {
+                condition,
+                if_true,
+                if_false,
+            } => vec![condition, if_true, if_false],
+            Self::Divide { operand, .. }
+            | Self::Remainder { operand, .. }
+            | Self::Reduce { operand, .. }
+            | Self::TopKMask { operand, .. }
+            | Self::TopKValues { operand, .. }
+            | Self::TopKIndices { operand, .. }
+            | Self::Reshape { operand, .. }
+            | Self::Broadcast { operand, .. }
+            | Self::Transpose { operand, .. }
+            | Self::Slice { operand, .. }
+            | Self::Take { operand, .. } => vec![operand],
+            Self::Concatenate { ref operands, .. } | Self::Circuit { ref operands, .. } => {
+                operands.clone()
+            }
+        }
+    }
+
     /// Returns whether the operation exists only for integers, and not for bits.
     pub(super) fn is_arithmetic(&self) -> bool {
         matches!(
@@ -313,6 +345,7 @@ impl Operation {
             Self::Binary { .. }
                 | Self::Select { .. }
                 | Self::Divide { .. }
+                | Self::Remainder { .. }
                 | Self::MatrixProduct { .. }
                 | Self::Reduce { .. }
                 | Self::TopKMask { .. }

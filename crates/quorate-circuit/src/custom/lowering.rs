@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quorate_math::Field;
 
 use super::boolean_lowering::apply_circuit;
+use super::limits::{check_definition, check_stages, check_tasks};
 use super::program::Interface;
 use super::shape::{MatrixProductShape, count_elements, list_axes, list_broadcast_axes};
 use super::{Array, ArrayType, BinaryOperator, BooleanCircuit, Input, Operation, Reduction};
@@ -14,15 +15,9 @@ use crate::integer::encode_integer;
 use crate::planner::{Planner, StagePlan, Vector};
 use crate::stage::InputId;
 
-/// The limit of the total size of all vectors, which bounds the time and the traffic of a job.
-const MAX_TOTAL_BYTES: u64 = 16 << 30;
-const MAX_MULTIPLICATION_COUNT: u64 = 1 << 34;
-const MAX_CHECKPOINT_BYTES: u64 = 512 << 20;
-const MAX_STAGE_COUNT: usize = 1024;
-const MAX_TASK_COUNT: usize = 500_000;
-
 /// Plans the stages of a program, and checks their cost against the limits.
 pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramError> {
+    check_definition(&interface.definition)?;
     let mut lowering = Lowering {
         interface,
         planner: Planner::new(interface.field),
@@ -32,23 +27,7 @@ pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramErr
     for (index, operation) in interface.definition.operations.iter().enumerate() {
         let vector = lowering.lower_operation(operation, &interface.types[index].shape);
         lowering.vectors.push(vector);
-        let planner = &lowering.planner;
-        check_limit(
-            "bytes of vectors",
-            planner.get_total_size_bytes(),
-            MAX_TOTAL_BYTES,
-        )
-        .and(check_limit(
-            "multiplications in matrix products",
-            planner.get_multiplication_count(),
-            MAX_MULTIPLICATION_COUNT,
-        ))
-        .and(check_limit(
-            "vector operations",
-            planner.get_task_count(),
-            MAX_TASK_COUNT,
-        ))
-        .map_err(|cause| operation.build_error(index, cause))?;
+        check_tasks(&lowering.planner).map_err(|cause| operation.build_error(index, cause))?;
     }
     let list_vectors = |view| {
         interface
@@ -58,24 +37,8 @@ pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramErr
     };
     let views = (0..interface.recipients.len()).map(list_vectors).collect();
     let plan = StagePlan::new(lowering.planner, views);
-    check_limit("stages", plan.get_stage_count(), MAX_STAGE_COUNT)
-        .and(check_limit(
-            "bytes of live state",
-            plan.compute_checkpoint_bytes(),
-            MAX_CHECKPOINT_BYTES,
-        ))
-        .map_err(ProgramError::InvalidParameters)?;
+    check_stages(&plan).map_err(ProgramError::InvalidParameters)?;
     Ok(plan)
-}
-
-fn check_limit<Count: Ord + std::fmt::Display>(
-    subject: &str,
-    count: Count,
-    limit: Count,
-) -> Result<(), String> {
-    super::typing::check_condition(count <= limit, || {
-        format!("the program needs {count} {subject}, expected at most {limit}")
-    })
 }
 
 struct Lowering<'a> {
@@ -125,6 +88,11 @@ impl<'a> Lowering<'a> {
                 self.get_type(operand).get_range(),
                 divisor,
             ),
+            Operation::Remainder { operand, divisor } => {
+                let quotient = self.lower_operation(&Operation::Divide { operand, divisor }, shape);
+                self.planner
+                    .combine_vectors(&[(1, self.vectors[operand.0]), (-divisor, quotient)], 0)
+            }
             Operation::MatrixProduct { left, right } => self.lower_matrix_product([left, right]),
             Operation::Reduce {
                 reduction,

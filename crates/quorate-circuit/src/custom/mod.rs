@@ -34,6 +34,7 @@ mod definition;
 mod exchange;
 mod file;
 mod generator;
+mod limits;
 mod lowering;
 mod program;
 mod reference;

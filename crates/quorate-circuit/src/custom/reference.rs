@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::limits::check_cleartext;
 use super::shape::{MatrixProductShape, count_elements};
 use super::{
     Array, ArrayType, BankInput, BinaryOperator, CustomProgram, Input, Operation, OutputArray,
@@ -24,15 +25,31 @@ impl CustomProgram {
             self.flatten_input(bank, arrays)?;
         }
         let definition = self.get_definition();
+        let mut last_readers = Vec::from_iter(0..definition.operations.len());
+        for (index, operation) in definition.operations.iter().enumerate() {
+            for operand in operation.list_operands() {
+                last_readers[operand.0] = index;
+            }
+        }
+        for output in &definition.outputs {
+            last_readers[output.array.0] = definition.operations.len();
+        }
+        check_cleartext(self.get_types(), &last_readers)
+            .map_err(ProgramError::InvalidParameters)?;
         let mut evaluator = Evaluator {
             banks: &definition.banks,
             types: self.get_types(),
             inputs,
             arrays: Vec::new(),
         };
-        for (operation, array_type) in definition.operations.iter().zip(self.get_types()) {
-            let values = evaluator.evaluate_operation(operation, &array_type.shape);
+        for (index, operation) in definition.operations.iter().enumerate() {
+            let values = evaluator.evaluate_operation(operation, &self.get_types()[index].shape);
             evaluator.arrays.push(values);
+            for Array(array) in operation.list_operands().into_iter().chain([Array(index)]) {
+                if last_readers[array] == index {
+                    evaluator.arrays[array] = Vec::new();
+                }
+            }
         }
         let outputs = definition.outputs.iter();
         Ok(outputs
@@ -85,6 +102,9 @@ impl Evaluator<'_> {
             }),
             Operation::Divide { operand, divisor } => {
                 build_array(shape, |index| read(operand, index).div_euclid(divisor))
+            }
+            Operation::Remainder { operand, divisor } => {
+                build_array(shape, |index| read(operand, index).rem_euclid(divisor))
             }
             Operation::MatrixProduct { left, right } => self.multiply_matrices(left, right),
             Operation::Reduce {

@@ -84,6 +84,16 @@ impl TypeTable {
             Operation::Divide { operand, divisor } => {
                 infer_division(self.get_type(operand)?, divisor)
             }
+            Operation::Remainder { operand, divisor } => {
+                let operand = self.get_type(operand)?;
+                let quotient = infer_division(operand, divisor)?;
+                let bounds = if quotient.minimum == quotient.maximum {
+                    operand.get_range().map(|bound| bound.rem_euclid(divisor))
+                } else {
+                    [0, divisor - 1]
+                };
+                ArrayType::new(quotient.shape, bounds.map(i128::from))
+            }
             Operation::MatrixProduct { left, right } => {
                 let (left_type, right_type) = (self.get_type(left)?, self.get_type(right)?);
                 let shape = MatrixProductShape::new(&left_type.shape, &right_type.shape)?;

@@ -9,7 +9,7 @@ use super::graph::iter_term_operands;
 use super::schedule::Schedule;
 use crate::compiler::visit_operation;
 use crate::stage::{
-    Encoding, InputId, InputSource, NodeId, Opening, OpeningId, Operation, Stage, Term,
+    Encoding, Indices, InputId, InputSource, NodeId, Opening, OpeningId, Operation, Stage, Term,
 };
 
 /// Allowance for the tiles of fused values.
@@ -158,6 +158,7 @@ impl Stage {
         let last_reads = schedule.find_last_reads();
         let fixed_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len())
             + self.get_permutation_scratch_bytes()
+            + self.count_list_bytes()
             + SCRATCH_BYTES;
         let (mut opened_bytes, mut start, mut estimates) = (0, 0, Vec::new());
         for (round, ends) in schedule.rounds.iter().enumerate() {
@@ -179,6 +180,18 @@ impl Stage {
             start = ends.sent.min(peaks.len() - 1);
         }
         estimates
+    }
+
+    /// Returns the size of the index lists, which the forms of one value share.
+    fn count_list_bytes(&self) -> usize {
+        let lists = self.nodes.iter().filter_map(|node| match &node.operation {
+            Operation::Gather {
+                indices: Indices::List(list),
+                ..
+            } => Some((list.as_ptr(), size_of_val(&**list))),
+            _ => None,
+        });
+        BTreeMap::from_iter(lists).values().sum()
     }
 
     /// A permutation is one tile, so its operand, its sum and its recomputation are whole vectors.
@@ -215,8 +228,9 @@ impl Stage {
                     opening.encoding != Encoding::Elements,
                 )
             });
+        let retained_ids = BTreeSet::from_iter(&self.retained);
         let retained = self.nodes.iter().map(|node| match node.operation {
-            Operation::Variable { id, is_bits } if self.retained.contains(&id) => {
+            Operation::Variable { id, is_bits } if retained_ids.contains(&id) => {
                 to_bytes(node.length, is_bits)
             }
             _ => 0,

@@ -5,6 +5,7 @@
 //! become checkpoint variables. A task is a closure over a [`Builder`], so that planning costs
 //! nothing per element and only the requested stage is ever built.
 
+mod footprint;
 mod operations;
 mod schedule;
 
@@ -17,6 +18,9 @@ pub(crate) use schedule::StagePlan;
 
 /// The cost of one more vector in a stage, whatever its length.
 const VECTOR_OVERHEAD_BYTES: u64 = 2 << 10;
+
+/// The memory that building and scheduling a stage takes for one more vector.
+const NODE_BYTES: u64 = 512;
 
 /// A vector of a [`Planner`].
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +40,8 @@ pub(crate) struct TaskCost {
     pub intermediate_count: usize,
     /// Number of multiplications in matrix products.
     pub multiplication_count: u64,
+    /// Number of slices that the task takes of its operands or joins into its results.
+    pub slice_count: usize,
 }
 
 impl TaskCost {
@@ -43,7 +49,7 @@ impl TaskCost {
         Self {
             layer_count,
             intermediate_count,
-            multiplication_count: 0,
+            ..Self::default()
         }
     }
 }
@@ -60,6 +66,8 @@ struct Task {
     layer_count: usize,
     /// The total size of its operands, intermediate vectors and results.
     size_bytes: u64,
+    /// The size of its nodes and index lists.
+    description_bytes: u64,
     recipe: Box<Recipe>,
 }
 
@@ -145,6 +153,8 @@ impl Planner {
             .map(|vector| self.get_size_bytes(vector.length))
             .sum::<u64>()
             + cost.intermediate_count as u64 * self.get_size_bytes(operands[0].length);
+        let node_count =
+            operands.len() + results.len() + cost.intermediate_count + cost.slice_count;
         self.multiplication_count += cost.multiplication_count;
         self.push_task(Task {
             operands: operands.to_vec(),
@@ -153,6 +163,7 @@ impl Planner {
             reads_source: false,
             layer_count: cost.layer_count,
             size_bytes,
+            description_bytes: node_count as u64 * NODE_BYTES,
             recipe: Box::new(move |builder, nodes, _| recipe(builder, nodes)),
         });
         results
@@ -184,6 +195,7 @@ impl Planner {
             reads_source: operands.is_empty() || operands.iter().any(reads_source),
             layer_count: 0,
             size_bytes: self.get_size_bytes(result.length),
+            description_bytes: operands.len().max(1) as u64 * NODE_BYTES,
             recipe,
         });
         result

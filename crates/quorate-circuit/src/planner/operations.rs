@@ -56,9 +56,12 @@ impl Planner {
         length: usize,
         list_indices: impl Fn() -> Indices + Send + Sync + 'static,
     ) -> Vector {
-        self.add_view(&[source], length, move |builder, nodes| {
+        let view = self.add_view(&[source], length, move |builder, nodes| {
             builder.gather_list(nodes[0], list_indices().map(|index| index as u32).collect())
-        })
+        });
+        self.tasks[self.producers[view.index]].description_bytes +=
+            (length * size_of::<u32>()) as u64;
+        view
     }
 
     pub fn slice_vector(&mut self, source: Vector, range: Range<usize>) -> Vector {

@@ -1,5 +1,6 @@
 //! Assigns tasks to stages, and builds one stage or the release.
 
+use super::footprint::{Footprint, FootprintMeter};
 use super::{Planner, TaskCost, Vector};
 use crate::stage::{NodeId, Step, VariableId};
 use crate::{Builder, CostEstimate, ProgramContext};
@@ -72,6 +73,22 @@ impl StagePlan {
             Some(size_bytes.unsigned_abs())
         });
         sizes_bytes.max().unwrap_or(0)
+    }
+
+    /// Yields the footprint of each stage, and then that of the release.
+    pub fn iter_footprints(&self) -> impl Iterator<Item = Footprint> {
+        let mut stage_tasks = vec![Vec::new(); self.stage_count];
+        for (index, &stage) in self.task_stages.iter().enumerate() {
+            if let Some(stage) = stage {
+                stage_tasks[stage].push(index);
+            }
+        }
+        let mut meter = FootprintMeter::new(&self.planner);
+        let release = meter.measure_tasks(Vec::new(), &self.views.concat());
+        stage_tasks
+            .into_iter()
+            .map(move |tasks| meter.measure_tasks(tasks, &[]))
+            .chain([release])
     }
 
     /// Builds all stages and returns their exact cost.

@@ -193,3 +193,21 @@ fn a_program_over_a_million_values_is_small_and_its_stages_are_bounded() -> Test
     }
     Ok(())
 }
+
+#[test]
+fn a_remainder_is_exact_and_has_the_range_of_its_divisor() -> TestResult {
+    let values = [-(1 << 58), -7, -1, 0, 1, 6, (1 << 58) - 1];
+    for divisor in [1, 2, 7, 1000, (1 << 58) + 1] {
+        let mut example = Example::new();
+        let input = example.add_input(&[values.len()], &values)?;
+        let remainder = example.builder.compute_remainder(input, divisor)?;
+        let program = example.build_program(&[remainder])?;
+        let array_type = &program.get_types()[remainder.0];
+        assert_eq!([array_type.minimum, array_type.maximum], [0, divisor - 1]);
+        assert_eq!(
+            example.evaluate_arrays(&[remainder])?,
+            [values.map(|value| value.rem_euclid(divisor))]
+        );
+    }
+    Ok(())
+}

@@ -3,6 +3,7 @@
 mod arithmetic;
 mod bristol;
 mod format;
+mod limits;
 mod refusals;
 
 use std::collections::BTreeMap;

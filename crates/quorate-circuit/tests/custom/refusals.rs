@@ -8,7 +8,7 @@ use quorate_circuit::{Program, ProgramError};
 use crate::{BANKS, Example, TestResult, create_context};
 
 #[track_caller]
-fn assert_refused(result: Result<impl Debug, impl ToString + Debug>, expected: &str) {
+pub fn assert_refused(result: Result<impl Debug, impl ToString + Debug>, expected: &str) {
     let message = result.expect_err(expected).to_string();
     assert!(message.contains(expected), "{message}");
 }

@@ -5,7 +5,7 @@ use super::job::Job;
 use super::job_id::{JobId, JobRegister};
 use super::lifecycle::ProposalKind;
 use super::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
-use super::plan::{Closing, SlotValue};
+use super::plan::{Closing, JobFailure, SlotValue};
 use super::refusal::Refusal;
 use super::request::{InputProposal, ResponseBody};
 use super::serving::Outcome;
@@ -162,6 +162,13 @@ impl Directory {
                 Ok(closing.is_end_of_series().then_some(ResponseBody::Done))
             }
             Some(Closing::Cancelled { .. }) => Ok(Some(ResponseBody::Done)),
+            // A job whose program is invalid has never run and never will.
+            Some(Closing::Run { .. })
+                if job.program.is_none()
+                    && matches!(job.failure, Some(JobFailure::Execution(_))) =>
+            {
+                Ok(Some(ResponseBody::Done))
+            }
             Some(Closing::Run { .. }) => Err(Refusal::AlreadyDue(id.clone())),
             None => {
                 if job.closing.is_none() && !job.should_close(context.now) {

@@ -199,8 +199,11 @@ impl Specification {
         roster: &Roster,
         data: &[u8],
     ) -> Result<Program, SpecificationError> {
-        let program: Program = postcard::from_bytes(data)
-            .map_err(|error| SpecificationError::Program(error.to_string()))?;
+        let program: Program = postcard::from_bytes(data).map_err(|error| {
+            SpecificationError::Program(
+                find_validation_error(data).unwrap_or_else(|| error.to_string()),
+            )
+        })?;
         program
             .validate_parameters()
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
@@ -220,6 +223,15 @@ impl Specification {
         }
         Ok(program)
     }
+}
+
+/// Returns why the user's program in `data` is invalid. Postcard drops the message of that error.
+fn find_validation_error(data: &[u8]) -> Option<String> {
+    let (_variant_index, definition): (u32, quorate_circuit::custom::Definition) =
+        postcard::from_bytes(data).ok()?;
+    CustomProgram::try_from(definition)
+        .err()
+        .map(|error| error.to_string())
 }
 
 /// Returns the banks of `roster` that have an input in `program`.
