@@ -7,6 +7,7 @@
 pub mod checker;
 mod client_runtime;
 mod config;
+mod corrections;
 mod corruption;
 mod disk;
 mod event;

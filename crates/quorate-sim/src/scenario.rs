@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checker::measure_job_times;
 use crate::config::ClusterConfig;
+use crate::corrections::add_corrections;
 use crate::history::{History, InputSeed};
 use crate::oracle::ReportShape;
 use crate::random_program::RandomProgram;
@@ -137,6 +138,9 @@ impl Scenario {
                 (job.id, job.shape, job.program, job.deadline) =
                     (format!("series@{occurrence}"), shape, program, deadline);
             }
+        }
+        if focus == Focus::Mixed {
+            add_corrections(&mut jobs, seed);
         }
         let (start_seconds, end_seconds) = match focus {
             Focus::Timing | Focus::Corruption => (3, 9),

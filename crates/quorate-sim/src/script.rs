@@ -50,6 +50,8 @@ pub struct SubmissionScript {
     pub lifetime: Option<Duration>,
     /// Whether an attempt with an unknown outcome is repeated.
     pub is_retried: bool,
+    /// If set, the command times out after its upload, and its commit request arrives this much later.
+    pub commit_delay: Option<Duration>,
 }
 
 impl JobScript {
@@ -62,6 +64,7 @@ impl JobScript {
             is_replacement: false,
             lifetime: None,
             is_retried: true,
+            commit_delay: None,
         };
         Self {
             id: id.to_owned(),

@@ -178,6 +178,20 @@ impl Workload {
             };
             let digest = job.instance.get_specification().program.digest;
             let job = job.with_approval(digest);
+            if let Some(delay) = script.commit_delay {
+                let input =
+                    (client.store_input(&job, values, script.is_replacement, deadline)).await;
+                (self.runtime)
+                    .record_event(EventKind::SubmitEnded(submission, SubmitOutcome::Unknown));
+                self.runtime.sleep_for(delay).await;
+                if let Ok(input) = input {
+                    // With an expired deadline, the client sends the request and reads no answer.
+                    let expired = client.compute_deadline(Duration::ZERO);
+                    drop(client.commit_input(input, expired).await);
+                    self.runtime.sleep_for(RETRY_DELAY).await;
+                }
+                return;
+            }
             let command = client.submit_input(&job, values, script.is_replacement, deadline);
             let end = self.runtime.get_time() + lifetime.take().unwrap_or(2 * COMMAND_TIMEOUT);
             let result = self.runtime.run_until(end, command).await;

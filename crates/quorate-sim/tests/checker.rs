@@ -239,3 +239,13 @@ fn a_segment_has_one_plan_and_one_attempt() {
     assert_eq!(check_consumers([(1, 0), (2, 0)]), [Property::UniqueMask]);
     assert_eq!(check_consumers([(1, 0), (1, 1)]), [Property::UniqueMask]);
 }
+
+#[test]
+fn a_replacement_with_an_unknown_outcome_is_inadmissible_after_a_later_saved_one() {
+    for (sum, expected) in [(5, vec![Property::CorrectOutput]), (6, vec![])] {
+        let events = (build_submission(2, 0, 2, SubmitOutcome::Unknown).into_iter())
+            .chain(build_submission(3, 0, 3, SubmitOutcome::Saved))
+            .chain([build_result(4, 4, sum)]);
+        assert_eq!(check_events(events), expected);
+    }
+}

@@ -11,6 +11,13 @@ use crate::history::{InputSeed, SubmitOutcome};
 pub(super) fn check_jobs(jobs: &Jobs, oracle: &impl Oracle) -> Vec<String> {
     let mut violations = Vec::new();
     for (id, job) in jobs {
+        for (bank, source) in &job.input_sources {
+            if jobs.get(source).is_some_and(|source| source.is_cancelled) {
+                violations.push(format!(
+                    "job {id} carries the input of {bank} from the cancelled job {source}"
+                ));
+            }
+        }
         for &(banks, output) in &job.results {
             let is_correct = |inputs: &_| oracle.compute_output(id, inputs) == output;
             if job.is_cancelled {
@@ -48,6 +55,7 @@ fn has_matching_inputs(
 }
 
 /// An input is admissible unless it was refused, or cannot have taken effect after a saved one.
+/// A command with an unknown outcome may take effect only before a later one is saved.
 fn list_admissible_inputs(job: &JobRecord, bank: PartyId) -> BTreeSet<InputSeed> {
     let records = || {
         job.submissions
@@ -56,8 +64,7 @@ fn list_admissible_inputs(job: &JobRecord, bank: PartyId) -> BTreeSet<InputSeed>
     };
     let is_superseded = |record: &SubmissionRecord| {
         records().any(|saved| {
-            let is_earlier =
-                record.outcome == SubmitOutcome::Saved && record.ended_at < saved.started_at;
+            let is_earlier = record.ended_at < saved.started_at;
             saved.outcome == SubmitOutcome::Saved
                 && saved.submission.input != record.submission.input
                 && (is_earlier || !record.submission.is_replacement)
