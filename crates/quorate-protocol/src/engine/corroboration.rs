@@ -24,8 +24,8 @@ impl Corroboration {
         }
     }
 
-    /// Also accepts reporters without which `available - blocked` is no quorum. If `available` is no
-    /// quorum itself, following them would gain nothing.
+    /// Accepts exactly the reporters without which `available - blocked` is no quorum. If `available`
+    /// is no quorum itself, that would hold for any reporter, and t+1 are still required.
     pub fn with_workers(self, available: PartySet, blocked: PartySet) -> Self {
         let has_quorum = available.len() >= self.parameters.get_quorum_size();
         Self {
@@ -36,10 +36,13 @@ impl Corroboration {
 
     /// Returns whether a report that all of `reporters` make takes effect.
     pub fn is_sufficient(self, reporters: PartySet) -> bool {
-        let needs_reporters =
-            |workers: PartySet| (workers - reporters).len() < self.parameters.get_quorum_size();
-        reporters.len() > self.parameters.threshold
-            || (!reporters.is_empty() && self.workers.is_some_and(needs_reporters))
+        match self.workers {
+            Some(workers) => {
+                !reporters.is_empty()
+                    && (workers - reporters).len() < self.parameters.get_quorum_size()
+            }
+            None => reporters.len() > self.parameters.threshold,
+        }
     }
 
     /// Returns the greatest value that takes effect. A report also supports all smaller values.
@@ -71,9 +74,9 @@ mod tests {
     }
 
     #[test]
-    fn t_reports_have_no_effect_while_the_others_are_a_quorum() {
-        assert_eq!(find_greatest(11, 0, &[9, 9, 9]), None);
-        assert_eq!(find_greatest(11, 0, &[9, 9, 9, 2, 1]), Some(2));
+    fn reports_have_no_effect_while_the_others_are_a_quorum() {
+        assert_eq!(find_greatest(11, 0, &[9, 9, 9, 9]), None);
+        assert_eq!(find_greatest(11, 0, &[9, 9, 9, 2, 1]), Some(1));
     }
 
     #[test]
@@ -85,7 +88,8 @@ mod tests {
     }
 
     #[test]
-    fn one_report_has_no_effect_below_quorum() {
-        assert_eq!(find_greatest(6, 0, &[9]), None);
+    fn t_plus_one_reports_are_required_below_quorum() {
+        assert_eq!(find_greatest(6, 0, &[9, 9, 9]), None);
+        assert_eq!(find_greatest(6, 0, &[9, 9, 9, 2]), Some(2));
     }
 }

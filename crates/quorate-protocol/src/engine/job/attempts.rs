@@ -70,7 +70,10 @@ impl Job {
             .map(|(peer, progress)| (peer, self.get_reported_attempt(&progress)));
         let repeated_reports = (context.responsive_peers.iter())
             .map(|peer| (peer, self.repeated_attempts[peer.to_index()]));
-        let blocked = self.find_parties(context, |party| party.readiness == Readiness::Blocked);
+        // The first parties with a result are blocked until t+1 have it, but have done their work.
+        let blocked = self.find_parties(context, |party| {
+            party.readiness == Readiness::Blocked && party.get_result().is_none()
+        });
         let rule = Corroboration::new(self.parameters);
         let required_attempt = (rule.with_workers(self.get_available_parties(context), blocked))
             .find_greatest(repeated_reports.filter(is_later));
@@ -85,6 +88,25 @@ impl Job {
         if self.run.is_some() {
             self.follow_attempt(context, shared, self.find_corroborated_attempt(context));
         }
+    }
+
+    /// Follows any peer to the next epoch or retry, because the other parties have not sent what this
+    /// attempt needs. Returns whether there was such a peer.
+    pub(super) fn leave_stalled_attempt(
+        &mut self,
+        context: &mut Context,
+        shared: &mut Shared,
+    ) -> bool {
+        let next_attempt = (context.responsive_peers.iter())
+            .map(|peer| self.repeated_attempts[peer.to_index()])
+            .filter(|&attempt| {
+                attempt > self.attempt
+                    && self.count_retries(attempt) <= self.count_retries(self.attempt) + 1
+            })
+            .min()
+            .filter(|_| context.responsive_peers.len() + 1 >= self.parameters.get_quorum_size());
+        self.follow_attempt(context, shared, next_attempt.unwrap_or(0));
+        next_attempt.is_some()
     }
 
     /// Moves to `attempt` if it is later. The report of one peer does not justify this call.

@@ -175,6 +175,7 @@ impl Job {
         let is_stage_unknown =
             self.is_stage_unknown(context) || (lacks_dealers && self.dealt.is_none());
         let may_use_preparation = self.may_use_preparation();
+        let is_locating_fault = self.is_locating_fault(shared);
         // With PRSS, a peer's snapshot replaces whatever this stage would compute.
         let is_superseded = self.dealt.is_none() && self.is_acquiring_snapshot(context);
         let Some(run) = self
@@ -250,8 +251,13 @@ impl Job {
                 });
             }
             Phase::Waiting {
-                evaluator, header, ..
-            } if run.layers.get_value(header.layer).is_some() => {
+                evaluator,
+                header,
+                unsent_shares,
+                ..
+            } if run.layers.get_value(header.layer).is_some()
+                && !(is_locating_fault && unsent_shares.is_some()) =>
+            {
                 self.spawn_round(context, shared, stage, Some(header), move || Ok(evaluator));
             }
             Phase::Waiting {
@@ -365,7 +371,13 @@ impl Job {
         let base = run.execution.base.clone();
         let first_layer = header.map_or(base.mark.layer, |header| header.layer);
         let layers = first_layer..base.mark.layer + stage.get_round_count() as u32;
+        // A party that skips a layer provides no spare shares of it.
+        let max_value_count = match self.is_locating_fault(shared) {
+            true => usize::from(header.is_some()),
+            false => usize::MAX,
+        };
         let values: Vec<_> = layers
+            .take(max_value_count)
             .map_while(|layer| run.layers.get_value(layer))
             .collect();
         let task = RoundTask {

@@ -245,7 +245,10 @@ impl Job {
                 .get_opening(layer)
                 .map(|opening| opening.get_pending_hop().0);
             let missing_parties = context.responsive_peers - senders.unwrap_or_default();
-            return self.send_control(context, missing_parties, Body::RequestPieces(layer));
+            if lag_count > 0 || !self.leave_stalled_attempt(context, shared) {
+                self.send_control(context, missing_parties, Body::RequestPieces(layer));
+            }
+            return;
         }
 
         // The pieces of the layer just behind the front are usually in flight. Senders drop older ones.
@@ -288,7 +291,7 @@ impl Job {
         }
     }
 
-    fn request_certificate(&mut self, context: &mut Context, shared: &Shared) {
+    fn request_certificate(&mut self, context: &mut Context, shared: &mut Shared) {
         let Some(run) = &mut self.run else { return };
         let pending_layer = run.checks.get_pending_layer();
         let attempt = self.attempt;
@@ -307,6 +310,9 @@ impl Job {
         {
             run.recovery.needs_all_parties |=
                 run.recovery.certificate.retry_count > 1 && !is_certified_elsewhere;
+            if !is_certified_elsewhere && self.leave_stalled_attempt(context, shared) {
+                return;
+            }
             self.send_control(
                 context,
                 context.responsive_peers,

@@ -2,7 +2,7 @@
 
 use quorate_circuit::Program;
 
-use super::Job;
+use super::{EPOCHS_PER_RETRY, Job};
 use crate::context::Context;
 use crate::engine::opening::{Coding, Substitute};
 use crate::engine::shared::Shared;
@@ -49,8 +49,15 @@ impl Job {
     /// Returns whether the attempt follows corrupted data that no known faulty party explains. Every
     /// party then sends all its shares to all others, which can compare them.
     pub(super) fn is_locating_fault(&self, shared: &Shared) -> bool {
-        self.count_retries(self.attempt)
-            > u32::from(!shared.health.faults.get_faulty_parties().is_empty())
+        let retry_count = match self
+            .grant
+            .as_ref()
+            .filter(|_| self.assignment.is_preparation())
+        {
+            Some(grant) => grant.preparation.attempt / EPOCHS_PER_RETRY,
+            None => self.count_retries(self.attempt),
+        };
+        retry_count > u32::from(!shared.health.faults.get_faulty_parties().is_empty())
     }
 
     /// Returns the rank and size of `layer`, if it belongs to the current stage.
