@@ -14,9 +14,6 @@ impl ReportParameters {
     /// The sizes of its parts identify the encoding of a stored input. Where they would equal those of
     /// [`Self::get_bit_input_layout`], one unused element follows the amounts.
     pub fn get_input_layout(&self) -> Vec<InputPart> {
-        if self.algorithm == TopKAlgorithm::Shuffle && self.has_comparisons() {
-            return self.get_bit_input_layout();
-        }
         let is_ambiguous = self.algorithm == TopKAlgorithm::Shuffle
             && !self.has_comparisons()
             && self.get_bit_input_layout()[AMOUNT_PART].get_size_bytes()
@@ -34,9 +31,6 @@ impl ReportParameters {
         amounts_hundredths: &[i64],
     ) -> Result<Vec<Zeroizing<Vec<u8>>>, ProgramError> {
         self.validate_amounts(amounts_hundredths)?;
-        if self.get_input_layout()[AMOUNT_PART].kind == InputKind::Bits {
-            return self.encode_bit_input(amounts_hundredths);
-        }
         Ok(vec![self.encode_amounts(amounts_hundredths, 0)])
     }
 
@@ -77,12 +71,7 @@ impl ReportParameters {
         let get_amount = |index| {
             (amounts.get(index)).map_or(0, |&amount: &i64| amount.max(least_amount) + offset)
         };
-        let part = self.get_input_layout()[AMOUNT_PART];
-        let length = match part.kind {
-            InputKind::Bits => amounts.len(),
-            InputKind::Integers => part.length,
-        };
-        let amounts = (0..length).map(get_amount);
+        let amounts = (0..self.get_input_layout()[AMOUNT_PART].length).map(get_amount);
         Zeroizing::new(encode_integers(amounts))
     }
 

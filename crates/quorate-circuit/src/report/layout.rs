@@ -123,7 +123,7 @@ impl Layout {
     pub fn get_bit_input_parts(&self) -> Vec<InputPart> {
         std::iter::once(self.amount_bit_count * self.plane_stride_bits)
             .chain(self.iter_shuffle_lengths())
-            .zip([false])
+            .zip([false, true, false])
             .map(|(length, is_bank_randomness)| InputPart {
                 kind: InputKind::Bits,
                 length,
