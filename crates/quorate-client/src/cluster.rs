@@ -51,6 +51,8 @@ pub struct PartyHealth {
     pub round_trip_times_microseconds: Vec<Option<u64>>,
     /// Its latest key epoch.
     pub key_epoch: Option<u64>,
+    /// How far its host's clock is ahead of the other parties', or 0 if it agrees with them.
+    pub clock_error_seconds: Option<i64>,
     /// The number of jobs that are collecting inputs or running.
     pub active_job_count: Option<usize>,
     /// The number of blobs that it still has to fetch.
@@ -112,6 +114,7 @@ impl<E: Environment> Client<E> {
                 responsive_peers: get_bank_names(&self.roster, peers.iter().map(PartyId::to_index)),
                 round_trip_times_microseconds: parties.iter().map(get_round_trip_time).collect(),
                 key_epoch: status.and_then(|status| status.key_epoch),
+                clock_error_seconds: status.map(|status| status.links.clock_error_seconds),
                 active_job_count: status.map(|status| status.active_job_count),
                 missing_blob_count: status.map(|status| status.missing_blob_count),
             }

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::party::Party;
-use quorate_protocol::time::TICK_INTERVAL;
+use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use quorate_transport::{PartyEndpoint, create_ticker};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::clock::Clock;
+use crate::clock::{Clock, read_wall_time};
 use crate::event::{Event, EventSender};
 use crate::memory_reserve::MemoryReserve;
 use crate::metrics::Snapshot;
@@ -85,7 +85,9 @@ impl EventLoop {
 
     fn handle_tick(&mut self) {
         let started_at = Instant::now();
-        self.party.handle_tick(self.clock.read_time());
+        let now = self.clock.read_time();
+        (self.party).set_wall_time(now, Timestamp::default() + read_wall_time());
+        self.party.handle_tick(now);
         self.memory_reserve
             .set_size(self.party.estimate_upcoming_bytes());
         self.perform_actions();

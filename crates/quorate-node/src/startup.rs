@@ -88,7 +88,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         tokio::spawn(monitoring::serve_monitoring(listener, sender.clone()));
     }
 
-    let mut clock = Clock::new();
+    let clock = Clock::new();
     // The buffers of uploads touch the rest of the budget, at the same time.
     let memory_reserve = MemoryReserve::new()?;
     let party_config = PartyConfig {

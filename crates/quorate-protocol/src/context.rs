@@ -2,12 +2,14 @@
 
 use crate::action::Outbox;
 use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
+use crate::time::{Timestamp, WallClock};
 
 /// The environment of one event.
 pub struct Context<'a> {
-    /// The current time.
+    /// The monotonic time, for timers.
     pub now: Timestamp,
+    /// The source of [`Self::get_wall_time`].
+    pub wall_clock: WallClock,
     /// This party.
     pub party: PartyId,
     /// All other parties of the roster.
@@ -17,4 +19,19 @@ pub struct Context<'a> {
     pub responsive_peers: PartySet,
     /// Collects the actions.
     pub outbox: &'a mut Outbox,
+}
+
+impl Context<'_> {
+    /// Returns the time to compare with those of jobs, and to store or report.
+    pub fn get_wall_time(&self) -> Timestamp {
+        self.wall_clock.offset.to_wall_time(self.now)
+    }
+
+    /// Returns the wall time once other clocks have supported it, and until then the Unix epoch.
+    pub fn get_confirmed_time(&self) -> Timestamp {
+        match self.wall_clock.is_unconfirmed {
+            true => Timestamp::default(),
+            false => self.get_wall_time(),
+        }
+    }
 }

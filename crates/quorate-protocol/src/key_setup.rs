@@ -138,10 +138,10 @@ impl KeySetup {
         }
     }
 
-    /// Works toward a proposal for `epoch`, unless it or a later one was requested or installed.
+    /// Works toward a proposal for `epoch`, in place of any other, unless it or a later one is decided.
     pub fn request_epoch(&mut self, now: Timestamp, epoch: u64) {
         let requested_epoch = self.collection.as_ref().map(|collection| collection.epoch);
-        if Some(epoch) > requested_epoch.max(self.decided_epoch) {
+        if Some(epoch) != requested_epoch && Some(epoch) > self.decided_epoch {
             self.collection = Some(Collection {
                 epoch,
                 started_at: now,
@@ -149,6 +149,11 @@ impl KeySetup {
                 contributions: BTreeMap::new(),
             });
         }
+    }
+
+    /// Stops working toward a proposal.
+    pub fn cancel_request(&mut self) {
+        self.collection = None;
     }
 
     /// Requests the missing contributions when it is this party's turn.

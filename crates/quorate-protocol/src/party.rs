@@ -21,7 +21,7 @@ use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
 use crate::routing::Router;
 use crate::storage::{BlobName, ReadError, ReadResult, StoredState, WriteError, WriteId};
-use crate::time::Timestamp;
+use crate::time::{ClockMonitor, ClockOffset, Timestamp};
 
 /// After a freeze, the timers wait this long for the messages in the socket buffers.
 const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);
@@ -53,6 +53,8 @@ pub struct PartyStatistics {
     /// The parties whose shares t+1 parties have found wrong.
     #[serde(skip)]
     pub faulty_parties: PartySet,
+    /// How far this host's clock is ahead of the other parties', or 0 if it agrees with them.
+    pub clock_error_seconds: i64,
     /// The statistics of job execution.
     #[serde(flatten)]
     pub engine: EngineStatistics,
@@ -64,6 +66,7 @@ pub struct Party {
     party: PartyId,
     peers: PartySet,
     router: Router,
+    clocks: ClockMonitor,
     directory: Directory,
     engine: Engine,
     outbox: Outbox,
@@ -92,8 +95,10 @@ impl Party {
         } = config;
         let peers = roster.get_parties().without_party(party);
         let mut outbox = Outbox::default();
+        let clocks = ClockMonitor::new(party, roster.get_parameters().threshold);
         let mut context = Context {
             now,
+            wall_clock: clocks.get_wall_clock(),
             party,
             peers,
             responsive_peers: PartySet::default(),
@@ -103,6 +108,7 @@ impl Party {
             party,
             peers,
             router: Router::new(party, roster.get_parameters(), now),
+            clocks,
             engine: Engine::new(engine, roster.clone(), identity.clone(), &stored),
             directory: Directory::new(
                 &mut context,
@@ -161,6 +167,14 @@ impl Party {
         }
     }
 
+    /// Records that the host's wall clock reads `wall_time` at the monotonic time `now`. Call it
+    /// before every tick, unless the two are always equal.
+    pub fn set_wall_time(&mut self, now: Timestamp, wall_time: Timestamp) {
+        let offset = ClockOffset::new(now, wall_time);
+        self.router.set_clock_offset(offset);
+        self.clocks.set_host_offset(offset);
+    }
+
     /// Runs the timers. Call it every [`crate::time::TICK_INTERVAL`].
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.advance_time(now);
@@ -175,6 +189,8 @@ impl Party {
     fn run_timers(&mut self, now: Timestamp) -> bool {
         self.read_retries.start_due_reads(now, &mut self.outbox);
         let changes = self.router.update_routes(now);
+        (self.clocks).compare_clocks(now, self.router.list_clock_offsets(now));
+        self.directory.links.clock_error_seconds = self.clocks.get_host_error_seconds();
         self.directory.links.direct_peers = self.router.get_heard_parties(now);
         self.engine.set_relaying(self.router.get_relaying(now));
         for peer in changes.rerouted_peers.iter() {
@@ -268,12 +284,18 @@ impl Party {
         self.engine.get_consumed_segment(plan)
     }
 
+    /// Returns the digest of the preparation that the current attempt of `plan` uses.
+    pub fn get_used_preparation(&self, plan: Digest) -> Option<Digest> {
+        self.engine.get_used_preparation(plan)
+    }
+
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         PartyStatistics {
             is_ready: self.directory.is_ready(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             forwarded_bytes: self.forwarded_bytes,
+            clock_error_seconds: self.clocks.get_host_error_seconds(),
             faulty_parties: self.engine.get_faulty_parties(),
             engine: self.engine.get_statistics(),
         }
@@ -299,6 +321,7 @@ impl Party {
         let responsive_peers = self.router.get_responsive_peers();
         let mut context = Context {
             now,
+            wall_clock: self.clocks.get_wall_clock(),
             party: self.party,
             peers: self.peers,
             responsive_peers,

@@ -12,7 +12,7 @@ use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
+use crate::time::{ClockOffset, Timestamp};
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the heartbeat rate of a party constant in large clusters.
@@ -38,6 +38,8 @@ const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 pub struct LinkReport {
     party: PartyId,
     time: Timestamp,
+    /// The reading of the host's wall clock.
+    wall_time: Timestamp,
     heard_parties: PartySet,
     /// See [`Router::is_congested`].
     is_congested: bool,
@@ -56,6 +58,8 @@ struct Peer {
     last_direct_at: Timestamp,
     /// The latest report and the local time of its arrival.
     report: Option<(LinkReport, Timestamp)>,
+    /// The offset of the peer's wall clock according to that report.
+    clock_offset: ClockOffset,
     /// Since when every path to the peer has led through other parties.
     indirect_since: Option<Timestamp>,
     round_trip_ms: Option<u16>,
@@ -67,6 +71,7 @@ struct Peer {
 pub struct Router {
     party: PartyId,
     quorum_size: usize,
+    clock_offset: ClockOffset,
     peers: Vec<Peer>,
     /// The round-trip time from each possible relay to each target, by relay and target.
     onward_round_trips_ms: BTreeMap<(PartyId, PartyId), u16>,
@@ -104,6 +109,7 @@ impl Router {
         Self {
             party,
             quorum_size: parameters.get_quorum_size(),
+            clock_offset: ClockOffset::default(),
             peers: vec![Peer::default(); party_count],
             onward_round_trips_ms: BTreeMap::new(),
             responsive_peers: PartySet::default(),
@@ -125,6 +131,19 @@ impl Router {
         for (peer, time) in self.peers.iter_mut().zip(round_trip_times) {
             peer.round_trip_ms = time.and_then(|time| time.as_millis().try_into().ok());
         }
+    }
+
+    /// Sets the offset of this host's wall clock, which the heartbeats announce.
+    pub fn set_clock_offset(&mut self, offset: ClockOffset) {
+        self.clock_offset = offset;
+    }
+
+    /// Returns the offset of the wall clock of each peer that has a recent report.
+    pub fn list_clock_offsets(&self, now: Timestamp) -> Vec<(PartyId, ClockOffset)> {
+        (PartySet::with_all(self.peers.len()).iter())
+            .filter(|&party| self.get_report(now, party).is_some())
+            .map(|party| (party, self.peers[party.to_index()].clock_offset))
+            .collect()
     }
 
     /// Returns the party that must forward messages to `target`, unless they go directly.
@@ -233,6 +252,7 @@ impl Router {
             });
             if report.party == sender || (is_newer && !heard_parties.contains(report.party)) {
                 peer.report = Some((report, now));
+                peer.clock_offset = ClockOffset::new(now, report.wall_time);
             }
         }
     }
@@ -254,6 +274,7 @@ impl Router {
         let own_report = LinkReport {
             party: self.party,
             time: now,
+            wall_time: self.clock_offset.to_wall_time(now),
             heard_parties,
             is_congested: self.is_congested(now),
             round_trip_ms: None,

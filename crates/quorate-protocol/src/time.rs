@@ -1,13 +1,18 @@
 //! The time that the caller passes into the state machine.
 
+mod wall_clock;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::wall_clock::{ClockMonitor, ClockOffset, WallClock};
+
 /// The period at which the caller invokes `Party::handle_tick`.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Microseconds since the Unix epoch. It never decreases within one process.
+/// A time in microseconds. A wall time counts from the Unix epoch. A monotonic time, which timers
+/// use and parameters call `now`, counts from an arbitrary origin and has no meaning in another process.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -172,6 +172,7 @@ impl Cluster {
         let Party { engine, outbox, .. } = &mut self.parties[party.to_index()];
         let peers = PartySet::with_all(PARTY_COUNT).without_party(party);
         let mut context = Context {
+            wall_clock: Default::default(),
             now: self.now,
             party,
             peers,

@@ -64,4 +64,6 @@ pub enum PlantedBug {
     RepeatedSeed,
     /// Every upload is observed with the masked values of the first, as equal masks would make it.
     ReusedMask,
+    /// Every start of a party has the same seed, so that a rollback restores the continuity value.
+    RepeatedContinuityValue,
 }

@@ -29,6 +29,7 @@ impl Simulation {
         for party in parties.iter() {
             let machine = &mut self.machines[party.to_index()];
             machine.backup = machine.disk.image.clone();
+            machine.backup_start_count = machine.start_count;
         }
     }
 
@@ -37,7 +38,12 @@ impl Simulation {
         let id = self.faults.len();
         self.faults.push(Fault { kind, parties });
         self.observer.has_corrupted_memory |= kind == FaultKind::CorruptedMemory;
-        let unresponsive = parties.iter().filter(|_| kind != FaultKind::LinkCut);
+        let unresponsive = parties.iter().filter(|_| {
+            !matches!(
+                kind,
+                FaultKind::LinkCut | FaultKind::FastClock | FaultKind::SlowClock
+            )
+        });
         self.clients.record_event(EventKind::FaultStarted {
             id: id as u64,
             kind,
@@ -105,6 +111,8 @@ impl Simulation {
         let machine = &mut self.machines[party.to_index()];
         let count = match kind {
             FaultKind::Freeze => &mut machine.freeze_count,
+            FaultKind::FastClock => &mut machine.fast_clock_count,
+            FaultKind::SlowClock => &mut machine.slow_clock_count,
             FaultKind::SlowDisk => &mut machine.disk.slow_count,
             FaultKind::DiskErrors => &mut machine.disk.error_count,
             FaultKind::FullDisk => &mut machine.disk.full_count,
@@ -138,7 +146,14 @@ impl Simulation {
         match kind {
             FaultKind::LostDisk => machine.disk.image = mark_damaged(DiskImage::default()),
             FaultKind::RestoredDisk => machine.disk.image = mark_damaged(machine.backup.clone()),
-            FaultKind::RestoredMachine => machine.disk.image = machine.backup.clone(),
+            FaultKind::LostVolume => {
+                machine.disk.image = mark_damaged(DiskImage::default());
+                machine.start_count = 0;
+            }
+            FaultKind::RestoredMachine => {
+                machine.disk.image = machine.backup.clone();
+                machine.start_count = machine.backup_start_count;
+            }
             FaultKind::CorruptedDisk => machine.disk.corrupt_files(),
             _ => {}
         }

@@ -153,6 +153,13 @@ pub enum EventKind {
         /// Their attempt.
         attempt: u32,
     },
+    /// A party sent shares that depend on the masks, the sample or the permutation of a preparation.
+    PreparationUsed {
+        /// The digest of the preparation.
+        preparation: Digest,
+        /// The plan of the shares.
+        plan: Digest,
+    },
     /// A party's statistics have shown a fault of dealing.
     DealingFaultSeen {
         /// The case.
@@ -237,6 +244,8 @@ pub enum FaultKind {
     DiskErrors,
     /// The party is stopped and its data is deleted.
     LostDisk,
+    /// The party is stopped, and its data and its state file are deleted.
+    LostVolume,
     /// The party is stopped and its data is replaced by an older copy.
     RestoredDisk,
     /// The whole machine is rolled back, which the party cannot detect.
@@ -245,12 +254,17 @@ pub enum FaultKind {
     CorruptedDisk,
     /// Shares, checkpoints or inputs that the party holds or sends are corrupted.
     CorruptedMemory,
+    /// The wall clock of the party is 8 days ahead. The party counts as responsive.
+    FastClock,
+    /// The wall clock of the party is 8 days behind. The party counts as responsive.
+    SlowClock,
 }
 
 impl FaultKind {
     /// The kinds that destroy state. The promises assume that at most t parties have one at a time.
-    pub const DAMAGING: [Self; 5] = [
+    pub const DAMAGING: [Self; 6] = [
         Self::LostDisk,
+        Self::LostVolume,
         Self::RestoredDisk,
         Self::RestoredMachine,
         Self::CorruptedDisk,

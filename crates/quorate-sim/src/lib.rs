@@ -20,6 +20,7 @@ pub mod oracle;
 pub mod planted;
 mod process;
 pub mod random_program;
+mod rollback;
 mod scenario;
 mod schedule;
 mod script;
@@ -28,6 +29,7 @@ mod workload;
 
 pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
+pub use rollback::Rollback;
 pub use scenario::{FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, Scenario};
 pub use schedule::ScheduledFault;
 pub use script::{JobScript, SubmissionScript};

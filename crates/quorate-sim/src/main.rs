@@ -67,11 +67,15 @@ fn main() -> ExitCode {
                 config,
                 jobs,
                 faults,
+                rollbacks,
                 ..
             } = Scenario::from_seed(seed);
             println!("{config:?}");
             jobs.iter().for_each(|job| println!("{job:?}"));
             faults.iter().for_each(|fault| println!("{fault:?}"));
+            rollbacks
+                .iter()
+                .for_each(|rollback| println!("{rollback:?}"));
             run_seed(seed)
         }
     };

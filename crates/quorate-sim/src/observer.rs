@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use quorate_math::{Field, reconstruct_vector};
 use quorate_protocol::dealing::{DealtHeader, SegmentId};
-use quorate_protocol::directory::{RequestBody, Response, ResponseBody};
+use quorate_protocol::directory::{JobFailure, RequestBody, Response, ResponseBody};
 use quorate_protocol::engine::{self, Body, PieceKind, StockBody, list_snapshot_names};
 use quorate_protocol::ids::{ClientId, Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
 
 use crate::config::PlantedBug;
+use crate::event::START_TIMESTAMP;
 use crate::history::{DealingFault, Event, EventKind};
 use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
@@ -20,10 +21,14 @@ use crate::simulation::Simulation;
 pub struct Observer {
     /// After this, a party may send wrong shares under a valid label, which P5 excludes.
     pub has_corrupted_memory: bool,
+    /// After this, an attempt of a plan may run again with other randomness.
+    pub has_lost_decisions: bool,
     pub searcher: Option<CleartextSearcher>,
     masked_values: BTreeSet<(String, [u8; 16])>,
     /// Each dealt segment with each plan and attempt that has consumed it.
     consumed_segments: BTreeSet<(SegmentId, Digest, u32)>,
+    /// Each preparation with each plan that has used it.
+    used_preparations: BTreeSet<(Digest, Digest)>,
     /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
     first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
     /// Each uploaded header and its job, until a party reports the input as saved.
@@ -101,10 +106,23 @@ impl Simulation {
             return;
         };
         self.observe_consumed_segment(sender, *plan);
+        let preparation = self.observe_used_preparation(sender, *plan);
         if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
             self.observe_first_layer((*plan, *attempt), header.field, sender, prefix);
         }
-        if !self.observer.has_corrupted_memory {
+        if self.observer.has_lost_decisions {
+            // The randomness still determines the transcript.
+            let party = self.machines[sender.to_index()].party.as_ref();
+            let segment = party.and_then(|party| party.get_consumed_segment(*plan));
+            if segment.is_some() || (preparation.is_some() && !self.config.parameters.is_dealt) {
+                let label = format!("{:?}", (plan, attempt, header.layer, preparation, segment));
+                let value = Digest::from_value(
+                    "quorate simulator transcript",
+                    &(&label, header.transcript),
+                );
+                self.observe_masked_value(label, &value.0);
+            }
+        } else if !self.observer.has_corrupted_memory {
             let label = format!(
                 "layer {} of attempt {attempt} of plan {plan:?}",
                 header.layer
@@ -206,6 +224,15 @@ impl Simulation {
                 self.observer.required_blobs.insert(job, blobs);
             }
             (ResponseBody::Status(view), _) => {
+                let is_early = START_TIMESTAMP + self.get_time() < view.deadline_at;
+                let has_missed_deadline = view.plan.is_some()
+                    && view.failure != Some(JobFailure::Cancelled)
+                    && view.due_at.is_none_or(|time| time == view.deadline_at);
+                assert!(
+                    !(is_early && has_missed_deadline),
+                    "job {} closed before its deadline",
+                    view.id
+                );
                 if let Some(plan) = view
                     .plan
                     .filter(|&plan| self.observer.reported_plans.insert(plan))
@@ -250,6 +277,15 @@ impl Simulation {
                 });
             }
         }
+    }
+
+    fn observe_used_preparation(&mut self, sender: PartyId, plan: Digest) -> Option<Digest> {
+        let party = self.machines[sender.to_index()].party.as_ref()?;
+        let preparation = party.get_used_preparation(plan)?;
+        if self.observer.used_preparations.insert((preparation, plan)) {
+            (self.clients).record_event(EventKind::PreparationUsed { preparation, plan });
+        }
+        Some(preparation)
     }
 
     fn observe_consumed_segment(&mut self, sender: PartyId, plan: Digest) {

@@ -13,6 +13,7 @@ use quorate_protocol::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use rand::Rng;
 
+use crate::config::PlantedBug;
 use crate::corruption::{
     corrupt_read, corrupt_response, encode_corrupted_frame, run_corrupted_task,
 };
@@ -22,6 +23,8 @@ use crate::history::DealingFault;
 use crate::network::{Endpoint, Signal};
 use crate::simulation::Simulation;
 
+/// Longer than the default retention.
+const CLOCK_STEP: Duration = Duration::from_secs(8 * 24 * 3600);
 const MAX_TASK_TIME: Duration = Duration::from_millis(4);
 
 /// An input of the state machine.
@@ -39,7 +42,12 @@ pub struct Machine {
     pub backup: DiskImage,
     pub party: Option<Party>,
     pub incarnation: u64,
+    /// The incarnation in the state file, which can be lost or restored.
+    pub start_count: u64,
+    pub backup_start_count: u64,
     pub clock_skew: Duration,
+    pub fast_clock_count: u32,
+    pub slow_clock_count: u32,
     pub stop_count: u32,
     pub freeze_count: u32,
     pub corruption_count: u32,
@@ -58,7 +66,11 @@ impl Machine {
             backup: DiskImage::default(),
             party: None,
             incarnation: 0,
+            start_count: 0,
+            backup_start_count: 0,
             clock_skew,
+            fast_clock_count: 0,
+            slow_clock_count: 0,
             stop_count: 0,
             freeze_count: 0,
             corruption_count: 0,
@@ -68,8 +80,17 @@ impl Machine {
         }
     }
 
+    /// Returns the monotonic time, which is far below the wall time and lower after every restart.
     fn read_clock(&self, time: Duration) -> Timestamp {
-        Timestamp((START_TIMESTAMP + time).0 - self.clock_skew.as_micros() as u64)
+        Timestamp(START_TIMESTAMP.0 / (self.incarnation + 1)) + time
+    }
+
+    fn read_wall_clock(&self, time: Duration) -> Timestamp {
+        let lag = self.clock_skew + CLOCK_STEP * self.slow_clock_count;
+        Timestamp(
+            (START_TIMESTAMP + time + CLOCK_STEP * self.fast_clock_count).0
+                - lag.as_micros() as u64,
+        )
     }
 }
 
@@ -81,6 +102,7 @@ impl Simulation {
             return;
         }
         machine.incarnation += 1;
+        machine.start_count += 1;
         machine.dealing_fault_counts = Default::default();
         let config = PartyConfig {
             party,
@@ -89,14 +111,13 @@ impl Simulation {
             engine: self.config.engine.clone(),
             directory: self.config.directory,
         };
-        let stored = machine.disk.load_state(machine.incarnation);
+        let stored = machine.disk.load_state(machine.start_count);
+        let seed: [u8; 32] = match self.config.planted_bug {
+            Some(PlantedBug::RepeatedContinuityValue) => [party.0; 32],
+            _ => self.random.random(),
+        };
         let now = machine.read_clock(self.queue.get_time());
-        machine.party = Some(Party::new(
-            config,
-            stored,
-            now,
-            self.random.random::<[u8; 32]>(),
-        ));
+        machine.party = Some(Party::new(config, stored, now, seed));
         self.network
             .add_endpoint(&mut self.queue, Endpoint::Party(party));
         self.handle_process_event(party, ProcessEvent::Tick);
@@ -116,13 +137,14 @@ impl Simulation {
         let time = self.queue.get_time();
         let _span = tracing::error_span!("party", ?time, %id).entered();
         let machine = &mut self.machines[id.to_index()];
-        let now = machine.read_clock(time);
+        let (now, wall_time) = (machine.read_clock(time), machine.read_wall_clock(time));
         let Some(party) = &mut machine.party else {
             return;
         };
         if machine.freeze_count > 0 {
             return machine.deferred_events.push(event);
         }
+        party.set_wall_time(now, wall_time);
         match event {
             ProcessEvent::Tick => {
                 let next_tick = Event::Process(id, machine.incarnation, ProcessEvent::Tick);

@@ -15,6 +15,7 @@ use crate::corrections::add_corrections;
 use crate::history::{History, InputSeed};
 use crate::oracle::ReportShape;
 use crate::random_program::RandomProgram;
+use crate::rollback::Rollback;
 use crate::schedule::{ScheduleBuilder, ScheduledFault};
 use crate::script::{JobScript, SubmissionScript};
 use crate::simulation::{RunError, Simulation};
@@ -43,6 +44,8 @@ pub const FIRST_DEALT_SEED: u64 = 1_000_000_000;
 /// The jobs of the seeds from this one on run random programs, and so do those of the seeds that
 /// exceed [`FIRST_DEALT_SEED`] by as much.
 pub const FIRST_PROGRAM_SEED: u64 = FIRST_DEALT_SEED / 2;
+/// How long the jobs run after the last rollback and their deadlines.
+const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Everything that a run depends on.
@@ -60,6 +63,8 @@ pub struct Scenario {
     pub faults: Vec<ScheduledFault>,
     /// Whether a first run without faults measures the job times, so that P3 is checked.
     pub is_timed: bool,
+    /// If not empty, another run has these rollbacks in place of `faults`.
+    pub rollbacks: Vec<Rollback>,
 }
 
 /// What a scenario concentrates on. Uniformly random faults rarely meet these cases.
@@ -154,11 +159,20 @@ impl Scenario {
             period,
             random,
         };
-        let faults = match focus {
+        let mut faults = match focus {
             Focus::Timing => builder.draw_minority_outages(),
             Focus::Corruption => builder.draw_corruption(),
             Focus::Contention | Focus::Mixed => builder.draw_any_faults(),
         };
+        faults.extend(builder.draw_clock_steps());
+        let rollback_count = if is_timed {
+            0
+        } else {
+            choose_item(random, &[0, 0, 0, 0, 0, 1, 3])
+        };
+        let rollbacks = (0..rollback_count)
+            .map(|_| Rollback::draw_rollback(party_count, random))
+            .collect();
         Self {
             seed,
             config,
@@ -166,11 +180,15 @@ impl Scenario {
             backup_time,
             faults,
             is_timed,
+            rollbacks,
         }
     }
 
     /// Runs the scenario, and returns its history if every check passes.
     pub fn run_simulation(mut self) -> Result<History, RunError> {
+        if !self.rollbacks.is_empty() {
+            self.run_rollbacks()?;
+        }
         if self.is_timed {
             let baseline = Self {
                 faults: Vec::new(),
@@ -219,6 +237,22 @@ impl Scenario {
             Simulation::is_repaired,
         )?;
         Ok(history)
+    }
+
+    fn run_rollbacks(&self) -> Result<(), RunError> {
+        let mut simulation = Simulation::new(self.config.clone(), self.seed);
+        (self.jobs.iter()).for_each(|job| simulation.start_job(job.clone()));
+        simulation.run_for(self.backup_time);
+        simulation.take_backup(PartySet::with_all(self.config.parameters.party_count));
+        (self.rollbacks.iter()).for_each(|rollback| simulation.apply_rollback(rollback));
+        let deadlines = self.jobs.iter().map(|job| job.deadline);
+        simulation.run_for(deadlines.max().unwrap_or_default() + ROLLBACK_OBSERVATION_TIME);
+        // A survivor may keep a decision that no quorum shares.
+        let completion = match self.rollbacks.last() {
+            Some(rollback) if rollback.survivors.is_empty() => simulation.run_until_jobs_end(),
+            _ => Ok(()),
+        };
+        simulation.check_secrecy().and(completion)
     }
 }
 

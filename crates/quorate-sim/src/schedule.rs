@@ -17,6 +17,9 @@ const OUTAGES: [FaultKind; 7] = [
 ];
 const OTHER_FAULTS: [FaultKind; 4] = [LinkCut, LossyLink, FullDisk, DiskErrors];
 
+/// A wrong clock counts as wrong until its last heartbeat has arrived and expired.
+const MIN_CLOCK_FAULT_GAP: Duration = Duration::from_secs(1);
+
 /// One fault and its time.
 #[derive(Clone, Debug)]
 pub struct ScheduledFault {
@@ -133,6 +136,25 @@ impl ScheduleBuilder<'_> {
                 end: None,
                 ..self.draw_fault(&[LinkCut], link)
             });
+        }
+        faults
+    }
+
+    /// Returns clock errors of up to t parties at a time, and of other parties each time.
+    pub fn draw_clock_steps(&mut self) -> Vec<ScheduledFault> {
+        let mut faults: Vec<ScheduledFault> = Vec::new();
+        for _ in 0..*[0, 0, 4].choose(self.random).unwrap_or(&0) {
+            let count = self.random.random_range(1..=self.parameters.threshold);
+            let parties = self.choose_parties(self.get_parties(), count);
+            let fault = self.draw_fault(&[FastClock, FastClock, SlowClock], parties);
+            let is_before = |first: &ScheduledFault, second: &ScheduledFault| {
+                first
+                    .end
+                    .is_some_and(|end| end + MIN_CLOCK_FAULT_GAP <= second.start)
+            };
+            if (faults.iter()).all(|other| is_before(other, &fault) || is_before(&fault, other)) {
+                faults.push(fault);
+            }
         }
         faults
     }

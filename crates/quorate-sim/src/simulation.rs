@@ -198,16 +198,21 @@ impl Simulation {
                 }
                 self.run_until("the results are fetched again", RESUME_TIMEOUT, is_idle)
             });
+        match self.end_history() {
+            (history, violations) if violations.is_empty() => completion.map(|()| history),
+            (_, violations) => Err(RunError::Violations(violations)),
+        }
+    }
+
+    pub(crate) fn end_history(&mut self) -> (History, Vec<Violation>) {
         self.clients.record_event(EventKind::RunEnded);
         let history = History {
             parameters: self.config.parameters,
             recovery_time: RECOVERY_TIME,
             events: self.clients.read_events(<[_]>::to_vec),
         };
-        match check_history(&history, &self.oracle) {
-            violations if violations.is_empty() => completion.map(|()| history),
-            violations => Err(RunError::Violations(violations)),
-        }
+        let violations = check_history(&history, &self.oracle);
+        (history, violations)
     }
 
     fn get_workload(&self) -> Workload {

@@ -29,7 +29,7 @@ impl Content {
         let Some(entry) = self.entries.get_mut(&digest) else {
             return;
         };
-        entry.pinned_until = entry.pinned_until.max(context.now);
+        entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
         entry.reference_count = entry.reference_count.saturating_sub(1);
         if entry.reference_count == 0 {
             entry.load_priority = None;

@@ -36,6 +36,7 @@ impl Harness {
     fn run_event(&mut self, handle: impl FnOnce(&mut Content, &mut Context)) {
         let peers = PartySet::with_all(4).without_party(PartyId(0));
         let context = &mut Context {
+            wall_clock: Default::default(),
             now: self.now,
             party: PartyId(0),
             peers,

@@ -226,7 +226,8 @@ impl Directory {
                 let (Some(digest), id) = (part.correction, PartId { header, index }) else {
                     continue;
                 };
-                self.content.pin_blob(digest, context.now + PIN_DURATION);
+                self.content
+                    .pin_blob(digest, context.get_wall_time() + PIN_DURATION);
                 let readers = inputs.readers.get(&id).into_iter().flatten();
                 let priority = readers.map(|(_, &priority)| priority).min();
                 if !self.content.is_stored(digest)

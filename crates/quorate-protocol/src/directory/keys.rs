@@ -75,16 +75,35 @@ impl KeyEpochs {
     }
 
     pub(super) fn handle_tick(&mut self, context: &Context, rotation_period: Option<Duration>) {
-        let current_epoch = rotation_period.map_or(0, |period| {
-            let delay = period / ROTATION_DELAY_DIVISOR;
-            let seconds = (context.now - (Timestamp::default() + delay)).as_secs();
-            seconds - seconds % period.as_secs().max(1)
-        });
-        if self.get_latest_epoch() < Some(current_epoch) {
-            self.setup.request_epoch(context.now, current_epoch);
+        match self.find_missing_epoch(context, rotation_period) {
+            Some(epoch) => self.setup.request_epoch(context.now, epoch),
+            None => self.setup.cancel_request(),
         }
         self.setup
             .handle_tick(context.now, context.responsive_peers);
+    }
+
+    /// Returns the epoch that must replace the latest one now, if any.
+    fn find_missing_epoch(
+        &self,
+        context: &Context,
+        rotation_period: Option<Duration>,
+    ) -> Option<u64> {
+        let current_epoch = rotation_period.map_or(0, |period| {
+            let delay = period / ROTATION_DELAY_DIVISOR;
+            let seconds = (context.get_wall_time() - (Timestamp::default() + delay)).as_secs();
+            seconds - seconds % period.as_secs().max(1)
+        });
+        match self.installed_at.last_key_value() {
+            _ if context.wall_clock.is_unconfirmed => None,
+            Some((&latest_epoch, _)) if latest_epoch == current_epoch => None,
+            // The clocks were ahead when that epoch was decided.
+            Some((&latest_epoch, &installed_at)) if latest_epoch > current_epoch => {
+                (context.now - installed_at >= rotation_period?)
+                    .then_some(latest_epoch.saturating_add(1))
+            }
+            _ => Some(current_epoch),
+        }
     }
 
     /// Installs the keys if `key` is the register of an epoch, and returns whether it did.

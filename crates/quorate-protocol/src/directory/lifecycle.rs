@@ -87,7 +87,7 @@ impl Directory {
         };
         if job.plan.is_none() {
             job.has_refused_default = false;
-            job.is_closing |= job.should_close(context.now);
+            job.is_closing |= job.should_close(context.get_confirmed_time());
             if job.get_decided_closing().is_some() {
                 self.changed_jobs.extend(id.get_successor());
             }

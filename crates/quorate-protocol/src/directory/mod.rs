@@ -306,7 +306,7 @@ impl Directory {
             self.keys
                 .handle_tick(context, self.config.key_rotation_period);
         }
-        self.detect_deadlines(context.now);
+        self.detect_deadlines(context.get_confirmed_time());
         self.expire_relayed_origins(context.now);
         self.apply_retention(context, engine);
         self.advance_preparations(context, engine);

@@ -85,7 +85,7 @@ impl Directory {
                 self.preparations.reject_preparation(job.digest);
             }
             ids.insert(job.digest, id.clone());
-            demands.extend(job.build_demand(context.now, key_epoch, state));
+            demands.extend(job.build_demand(context.get_wall_time(), key_epoch, state));
         }
         let view = ClusterView {
             continuity: self.get_continuity(),

@@ -41,7 +41,9 @@ impl Directory {
         }
         definition.value.validate_fields(&self.roster)?;
         let created_at = definition.value.created_at;
-        if (created_at - context.now).max(context.now - created_at) > MAX_CLOCK_SKEW {
+        if (created_at - context.get_wall_time()).max(context.get_wall_time() - created_at)
+            > MAX_CLOCK_SKEW
+        {
             return Err(Refusal::ClockSkew);
         }
         if self.count_active_jobs() >= MAX_ACTIVE_JOB_COUNT {
@@ -71,7 +73,7 @@ impl Directory {
         if position > MAX_SUBMISSION_COUNT {
             return Err(Refusal::TooManyRevisions);
         }
-        let Some(job) = self.find_opened_job(context.now, id)? else {
+        let Some(job) = self.find_opened_job(context.get_wall_time(), id)? else {
             return Ok(None);
         };
         let value = match proposal {
@@ -95,7 +97,10 @@ impl Directory {
             ProposalState::Undecided => {}
         }
         // A closing party still supports an input that a peer has proposed, through the register.
-        if job.is_closing || job.should_close(context.now) || std::mem::replace(is_started, true) {
+        if job.is_closing
+            || job.should_close(context.get_wall_time())
+            || std::mem::replace(is_started, true)
+        {
             return Ok(None);
         }
         self.check_proposal(job, bank, position, proposal)
@@ -151,7 +156,7 @@ impl Directory {
         let job = match self.find_job(id) {
             _ if ends_series => self.iter_occurrences(id).next_back().map(|(_, job)| job),
             Ok(None) if !is_series => return Err(Refusal::UnknownJob(id.clone())),
-            Ok(None) => self.find_opened_job(context.now, id)?,
+            Ok(None) => self.find_opened_job(context.get_wall_time(), id)?,
             found => found?,
         };
         let Some(job) = job.filter(|_| self.registers.is_synced()) else {
@@ -171,7 +176,7 @@ impl Directory {
             }
             Some(Closing::Run { .. }) => Err(Refusal::AlreadyDue(id.clone())),
             None => {
-                if job.closing.is_none() && !job.should_close(context.now) {
+                if job.closing.is_none() && !job.should_close(context.get_wall_time()) {
                     let (id, closing) = (job.instance.get_id(), Closing::Cancelled { ends_series });
                     self.propose_value(
                         context,

@@ -15,7 +15,7 @@ use crate::engine::{Engine, list_snapshot_names};
 use crate::ids::{Digest, PartyId, encode_value};
 use crate::message;
 use crate::storage::{BlobName, StoredState};
-use crate::time::Timestamp;
+use crate::time::{ClockOffset, Timestamp};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
@@ -32,8 +32,9 @@ pub(super) struct Tombstone(pub(super) Closing);
 
 pub(super) struct Retention {
     next_scan_at: Timestamp,
-    /// Since when the party has been synchronized and in contact with a quorum.
+    /// Since when the party has been synchronized and in contact with a quorum, without a clock step.
     connected_since: Option<Timestamp>,
+    clock_offset: ClockOffset,
     has_pinned_stored_blobs: bool,
     /// The plans that had a checkpoint at start, until the first scan.
     stored_plans: BTreeSet<Digest>,
@@ -50,6 +51,7 @@ impl Retention {
         Self {
             next_scan_at: Timestamp::default(),
             connected_since: None,
+            clock_offset: ClockOffset::default(),
             has_pinned_stored_blobs: false,
             stored_plans: plans.collect(),
             announcements: BTreeMap::new(),
@@ -75,7 +77,10 @@ impl Directory {
 
     pub(super) fn apply_retention(&mut self, context: &mut Context, engine: &mut Engine) {
         let now = context.now;
-        if !(self.registers.is_synced() && self.has_quorum(context)) {
+        let offset = context.wall_clock.offset;
+        let has_stepped =
+            std::mem::replace(&mut self.retention.clock_offset, offset).differs_from(offset);
+        if has_stepped || !(self.registers.is_synced() && self.has_quorum(context)) {
             self.retention.connected_since = None;
             return;
         }
@@ -92,10 +97,10 @@ impl Directory {
         self.retention.next_scan_at = now + SCAN_INTERVAL;
         let cutoff = Timestamp::default() + (now - (Timestamp::default() + grace_period));
         if !(self.dealt_inputs.as_ref()).is_some_and(|inputs| inputs.is_loading(&self.content)) {
-            self.sweep_blobs(context, cutoff);
+            self.sweep_blobs(context, offset.to_wall_time(cutoff));
         }
         self.remove_orphaned_checkpoints(context, engine);
-        let mut deletions = self.find_expired_jobs(now);
+        let mut deletions = self.find_expired_jobs(context);
         let key_groups = self
             .keys
             .find_expired_groups(&self.find_used_epochs(), cutoff);
@@ -149,17 +154,21 @@ impl Directory {
         let deadlines = open_jobs.map(|job| job.instance.get_deadline());
         // Pins are not durable: a blob from before the start may belong to any open job.
         if !std::mem::replace(&mut self.retention.has_pinned_stored_blobs, true) {
-            (self.content).pin_unreferenced(deadlines.clone().fold(context.now, Timestamp::max));
+            (self.content).pin_unreferenced(
+                deadlines
+                    .clone()
+                    .fold(context.get_wall_time(), Timestamp::max),
+            );
         }
         self.content
             .sweep_blobs(context, deadlines.fold(cutoff, Timestamp::min));
     }
 
     /// Returns the register group and the tombstone of each job that is due for deletion.
-    fn find_expired_jobs(&self, now: Timestamp) -> Vec<(Vec<u8>, Vec<u8>)> {
+    fn find_expired_jobs(&self, context: &Context) -> Vec<(Vec<u8>, Vec<u8>)> {
         let mut deletions = Vec::new();
         for (id, job) in &self.jobs {
-            let Some(closing) = self.find_expired_closing(now, job) else {
+            let Some(closing) = self.find_expired_closing(context, job) else {
                 continue;
             };
             let tombstone = encode_value(&Tombstone(closing));
@@ -177,10 +186,11 @@ impl Directory {
         deletions
     }
 
-    fn find_expired_closing(&self, now: Timestamp, job: &Job) -> Option<Closing> {
+    fn find_expired_closing(&self, context: &Context, job: &Job) -> Option<Closing> {
         let (plan, retention) = (&job.plan.as_ref()?.value, self.config.retention);
-        let is_expired = now >= job.ended_at? + retention.min(MAX_RESULT_GRACE_PERIOD)
-            && now >= plan.get_due_time().min(job.ended_at?) + retention;
+        let is_expired = context.now >= job.ended_at? + retention.min(MAX_RESULT_GRACE_PERIOD)
+            && (context.get_wall_time() >= plan.get_due_time() + retention
+                || context.now >= job.ended_at? + retention);
         is_expired.then_some(plan.closing)
     }
 

@@ -196,7 +196,7 @@ impl Directory {
             RequestBody::GetContent(_, digest) => {
                 self.load_content(context, id, *digest, is_started)
             }
-            RequestBody::GetSlot(_) => self.read_slot(context.now, member, id),
+            RequestBody::GetSlot(_) => self.read_slot(context.get_wall_time(), member, id),
             RequestBody::CommitInput {
                 position, proposal, ..
             } => self.commit_input(context, member, id, *position, proposal, is_started),

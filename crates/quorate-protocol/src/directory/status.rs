@@ -23,11 +23,12 @@ impl Directory {
             (None, Some(_)) => return Err(Refusal::UnknownJob(id.clone())),
             (Some(_), None) => {
                 let jobs = || self.iter_occurrences(id).map(|(_, job)| job);
-                let has_opened = |job: &&Job| job.instance.get_opening_time() <= context.now;
+                let has_opened =
+                    |job: &&Job| job.instance.get_opening_time() <= context.get_wall_time();
                 jobs().rfind(has_opened).or_else(|| jobs().next())
             }
             _ => match self.find_job(id)? {
-                None => self.find_opened_job(context.now, id)?,
+                None => self.find_opened_job(context.get_wall_time(), id)?,
                 job => job,
             },
         };
@@ -57,7 +58,7 @@ impl Directory {
         };
         let is_listed = |job: &&Job| {
             let has_opened = job.instance.occurrence <= Some(1)
-                || job.instance.get_opening_time() <= context.now;
+                || job.instance.get_opening_time() <= context.get_wall_time();
             (job.ended_at.is_some() && job.failure.is_none()) || (has_opened && !is_last_finished)
         };
         let mut jobs: Vec<&Job> = candidates.map(|(_, job)| job).filter(is_listed).collect();
@@ -99,7 +100,9 @@ impl Directory {
         let state = match run.as_ref().map(|run| &run.state) {
             _ if job.failure.is_some() => JobState::Failed,
             _ if job.ended_at.is_some() => JobState::Finished,
-            _ if !job.is_closing => JobState::Collecting,
+            _ if !job.is_closing && !job.should_close(context.get_wall_time()) => {
+                JobState::Collecting
+            }
             Some(RunState::Paused) => JobState::Paused,
             _ if self.has_quorum(context) => JobState::Running,
             _ => JobState::Paused,
@@ -107,7 +110,7 @@ impl Directory {
         let deadline_at = job.instance.get_deadline();
         let known_plan = job.plan.as_ref().or(job.started_plan.as_ref());
         let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
-        let is_due = due_at < deadline_at || deadline_at <= context.now;
+        let is_due = due_at < deadline_at || deadline_at <= context.get_wall_time();
         let participation = (job.slots.iter())
             .map(|slot| match slot.find_end(Certainty::Decided) {
                 end if end.fresh_count > 0 => Participation::Fresh,
@@ -132,7 +135,7 @@ impl Directory {
             finished_at: run
                 .as_ref()
                 .and_then(|run| run.finished_at)
-                .or(job.ended_at),
+                .or((job.ended_at).map(|time| context.wall_clock.offset.to_wall_time(time))),
             handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
         }
     }

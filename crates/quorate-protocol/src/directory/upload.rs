@@ -146,7 +146,7 @@ impl Directory {
             return Err(Refusal::BankAsCreator);
         }
         check_size(&blobs, 2, MAX_PROGRAM_BYTES + MAX_COUNTERPARTY_LIST_BYTES)?;
-        let pinned_until = context.now + CREATION_PIN_DURATION;
+        let pinned_until = context.get_wall_time() + CREATION_PIN_DURATION;
         self.spawn_verification(context, requester, blobs, pinned_until, |_, _| {
             Ok(ResponseBody::Done)
         });
@@ -164,7 +164,7 @@ impl Directory {
         let bank = self.get_bank(requester.origin.client.member)?;
         let blobs: Vec<Bytes> = std::iter::once(header).chain(parts).collect();
         check_size(&blobs, 1 + MAX_BUNDLE_PART_COUNT, MAX_BUNDLE_BYTES)?;
-        let is_known = self.find_opened_job(context.now, id)?.is_some();
+        let is_known = self.find_opened_job(context.get_wall_time(), id)?.is_some();
         let Some(job) = self.jobs.get_mut(id).filter(|_| is_known) else {
             return Ok(Some(ResponseBody::Busy));
         };
@@ -195,7 +195,7 @@ impl Directory {
             bank,
             job: job.digest,
         };
-        let pinned_until = job.instance.get_deadline().max(context.now);
+        let pinned_until = job.instance.get_deadline().max(context.get_wall_time());
         self.spawn_verification(
             context,
             requester,

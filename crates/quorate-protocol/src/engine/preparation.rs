@@ -19,6 +19,11 @@ use crate::time::Timestamp;
 const RANK_LEAD_LAYER_COUNT: u32 = 10;
 
 impl Engine {
+    /// Returns the digest of the preparation that the current attempt of `plan` uses.
+    pub fn get_used_preparation(&self, plan: Digest) -> Option<Digest> {
+        self.jobs.get(&plan)?.get_used_preparation()
+    }
+
     /// Starts to compute `preparation`, whose digest and phase `assignment` has.
     pub fn start_preparation(
         &mut self,

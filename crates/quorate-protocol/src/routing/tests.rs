@@ -101,6 +101,7 @@ fn party_that_only_sends_is_unresponsive() {
 fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
     let (mut routers, now) = run_routers(|_, _| true);
     let report = LinkReport {
+        wall_time: START,
         party: PartyId(3),
         time: now,
         heard_parties: PartySet::from_iter([PartyId(1)]),
@@ -164,6 +165,7 @@ fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
         let peers = PartySet::with_all(4).without_party(PartyId(0));
         for party in peers.iter() {
             let report = LinkReport {
+                wall_time: START,
                 party,
                 time: now,
                 heard_parties: peers,
@@ -200,4 +202,26 @@ fn relay_is_replaced_only_by_a_much_faster_one() {
         routers[0].get_relay(PartyId(3))
     });
     assert_eq!(relays, [Some(PartyId(1)), Some(PartyId(2))]);
+}
+
+#[test]
+fn party_that_restarts_with_an_earlier_clock_is_reached_through_a_relay() {
+    let (mut routers, mut now) = run_routers(|sender, receiver| sender.abs_diff(receiver) != 3);
+    let known_report = routers[0].get_report(now, PartyId(3)).unwrap();
+    for tick_index in 0..400 {
+        now = now + TICK_INTERVAL;
+        let relay_report = LinkReport {
+            party: PartyId(1),
+            heard_parties: PartySet::with_all(4),
+            ..known_report
+        };
+        let report = LinkReport {
+            time: Timestamp(tick_index),
+            ..known_report
+        };
+        routers[0].record_message(now, PartyId(1));
+        routers[0].handle_heartbeat(now, PartyId(1), &[relay_report, report]);
+        routers[0].update_routes(now);
+    }
+    assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(1)));
 }

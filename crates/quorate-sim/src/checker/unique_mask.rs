@@ -5,6 +5,7 @@
 //! mask, so everything that is sent under one label must be equal.
 //!
 //! A dealt segment is not labelled with a plan or an attempt, so it must have only one consumer.
+//! Likewise, only one plan may use a preparation.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ pub(super) fn check_events(history: &History) -> Vec<String> {
     let mut labels = BTreeMap::new();
     let mut prefixes = BTreeMap::new();
     let mut consumers = BTreeMap::new();
+    let mut preparations = BTreeMap::new();
     let mut violations = Vec::new();
     for event in &history.events {
         if let EventKind::SegmentConsumed {
@@ -29,6 +31,14 @@ pub(super) fn check_events(history: &History) -> Vec<String> {
                     (plan, attempt)
                 ));
             }
+        }
+        if let EventKind::PreparationUsed { preparation, plan } = &event.kind
+            && let first = *preparations.entry(preparation).or_insert(plan)
+            && first != plan
+        {
+            violations.push(format!(
+                "preparation {preparation:?} is consumed by {first:?} and by {plan:?}"
+            ));
         }
         if let EventKind::MaskedValueSeen { label, prefix } = &event.kind {
             let first_label = *labels.entry(prefix).or_insert(label);

@@ -120,6 +120,12 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         status.quorum_size,
         status.slack
     );
+    for party in &status.parties {
+        if let Some(seconds) = party.clock_error_seconds.filter(|&seconds| seconds != 0) {
+            let name = &party.name;
+            text += &format!("The clock of {name} differs from the others by {seconds:+} s.\n");
+        }
+    }
     if let Some(party) = party_index.map(|index| &status.parties[index]) {
         text += &format!(
             "It is {} to stop {} now: the slack would be {}.",

@@ -48,7 +48,7 @@ pub struct Committee {
 impl Committee {
     pub fn new(context: &Context, shared: &Shared, assignment: &Assignment) -> Self {
         let party_count = shared.parameters.party_count;
-        let is_stale = context.now - assignment.due_at > STALE_JOB_AGE;
+        let is_stale = context.get_wall_time() - assignment.due_at > STALE_JOB_AGE;
         let size = match &*assignment.program {
             // A handoff would take several times as long as such a job.
             Program::Custom(program)

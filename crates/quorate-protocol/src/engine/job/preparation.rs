@@ -74,6 +74,12 @@ impl Job {
         self.assignment.is_preparation() && self.dependent.is_none()
     }
 
+    /// Returns the digest of the preparation that the current attempt of this due job uses.
+    pub fn get_used_preparation(&self) -> Option<Digest> {
+        let id = self.run.as_ref()?.source.preparation?;
+        (!self.assignment.is_preparation()).then_some(id.digest)
+    }
+
     /// Returns whether the last attempt has failed.
     pub fn has_failed(&self) -> bool {
         self.failure.is_some()

@@ -180,7 +180,7 @@ impl Engine {
                 started_jobs.push(open_job.job);
             }
             if stock.forecast_count == 0
-                && context.now >= open_job.opening_time
+                && context.get_wall_time() >= open_job.opening_time
                 && std::mem::take(&mut may_forecast)
             {
                 let open_job = open_job.clone();

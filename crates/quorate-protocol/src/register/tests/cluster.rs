@@ -274,6 +274,7 @@ impl Cluster {
         let responsive_peers = peers.iter().filter(is_responsive).collect();
         let node = &mut self.nodes[party];
         let mut context = Context {
+            wall_clock: Default::default(),
             now: Timestamp(self.now_ms * 1000),
             party: id,
             peers,

@@ -277,10 +277,15 @@ fn renewal_is_safe() {
 }
 
 #[test]
+fn allowed_clusters_are_safe() {
+    assert_safe(ContinuityModel::new(3, 2, 0));
+    assert_safe(ContinuityModel::new(4, 1, 0));
+}
+
+#[test]
 #[ignore = "takes minutes"]
-fn larger_models_are_safe() {
-    assert_safe(ContinuityModel::new(4, 2, 0));
-    assert_safe(ContinuityModel::new(3, 3, 0));
+fn three_restarts_are_safe() {
+    assert_safe(ContinuityModel::with_minimal_overlap(3, 0));
 }
 
 #[test]

@@ -251,7 +251,9 @@ impl Job {
         self.commit.stored = Some(mark);
         if mark.is_result {
             shared.statistics.finished_job_count += u64::from(self.commit.finished_at.is_none());
-            self.commit.finished_at.get_or_insert(context.now);
+            self.commit
+                .finished_at
+                .get_or_insert(context.get_wall_time());
             shared.events.push_back(EngineEvent::Ended {
                 plan: self.assignment.plan,
             });
