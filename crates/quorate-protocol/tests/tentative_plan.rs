@@ -84,6 +84,7 @@ fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
         },
         randomness,
         needs_dealers: true,
+        v1_preparation: None,
         is_final: false,
     }
 }

@@ -104,6 +104,8 @@ impl Directory {
                 .is_some_and(|(record, layout)| record.bundle.has_bit_layout(layout, parameters))
         };
         let bit_input_banks = Vec::from_iter(included_banks.iter().copied().filter(is_bit_input));
+        let v1_preparation = (bit_input_banks.first())
+            .and_then(|_| plan.value.find_v1_preparation(parameters.threshold));
         let needs_dealers = program.get_dealer_count(parameters) > 0 || !bit_input_banks.is_empty();
         Assignment {
             plan: plan.digest,
@@ -120,6 +122,7 @@ impl Directory {
             },
             randomness,
             needs_dealers,
+            v1_preparation,
             is_final,
         }
     }

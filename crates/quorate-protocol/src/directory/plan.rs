@@ -184,6 +184,26 @@ impl Plan {
             .min(deadline)
     }
 
+    /// Returns the preparation that version 0.1 computed for this plan, whose masks its stored
+    /// result can have: the plan without its last input, if the others came 750 ms earlier.
+    pub(super) fn find_v1_preparation(&self, threshold: usize) -> Option<Digest> {
+        let mut early_banks = self.find_banks(&[Participation::Fresh]);
+        let get_time = |&bank: &usize| self.inputs[bank].as_ref().map(|input| input.committed_at);
+        early_banks.sort_by_key(get_time);
+        let supplier_count = self.job.get_specification().suppliers.len();
+        let early_banks = early_banks.get(..supplier_count.checked_sub(1)?)?;
+        let lead = self.get_due_time() - early_banks.last().and_then(get_time)?;
+        (lead.as_millis() >= 750 && early_banks.len() >= threshold + 2).then(|| {
+            let plan = Self {
+                inputs: (self.inputs.iter().enumerate())
+                    .map(|(bank, input)| input.clone().filter(|_| early_banks.contains(&bank)))
+                    .collect(),
+                ..self.clone()
+            };
+            Digest::from_value("quorate v1 preparation", &plan)
+        })
+    }
+
     /// Returns the key epoch that the plan runs with, or why it does not run.
     pub fn check_runnable(&self, threshold: usize) -> Result<u64, JobFailure> {
         let Closing::Run { key_epoch } = self.closing else {

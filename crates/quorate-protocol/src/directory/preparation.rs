@@ -150,6 +150,7 @@ impl Directory {
                 },
                 randomness,
                 needs_dealers: true,
+                v1_preparation: None,
                 is_final: true,
             };
             engine.start_preparation(context, assignment, preparation.clone());

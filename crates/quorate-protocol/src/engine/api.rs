@@ -32,6 +32,8 @@ pub struct Assignment {
     pub randomness: RandomnessSource,
     /// Whether every attempt starts from a preparation, which `Engine::set_preparation` supplies.
     pub needs_dealers: bool,
+    /// The preparation whose masks a result of version 0.1 has.
+    pub v1_preparation: Option<Digest>,
     /// Whether the plan is decided. Until it is, only masked values are opened, and nothing is
     /// certified or stored.
     pub is_final: bool,
@@ -48,7 +50,11 @@ impl Assignment {
             return None;
         };
         let Some(PreparationId { digest, .. }) = base.preparation else {
-            return Some(JobRandomness::new(keys, self.plan, base.mark.attempt));
+            let randomness = JobRandomness::new(keys, self.plan, base.mark.attempt);
+            return Some(match self.v1_preparation {
+                Some(digest) => randomness.with_preparation(keys, digest),
+                None => randomness,
+            });
         };
         // After a rollback of all disks, one attempt of one plan can get a second preparation.
         let label = match self.is_preparation() {
@@ -267,6 +273,7 @@ mod tests {
                 },
                 randomness: RandomnessSource::Prss(keys),
                 needs_dealers: true,
+                v1_preparation: None,
                 is_final: true,
             };
             let base = Snapshot::with_no_layers(0).with_preparation(PreparationId {

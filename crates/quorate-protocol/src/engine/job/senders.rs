@@ -91,7 +91,7 @@ impl Job {
         // A preparation has to end before its job is due, and shares the links with the uploads of
         // all jobs that have one.
         let (is_traffic_limited, hop_divisor) = match *self.assignment.program {
-            _ if self.is_background() => (false, shared.preparation_count),
+            _ if self.is_background() => (true, shared.preparation_count),
             Program::Report(_) => (!is_degraded, 1),
             _ => (false, 1),
         };
