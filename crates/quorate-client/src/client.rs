@@ -1,5 +1,6 @@
 //! The state that all operations of one organization share.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use crate::error::ClientError;
 use crate::job::Job;
 use crate::list_cache::ListCache;
 use crate::policy::Policy;
+use crate::progress::Progress;
+use crate::upload_seeds::UploadSeeds;
 
 /// Acts for one organization. It serves any number of concurrent operations.
 #[derive(Clone)]
@@ -23,6 +26,8 @@ pub struct Client<E> {
     pub(crate) member: MemberId,
     pub(crate) policy: Arc<Policy>,
     pub(crate) list_cache: ListCache,
+    pub(crate) upload_seeds: UploadSeeds,
+    pub(crate) progress: Progress,
 }
 
 impl<E: Environment> Client<E> {
@@ -41,7 +46,16 @@ impl<E: Environment> Client<E> {
             identity,
             policy: Arc::new(policy),
             list_cache: ListCache::default(),
+            upload_seeds: UploadSeeds::default(),
+            progress: Progress::default(),
         })
+    }
+
+    /// Shares counterparty lists and unfinished uploads with the other clients that use `directory`.
+    pub fn with_cache_directory(mut self, directory: &Path) -> Self {
+        self.list_cache.set_cache_directory(directory);
+        self.upload_seeds.set_cache_directory(directory);
+        self
     }
 
     /// Returns the deadline that is `timeout` from now. Several operations can share it.

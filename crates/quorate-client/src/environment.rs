@@ -15,6 +15,19 @@ pub trait Environment: Send + Sync {
     /// Returns the parties that have a connection. Requests to the others may be relayed.
     fn get_connected_parties(&self) -> PartySet;
 
+    /// Returns whether only the bank's own party has been dialed, which then relays to the others.
+    fn is_dialing_deferred(&self) -> bool {
+        false
+    }
+
+    /// Dials the parties whose dial was deferred.
+    fn dial_all_parties(&self) {}
+
+    /// Returns the bytes that have arrived, incomplete messages included, or 0 if they are not counted.
+    fn get_received_bytes(&self) -> u64 {
+        0
+    }
+
     /// Returns the current time.
     fn get_time(&self) -> Timestamp;
 
@@ -32,6 +45,9 @@ pub trait Environment: Send + Sync {
 pub trait Channel: Send {
     /// Sends `body` to those of `parties` that are connected.
     fn send_request(&mut self, parties: PartySet, body: &RequestBody);
+
+    /// Drops the channel's uploads to `parties` that are still queued, if the channel has queues.
+    fn cancel_uploads(&mut self, _parties: PartySet) {}
 
     /// Returns the next event, or `None` once the time reaches `deadline`.
     fn receive_event(

@@ -17,12 +17,15 @@ const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// overflowing send queue drops messages without closing the connection.
 const RESEND_INTERVAL: Duration = Duration::from_secs(10);
 const SLOW_LINK_BYTES_PER_MILLISECOND: u64 = 2_000;
+/// The other parties are dialed or used once the bank's own party has not answered for this long.
+pub(crate) const OWN_PARTY_TIMEOUT: Duration = Duration::from_millis(600);
+/// They are also dialed once a request that it has relayed takes this long.
+const RELAYED_REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
 
 pub(crate) struct Exchange<'a, E: Environment> {
     client: &'a Client<E>,
     channel: E::Channel,
-    /// One request for all parties, or one for each.
-    bodies: Vec<RequestBody>,
+    body: RequestBody,
     activity: &'static str,
     deadline: Timestamp,
     /// The parties that owe a final answer, with the time at which the request is repeated.
@@ -31,6 +34,8 @@ pub(crate) struct Exchange<'a, E: Environment> {
     refusals: BTreeMap<PartyId, Refusal>,
     unreachable_parties: PartySet,
     relay: Relay,
+    /// When the parties are dialed whose dial was deferred.
+    dial_at: Option<Timestamp>,
 }
 
 impl<'a, E: Environment> Exchange<'a, E> {
@@ -44,14 +49,16 @@ impl<'a, E: Environment> Exchange<'a, E> {
         Self {
             client,
             channel: client.environment.open_channel(),
-            bodies: vec![body],
+            body,
             activity,
-            deadline,
+            deadline: client.progress.extend_deadline(deadline),
             resend_times: BTreeMap::new(),
             answered_parties: PartySet::default(),
             refusals: BTreeMap::new(),
             unreachable_parties: PartySet::default(),
             relay: Relay::new(client.environment.get_time()),
+            dial_at: (client.environment.is_dialing_deferred())
+                .then(|| client.compute_deadline(OWN_PARTY_TIMEOUT)),
         }
     }
 
@@ -67,38 +74,40 @@ impl<'a, E: Environment> Exchange<'a, E> {
         exchange
     }
 
-    /// Sends `bodies`, which are one request for all parties or one of the same kind for each.
-    pub(crate) fn start_upload(
-        client: &'a Client<E>,
-        activity: &'static str,
-        bodies: Vec<RequestBody>,
-        deadline: Timestamp,
-    ) -> Self {
-        let mut exchange = Self::new(client, activity, RequestBody::Withdraw, deadline);
-        exchange.bodies = bodies;
-        exchange.send_request(client.roster.get_parties());
-        exchange
+    /// Lets the bank's own party pass the request on at once, if the others have not been dialed.
+    pub(crate) fn relay_to_undialed_parties(&mut self) {
+        if self.dial_at.is_some() && !self.relay.has_started() {
+            self.relay.next_attempt_at = self.client.environment.get_time();
+            self.dial_at = Some(self.client.compute_deadline(RELAYED_REQUEST_TIMEOUT));
+        }
+    }
+
+    /// Records that an answer is arriving, which may extend the deadline.
+    pub(crate) fn record_progress(&mut self) {
+        (self.client.progress).record_activity(self.client.environment.get_time());
+        self.deadline = self.client.progress.extend_deadline(self.deadline);
+        let resend_at = self.client.compute_deadline(RESEND_INTERVAL);
+        (self.resend_times.values_mut()).for_each(|time| *time = resend_at);
+    }
+
+    pub(crate) fn get_deadline(&self) -> Timestamp {
+        self.deadline
     }
 
     pub(crate) fn send_request(&mut self, parties: PartySet) {
-        let upload_bytes = self.get_upload_size_bytes() * self.client.roster.get_parties().len();
+        let upload_bytes =
+            self.body.get_upload_size_bytes() * self.client.roster.get_parties().len();
         let resend_at = self
             .client
             .compute_deadline(RESEND_INTERVAL + estimate_transfer_time(upload_bytes as u64));
         self.resend_times
             .extend(parties.iter().map(|party| (party, resend_at)));
-        for (parties, body) in select_bodies(&self.bodies, parties) {
-            self.channel.send_request(parties, body);
-        }
+        self.channel.send_request(parties, &self.body);
     }
 
-    fn get_upload_size_bytes(&self) -> usize {
-        let sizes = self.bodies.iter().map(RequestBody::get_upload_size_bytes);
-        sizes.max().unwrap_or(0)
-    }
-
-    fn is_upload(&self) -> bool {
-        self.bodies.iter().any(RequestBody::is_upload)
+    fn dial_all_parties(&mut self) {
+        self.dial_at = None;
+        self.client.environment.dial_all_parties();
     }
 
     /// Discards the answer of `party`, and asks it again after `delay`.
@@ -125,6 +134,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 .resend_times
                 .values()
                 .copied()
+                .chain(self.dial_at)
                 .fold(time.min(self.relay.next_attempt_at), Timestamp::min);
             match self.channel.receive_event(wake_at).await {
                 Some(event) => {
@@ -135,10 +145,11 @@ impl<'a, E: Environment> Exchange<'a, E> {
                     }
                 }
                 None if wake_at == time => return Ok(None),
+                None if Some(wake_at) == self.dial_at => self.dial_all_parties(),
                 None if wake_at == self.relay.next_attempt_at => {
                     let parties = self.resend_times.keys().copied().collect();
                     self.relay
-                        .relay_request(self.client, &mut self.channel, parties, &self.bodies);
+                        .relay_request(self.client, &mut self.channel, parties, &self.body);
                 }
                 None => {
                     let overdue = self
@@ -192,7 +203,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
         ClientError::Timeout {
             activity: self.activity,
             answer_count: self.answered_parties.len(),
-            refusal: self.find_common_refusal(),
+            refusal: find_common_refusal(&self.refusals),
         }
     }
 
@@ -217,7 +228,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             }
             ChannelEvent::Response(party, ResponseBody::Busy) => {
                 let delay = BUSY_RETRY_DELAY
-                    + estimate_transfer_time(self.get_upload_size_bytes() as u64) / 10;
+                    + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
                 self.repeat_request(party, delay);
             }
             // A tombstone is final. The parties that answered before it reached them never refuse.
@@ -225,6 +236,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 return Err(refusal.into());
             }
             ChannelEvent::Response(party, ResponseBody::Refused(refusal)) => {
+                self.dial_all_parties();
                 // A party that lags learns of the job soon, and a quorum may need its answer.
                 if matches!(refusal, Refusal::UnknownJob(_)) {
                     self.repeat_request(party, BUSY_RETRY_DELAY);
@@ -234,13 +246,12 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 self.refusals.insert(party, refusal);
                 // An upload needs a quorum. Any other request can take effect through one party,
                 // and a lagging party may refuse it wrongly, so only a quorum's refusal counts.
-                let required_count = if self.is_upload() {
+                let required_count = if self.body.is_upload() {
                     blocking_count
                 } else {
                     quorum_size
                 };
-                if let Some(refusal) = self
-                    .find_common_refusal()
+                if let Some(refusal) = find_common_refusal(&self.refusals)
                     .filter(|_| self.refusals.len() >= required_count)
                 {
                     return Err(refusal.into());
@@ -260,38 +271,22 @@ impl<'a, E: Environment> Exchange<'a, E> {
         }
         Ok(None)
     }
-
-    fn find_common_refusal(&self) -> Option<Refusal> {
-        let count_equal = |refusal: &&Refusal| {
-            self.refusals
-                .values()
-                .filter(|other| other == refusal)
-                .count()
-        };
-        self.refusals.values().max_by_key(count_equal).cloned()
-    }
 }
 
 impl<E: Environment> Drop for Exchange<'_, E> {
     fn drop(&mut self) {
-        if !self.is_upload() {
+        if !self.body.is_upload() {
             let parties = self.resend_times.keys().copied().collect();
             self.channel.send_request(parties, &RequestBody::Withdraw);
         }
     }
 }
 
-/// Returns the distinct requests of `parties`, each with its receivers.
-pub(crate) fn select_bodies(
-    bodies: &[RequestBody],
-    parties: PartySet,
-) -> Vec<(PartySet, &RequestBody)> {
-    match bodies {
-        [body] => vec![(parties, body)],
-        _ => (parties.iter())
-            .map(|party| (PartySet::from_iter([party]), &bodies[party.to_index()]))
-            .collect(),
-    }
+/// Returns the most frequent one of `refusals`.
+pub(crate) fn find_common_refusal(refusals: &BTreeMap<PartyId, Refusal>) -> Option<Refusal> {
+    let count_equal =
+        |refusal: &&Refusal| refusals.values().filter(|other| other == refusal).count();
+    refusals.values().max_by_key(count_equal).cloned()
 }
 
 /// Returns how long `size_bytes` take on a slow link.

@@ -1,5 +1,6 @@
 //! Reads a job's definition, program and counterparty list from the cluster.
 
+use std::fs::TryLockError;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,18 +9,23 @@ use quorate_circuit::Program;
 use quorate_files::CounterpartyList;
 use quorate_protocol::content::ContentId;
 use quorate_protocol::directory::{JobId, JobInstance, Refusal, RequestBody, ResponseBody};
-use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_protocol::ids::{Digest, PartyId};
 use quorate_protocol::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::Environment;
 use crate::error::ClientError;
-use crate::exchange::{Exchange, estimate_transfer_time};
+use crate::exchange::Exchange;
 use crate::options::parse_time;
 use crate::status::format_time;
 
-/// A download is also requested from the next party after this time plus its transfer time.
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// A download is also requested from further parties after each such interval without progress.
+const HEDGE_DELAY: Duration = Duration::from_millis(800);
+/// Fewer bytes in one interval are no progress.
+const MIN_PROGRESS_BYTES: u64 = 8 << 10;
+/// Another process's download is awaited for as long as it takes at this rate.
+const SLOWEST_BYTES_PER_MILLISECOND: u64 = 100;
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The public description of one job. Clones are cheap, and any client can use them.
 #[derive(Clone, Debug)]
@@ -130,7 +136,7 @@ impl<E: Environment> Client<E> {
             return Ok(list);
         }
         let data = self
-            .download_content(job, content, first_party, deadline)
+            .download_through_cache(job, content, first_party, deadline)
             .await?;
         let decode_list = move || postcard::from_bytes(&data).map(Arc::new);
         let list = (self.environment.run_blocking(decode_list).await)
@@ -167,6 +173,59 @@ impl<E: Environment> Client<E> {
         }
     }
 
+    /// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.
+    async fn download_through_cache(
+        &self,
+        job: &JobId,
+        content: ContentId,
+        first_party: PartyId,
+        deadline: Timestamp,
+    ) -> Result<Bytes, ClientError> {
+        let Some(disk) = self.list_cache.get_disk(content) else {
+            return self
+                .download_content(job, content, first_party, deadline)
+                .await;
+        };
+        let name = content.digest.to_string();
+        let read_file = || {
+            let (disk, name) = (disk.clone(), name.clone());
+            let is_intact = move |data: &Vec<u8>| ContentId::from_bytes(data) == content;
+            (self.environment).run_blocking(move || disk.read_file(&name).filter(is_intact))
+        };
+        // The process that holds the lock may be frozen.
+        let max_wait =
+            HEDGE_DELAY + Duration::from_millis(content.size_bytes / SLOWEST_BYTES_PER_MILLISECOND);
+        let wait_until = self.compute_deadline(max_wait);
+        let mut lock = None;
+        loop {
+            if let Some(data) = read_file().await {
+                return Ok(data.into());
+            }
+            if lock.is_some() {
+                break;
+            }
+            let now = self.environment.get_time();
+            match disk.try_lock(&name) {
+                Ok(file) => lock = Some(file),
+                Err(TryLockError::WouldBlock)
+                    if now < wait_until.min(self.progress.extend_deadline(deadline)) =>
+                {
+                    self.progress.record_activity(now);
+                    self.sleep_until(now + LOCK_POLL_INTERVAL).await;
+                }
+                Err(_) => break,
+            }
+        }
+        let data = self
+            .download_content(job, content, first_party, deadline)
+            .await?;
+        let (disk, copy) = (disk.clone(), data.clone());
+        self.environment
+            .run_blocking(move || disk.write_file(&name, &copy))
+            .await;
+        Ok(data)
+    }
+
     async fn download_content(
         &self,
         job: &JobId,
@@ -179,13 +238,24 @@ impl<E: Environment> Client<E> {
         let others = self.roster.get_parties().without_party(first_party);
         let mut parties = std::iter::once(first_party).chain(others.iter());
         let mut party_count = 1;
+        let mut previous_bytes = self.environment.get_received_bytes();
         loop {
-            // The number of parties doubles, so that a run of unresponsive ones costs few delays.
-            let next_parties: PartySet = parties.by_ref().take(party_count).collect();
-            party_count = (2 * party_count).min(others.len());
-            exchange.send_request(next_parties);
-            let hedge_at =
-                self.compute_deadline(HEDGE_DELAY + estimate_transfer_time(content.size_bytes));
+            let received_bytes = self.environment.get_received_bytes();
+            if received_bytes - std::mem::replace(&mut previous_bytes, received_bytes)
+                >= MIN_PROGRESS_BYTES
+            {
+                exchange.record_progress();
+                // Only a bank's link may be slow, so for another member it is the first party's.
+                if party_count == 2 && self.roster.get_party(self.member).is_none() {
+                    exchange.send_request(parties.by_ref().take(1).collect());
+                    party_count += 1;
+                }
+            } else {
+                // The number of parties doubles, so that a run of unresponsive ones costs few delays.
+                exchange.send_request(parties.by_ref().take(party_count).collect());
+                party_count = (2 * party_count).min(others.len());
+            }
+            let hedge_at = self.compute_deadline(HEDGE_DELAY);
             match exchange.receive_answer_before(hedge_at).await? {
                 Some((_, ResponseBody::Content(data))) => {
                     let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
@@ -193,7 +263,9 @@ impl<E: Environment> Client<E> {
                         return Ok(data);
                     }
                 }
-                None if hedge_at >= deadline => return Err(exchange.build_timeout_error()),
+                None if hedge_at >= exchange.get_deadline() => {
+                    return Err(exchange.build_timeout_error());
+                }
                 _ => {}
             }
         }

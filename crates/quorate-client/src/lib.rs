@@ -9,6 +9,7 @@ mod audit;
 mod client;
 mod cluster;
 mod creation;
+mod disk_cache;
 mod environment;
 mod error;
 mod exchange;
@@ -19,6 +20,7 @@ mod options;
 mod policy;
 mod program;
 mod program_summary;
+mod progress;
 mod reconstruction;
 mod relay;
 mod report;
@@ -26,6 +28,8 @@ mod result;
 mod status;
 mod submission;
 mod summary;
+mod upload;
+mod upload_seeds;
 
 pub use audit::{
     AuditDocument, AuditError, AuditFormat, InputSummary, InputUsage, MAX_AUDIT_DOCUMENT_BYTES,

@@ -1,17 +1,39 @@
-//! Keeps the counterparty list that a client used last, since consecutive jobs usually share it.
+//! Keeps counterparty lists, since consecutive jobs usually share one.
 
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quorate_files::CounterpartyList;
 use quorate_protocol::content::ContentId;
 
+use crate::disk_cache::DiskCache;
+
 type Entry = Option<(ContentId, Arc<CounterpartyList>)>;
 
-/// Holds at most one list, by the digest of its encoding. Clones share it.
+/// A smaller list is downloaded again, which takes about one round trip.
+const MIN_FILE_BYTES: u64 = 16 << 10;
+/// Each list on disk also has a lock file.
+const MAX_FILE_COUNT: usize = 64;
+
+/// Holds one decoded list in memory, and optionally encoded ones on disk, by digest. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct ListCache(Arc<Mutex<Entry>>);
+pub(crate) struct ListCache {
+    entry: Arc<Mutex<Entry>>,
+    disk: Option<DiskCache>,
+}
 
 impl ListCache {
+    pub(crate) fn set_cache_directory(&mut self, directory: &Path) {
+        self.disk = Some(DiskCache::new(directory.join("lists"), MAX_FILE_COUNT));
+    }
+
+    /// Returns the directory in which the list `content` is kept.
+    pub(crate) fn get_disk(&self, content: ContentId) -> Option<&DiskCache> {
+        self.disk
+            .as_ref()
+            .filter(|_| content.size_bytes >= MIN_FILE_BYTES)
+    }
+
     pub(crate) fn get_list(&self, content: ContentId) -> Option<Arc<CounterpartyList>> {
         let (cached_content, list) = self.lock_entry().clone()?;
         (cached_content == content).then_some(list)
@@ -22,6 +44,6 @@ impl ListCache {
     }
 
     fn lock_entry(&self) -> MutexGuard<'_, Entry> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.entry.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -13,12 +13,13 @@ use quorate_protocol::ids::PartySet;
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
 use quorate_transport::membership::{MembershipConfig, read_toml_file};
-use quorate_transport::{ClientEndpoint, ClientEvent, Traffic, TransportConfig};
+use quorate_transport::{ClientEndpoint, ClientEvent, Dialing, Traffic, TransportConfig};
 use rand::RngCore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::client::Client;
+use crate::disk_cache::find_cache_directory;
 use crate::environment::{Channel, ChannelEvent, Environment};
 use crate::error::ClientError;
 use crate::policy::Policy;
@@ -45,16 +46,31 @@ pub type NetworkClient = Client<NetworkEnvironment>;
 impl NetworkClient {
     /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
     pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
+        Self::read_config(path, Dialing::AllParties)
+    }
+
+    /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
+    /// connections of the bank's own party, and dials the others only if that party fails it.
+    pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
+        Self::read_config(path, Dialing::OwnPartyFirst)
+    }
+
+    fn read_config(path: &Path, dialing: Dialing) -> Result<Self, ClientError> {
         let config: ClientConfig = read_toml_file(path)?;
         let membership = config
             .membership
             .load_membership(path.parent().unwrap_or(path))?;
-        Self::connect_to_parties(
-            membership.transport,
+        let environment = NetworkEnvironment::start_dialing(membership.transport, dialing)?;
+        let client = Self::new(
+            environment,
             membership.roster,
             membership.identity,
             config.policy,
-        )
+        )?;
+        Ok(match find_cache_directory() {
+            Some(directory) => client.with_cache_directory(&directory),
+            None => client,
+        })
     }
 
     /// Starts to connect to all parties. Needs a tokio runtime.
@@ -64,13 +80,7 @@ impl NetworkClient {
         identity: Arc<Identity>,
         policy: Policy,
     ) -> Result<Self, ClientError> {
-        let (endpoint, events) = ClientEndpoint::start_dialing(transport)?;
-        let channels = Arc::new(ChannelTable::default());
-        tokio::spawn(route_events(events, channels.clone()));
-        let environment = NetworkEnvironment {
-            endpoint: Arc::new(endpoint),
-            channels,
-        };
+        let environment = NetworkEnvironment::start_dialing(transport, Dialing::AllParties)?;
         Self::new(environment, roster, identity, policy)
     }
 
@@ -102,6 +112,18 @@ impl NetworkClient {
 pub struct NetworkEnvironment {
     endpoint: Arc<ClientEndpoint>,
     channels: Arc<ChannelTable>,
+}
+
+impl NetworkEnvironment {
+    fn start_dialing(transport: TransportConfig, dialing: Dialing) -> Result<Self, ClientError> {
+        let (endpoint, events) = ClientEndpoint::start_with(transport, dialing)?;
+        let channels = Arc::new(ChannelTable::default());
+        tokio::spawn(route_events(events, channels.clone()));
+        Ok(Self {
+            endpoint: Arc::new(endpoint),
+            channels,
+        })
+    }
 }
 
 #[derive(Default)]
@@ -180,6 +202,18 @@ impl Environment for NetworkEnvironment {
         *self.channels.lock_connected_parties()
     }
 
+    fn is_dialing_deferred(&self) -> bool {
+        self.endpoint.is_dialing_deferred()
+    }
+
+    fn dial_all_parties(&self) {
+        self.endpoint.dial_all_parties();
+    }
+
+    fn get_received_bytes(&self) -> u64 {
+        self.endpoint.get_traffic().received_bytes
+    }
+
     fn get_time(&self) -> Timestamp {
         Timestamp::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
@@ -225,10 +259,16 @@ impl Channel for NetworkChannel {
             .fetch_or(request.is_upload(), Ordering::Relaxed);
         for party in parties.iter() {
             if request.is_upload() {
-                endpoint.send_upload(party, frame.clone());
+                endpoint.send_upload(party, self.id, frame.clone());
             } else {
                 endpoint.send_request(party, frame.clone());
             }
+        }
+    }
+
+    fn cancel_uploads(&mut self, parties: PartySet) {
+        for party in parties.iter() {
+            self.environment.endpoint.cancel_uploads(party, self.id);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Reaches the parties behind a cut link through a connected party.
+//! Reaches the parties that are undialed or behind a cut link through a connected party.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use quorate_protocol::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::{Channel, ChannelEvent, Environment};
-use crate::exchange::{estimate_transfer_time, select_bodies};
+use crate::exchange::estimate_transfer_time;
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -29,14 +29,18 @@ impl Relay {
         }
     }
 
-    /// Relays `bodies` to the unconnected ones of `parties`, if the connected ones are no quorum.
+    pub(crate) fn has_started(&self) -> bool {
+        self.attempt_count > 0
+    }
+
+    /// Relays `body` to the unconnected ones of `parties`, if the connected ones are no quorum.
     /// Each attempt uses the next connected party.
     pub(crate) fn relay_request<E: Environment>(
         &mut self,
         client: &Client<E>,
         channel: &mut E::Channel,
         parties: PartySet,
-        bodies: &[RequestBody],
+        body: &RequestBody,
     ) {
         self.next_attempt_at = client.compute_deadline(ATTEMPT_INTERVAL);
         let connected = client.environment.get_connected_parties();
@@ -49,19 +53,17 @@ impl Relay {
         let nonce = *self.nonce.get_or_insert_with(generate_nonce);
         let relay = connected.iter().nth(self.attempt_count % connected.len());
         self.attempt_count += 1;
-        for (targets, body) in select_bodies(bodies, targets) {
-            let request = RelayedRequest {
-                nonce,
-                body: encode_value(body).into(),
-            };
-            self.next_attempt_at =
-                self.next_attempt_at + estimate_transfer_time(request.body.len() as u64);
-            let request = Box::new(Signed::new(&client.identity, client.member, request));
-            channel.send_request(
-                relay.into_iter().collect(),
-                &RequestBody::Relay(targets, request),
-            );
-        }
+        let request = RelayedRequest {
+            nonce,
+            body: encode_value(body).into(),
+        };
+        self.next_attempt_at =
+            self.next_attempt_at + estimate_transfer_time(request.body.len() as u64);
+        let request = Box::new(Signed::new(&client.identity, client.member, request));
+        channel.send_request(
+            relay.into_iter().collect(),
+            &RequestBody::Relay(targets, request),
+        );
     }
 
     /// Returns a relayed response to this request as if its party had sent it directly.

@@ -8,13 +8,14 @@ use quorate_protocol::content::ContentId;
 use quorate_protocol::dealing::DealtBundle;
 use quorate_protocol::directory::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use quorate_protocol::directory::{
-    BundleId, BundleStored, InputProposal, InputReceipt, InputRecord, InputSaved, JobId,
-    JobInstance, Refusal, RequestBody, ResponseBody, Signatures, SlotStatus, verify_statement,
+    BundleId, InputProposal, InputReceipt, InputRecord, InputSaved, JobId, JobInstance, Refusal,
+    RequestBody, ResponseBody, Signatures, SlotStatus, verify_statement,
 };
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{Digest, PartyId};
 use quorate_protocol::roster::Roster;
 use quorate_protocol::time::Timestamp;
+use quorate_protocol::transfer::BundleData;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -25,6 +26,7 @@ use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
 use crate::job::Job;
+use crate::upload::Upload;
 
 /// An input that is ready for [`Client::commit_input`].
 #[derive(Clone, Debug)]
@@ -43,7 +45,7 @@ pub struct StoredInput {
 #[derive(Clone, Debug)]
 enum UploadState {
     /// The bundle has not been needed, because the slot holds the same amounts.
-    Unsent(Vec<RequestBody>),
+    Unsent(BundleData),
     /// The 2t+1 storage receipts.
     Stored(Signatures),
     /// The parties refused the bundle, because the job had closed.
@@ -89,10 +91,9 @@ impl<E: Environment> Client<E> {
         let (input, upload) = self
             .upload_input(job, values, is_replacement, deadline)
             .await?;
-        // Explicit shares are expensive to repair, so slower parties get theirs during the commit.
         let continue_upload = async {
-            if let Some(mut upload) = upload.filter(|_| self.roster.get_parameters().is_dealt) {
-                while upload.receive_answer().await.is_ok() {}
+            if let Some(upload) = upload {
+                upload.serve_remaining_parties().await;
             }
             std::future::pending().await
         };
@@ -117,23 +118,24 @@ impl<E: Environment> Client<E> {
             .0)
     }
 
-    /// Returns the stored input, and the exchange with the parties that have not answered yet.
+    /// Returns the stored input, and the upload to the parties that have not answered yet.
     async fn upload_input(
         &self,
         job: &Job,
         values: Vec<i64>,
         is_replacement: bool,
         deadline: Timestamp,
-    ) -> Result<(StoredInput, Option<Exchange<'_, E>>), ClientError> {
+    ) -> Result<(StoredInput, Option<Upload<'_, E>>), ClientError> {
         let values = Zeroizing::new(values);
         let id = job.get_id();
         let bank = self.roster.get_party(self.member).ok_or(Refusal::NotBank)?;
         self.check_policy(job)?;
         let (roster, identity, owned) = (self.roster.clone(), self.identity.clone(), job.clone());
         let seed = Zeroizing::new(self.environment.generate_seed());
+        let seed = (self.upload_seeds).get_or_insert(job.instance.compute_digest(), bank, seed);
         let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
         let build_bundle = self.environment.run_blocking(build);
-        let ((requests, bundle, fingerprint), status) =
+        let ((data, bundle, fingerprint), status) =
             tokio::try_join!(build_bundle, self.read_slot(&id, true, deadline))?;
         let mut input = StoredInput {
             job: job.instance.clone(),
@@ -143,43 +145,32 @@ impl<E: Environment> Client<E> {
             is_replacement,
             status,
             bundle,
-            upload: UploadState::Unsent(requests),
+            upload: UploadState::Unsent(data),
         };
         input.check_status()?;
         let upload = self.upload_bundle(&mut input, deadline).await?;
         Ok((input, upload))
     }
 
-    /// Uploads the bundle if it is needed and unsent. Returns the exchange with the parties that
-    /// have not answered yet.
+    /// Uploads the bundle if it is needed and unsent. Returns the upload to the parties that have not
+    /// answered yet.
     async fn upload_bundle(
         &self,
         input: &mut StoredInput,
         deadline: Timestamp,
-    ) -> Result<Option<Exchange<'_, E>>, ClientError> {
-        let (false, UploadState::Unsent(requests)) = (input.is_repeated(), &mut input.upload)
-        else {
+    ) -> Result<Option<Upload<'_, E>>, ClientError> {
+        let (job, bank) = (input.job.compute_digest(), input.bank);
+        let (false, UploadState::Unsent(data)) = (input.is_repeated(), &mut input.upload) else {
+            self.upload_seeds.remove_seed(job, bank);
             return Ok(None);
         };
-        let requests = std::mem::take(requests);
-        let statement = BundleStored {
-            job: input.job.compute_digest(),
-            bank: input.bank,
-            bundle: &input.bundle,
-        };
-        let mut upload = Exchange::start_upload(self, "storing the input", requests, deadline);
-        let receipts = upload
-            .collect_quorum(|party, answer| match answer {
-                ResponseBody::BundleStored(signature) => {
-                    verify_statement(&self.roster, party, &statement, &signature)
-                        .ok()
-                        .map(|()| signature)
-                }
-                _ => None,
-            })
-            .await;
-        match receipts {
-            Ok(receipts) => input.upload = UploadState::Stored(Signatures(receipts)),
+        let data = std::mem::take(data);
+        let mut upload = Upload::new(self, &input.job, bank, input.bundle.clone(), data);
+        match upload.collect_receipts(deadline).await {
+            Ok(receipts) => {
+                self.upload_seeds.remove_seed(job, bank);
+                input.upload = UploadState::Stored(receipts);
+            }
             // An earlier submission of these amounts may be in the plan.
             Err(ClientError::Refused(Refusal::JobClosed(_))) => {
                 input.upload = UploadState::JobClosed;
@@ -250,6 +241,7 @@ impl<E: Environment> Client<E> {
             if is_optimistic && latest == SlotStatus::default() {
                 break;
             }
+            exchange.relay_to_undialed_parties();
         }
         Ok(latest)
     }
@@ -272,6 +264,7 @@ impl<E: Environment> Client<E> {
             proposal: Box::new(proposal),
         };
         let mut exchange = Exchange::start_request(self, "committing the input", request, deadline);
+        exchange.relay_to_undialed_parties();
         let job = input.job.compute_digest();
         let mut answers = Vec::new();
         loop {
@@ -304,7 +297,7 @@ impl<E: Environment> Client<E> {
     }
 }
 
-/// Returns the upload requests, the names of the blobs that all parties store, and the fingerprint of the
+/// Returns the bundle, the names of the blobs that all parties store, and the fingerprint of the
 /// amounts.
 fn build_upload(
     roster: &Roster,
@@ -313,7 +306,7 @@ fn build_upload(
     job: &Job,
     values: &[i64],
     seed: &[u8; 32],
-) -> Result<(Vec<RequestBody>, BundleId, AmountsFingerprint), ClientError> {
+) -> Result<(BundleData, BundleId, AmountsFingerprint), ClientError> {
     let digest = job.instance.compute_digest();
     let fingerprint = AmountsFingerprint::new(identity, digest, values);
     let mut random = fingerprint.create_generator(seed);
@@ -322,7 +315,7 @@ fn build_upload(
         Program::Custom(program) => program.encode_input(bank.to_index(), values)?,
     };
     let layout = job.program.get_input_layout(bank.to_index());
-    let (header, uploads, parts) = if roster.get_parameters().is_dealt {
+    let (header, part_lists, parts) = if roster.get_parameters().is_dealt {
         let bundle = DealtBundle::share_values(
             roster,
             identity,
@@ -353,10 +346,5 @@ fn build_upload(
         header: ContentId::from_bytes(&header),
         parts,
     };
-    let requests = uploads.into_iter().map(|parts| RequestBody::StoreBundle {
-        job: job.get_id(),
-        header: header.clone(),
-        parts,
-    });
-    Ok((requests.collect(), bundle_id, fingerprint))
+    Ok((BundleData { header, part_lists }, bundle_id, fingerprint))
 }

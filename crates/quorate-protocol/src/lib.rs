@@ -24,3 +24,4 @@ pub mod sealing;
 pub mod signed;
 pub mod storage;
 pub mod time;
+pub mod transfer;

@@ -25,6 +25,8 @@ pub enum Command {
     Connect(ClientId),
     Disconnect(ClientId),
     Send(ClientId, PartySet, Request),
+    /// Drops the queued uploads with this request ID.
+    Cancel(ClientId, PartySet, u64),
     WakeAt(Duration, Waker),
 }
 
@@ -291,6 +293,12 @@ impl Channel for SimulatedChannel {
                 body: body.clone(),
             },
         ));
+    }
+
+    fn cancel_uploads(&mut self, parties: PartySet) {
+        let (client, id) = self.key;
+        self.runtime
+            .push_command(Command::Cancel(client, parties, id));
     }
 
     async fn receive_event(&mut self, deadline: Timestamp) -> Option<ChannelEvent> {

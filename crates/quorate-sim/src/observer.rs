@@ -10,6 +10,8 @@ use quorate_protocol::engine::{self, Body, PieceKind, StockBody, list_snapshot_n
 use quorate_protocol::ids::{ClientId, Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
+use quorate_protocol::time::Timestamp;
+use quorate_protocol::transfer::{Assembly, BundleData};
 
 use crate::config::PlantedBug;
 use crate::event::START_TIMESTAMP;
@@ -33,7 +35,9 @@ pub struct Observer {
     first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
     /// Each uploaded header and its job, until a party reports the input as saved.
     unsaved_headers: BTreeMap<Digest, (String, Bytes)>,
-    first_parts: Option<Vec<Bytes>>,
+    /// The ranges that clients have sent, by first receiver, header and size.
+    uploads: BTreeMap<(Option<PartyId>, Digest, u64), Assembly>,
+    first_parts: Option<Vec<(usize, Bytes)>>,
     /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
     required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
     reported_plans: BTreeSet<Digest>,
@@ -134,19 +138,36 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn observe_request(&mut self, request: &RequestBody) {
-        if let RequestBody::StoreBundle { job, header, parts } = request {
+    pub(crate) fn observe_request(&mut self, parties: PartySet, request: &RequestBody) {
+        let RequestBody::Transfer(range) = request else {
+            return;
+        };
+        let key = (parties.iter().next(), range.id.header, range.size_bytes);
+        let assembly =
+            (self.observer.uploads.entry(key)).or_insert_with(|| Assembly::new(range.size_bytes));
+        assembly.insert_range(Timestamp::default(), range.offset, range.data.clone());
+        let payload = assembly.join_ranges();
+        if let Some(BundleData { header, part_lists }) =
+            &payload.as_ref().and_then(BundleData::from_payload)
+        {
+            self.observer.uploads.remove(&key);
+            let job = &range.id.job;
+            let parts = Vec::from_iter(
+                part_lists
+                    .iter()
+                    .flat_map(|list| list.iter().cloned().enumerate()),
+            );
             let digest = Digest::from_bytes(header);
             self.observer
                 .unsaved_headers
                 .insert(digest, (job.to_string(), header.clone()));
             let parts = match self.config.planted_bug {
                 Some(PlantedBug::ReusedMask) => {
-                    (self.observer.first_parts.get_or_insert(parts.clone())).clone()
+                    (self.observer.first_parts.get_or_insert(parts)).clone()
                 }
-                _ => parts.clone(),
+                _ => parts,
             };
-            for (index, part) in parts.iter().enumerate() {
+            for (index, part) in &parts {
                 // With dealt randomness each party gets another ciphertext.
                 let is_dealt = self.roster.get_parameters().is_dealt;
                 let copy = is_dealt.then(|| Digest::from_bytes(part));

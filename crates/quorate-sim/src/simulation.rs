@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_protocol::action::{Delivery, TrafficClass};
+use quorate_protocol::action::{Delivery, SendTag, TrafficClass};
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::Message;
@@ -268,7 +268,7 @@ impl Simulation {
                         .remove_endpoint(&mut self.queue, Endpoint::Client(client), false)
                 }
                 Command::Send(client, parties, request) => {
-                    self.observe_request(&request.body);
+                    self.observe_request(parties, &request.body);
                     tracing::trace!(
                         "{:?} {client:?} to {parties:?}: {:.200}",
                         self.get_time(),
@@ -278,7 +278,10 @@ impl Simulation {
                         true => Delivery::Bulk {
                             class: TrafficClass::Live,
                             priority: 0,
-                            tag: None,
+                            tag: Some(SendTag {
+                                group: request.id,
+                                sequence: 0,
+                            }),
                         },
                         false => Delivery::Control,
                     };
@@ -288,6 +291,12 @@ impl Simulation {
                         let route = (Endpoint::Client(client), Endpoint::Party(party));
                         self.network
                             .send_frame(&mut self.queue, route, frame.clone(), delivery);
+                    }
+                }
+                Command::Cancel(client, parties, request_id) => {
+                    for party in parties.iter() {
+                        let route = (Endpoint::Client(client), Endpoint::Party(party));
+                        self.network.cancel_frames(route, request_id, &(0..1));
                     }
                 }
                 Command::WakeAt(time, waker) => self.queue.schedule_at(time, Event::Wake(waker)),

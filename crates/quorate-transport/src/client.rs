@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::{Delivery, TrafficClass};
+use quorate_protocol::action::{Delivery, SendTag, TrafficClass};
 use quorate_protocol::ids::PartyId;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::channel::{Channel, Traffic, TrafficCounters};
 use crate::config::TransportConfig;
@@ -42,6 +42,15 @@ pub enum ClientEvent {
     },
 }
 
+/// Which parties a [`ClientEndpoint`] dials at its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialing {
+    /// All of them.
+    AllParties,
+    /// A bank's client dials the others once its own party has no connection, or on request.
+    OwnPartyFirst,
+}
+
 /// Connections from a client to all parties. Dropping the endpoint closes them.
 pub struct ClientEndpoint {
     shared: Arc<ClientState>,
@@ -54,12 +63,22 @@ struct ClientState {
     counters: TrafficCounters,
     budget: InboundBudget,
     events: UnboundedSender<ClientEvent>,
+    /// Is cancelled when the deferred dials start.
+    deferral: CancellationToken,
 }
 
 impl ClientEndpoint {
     /// Starts to dial every party. Must be called inside a tokio runtime.
     pub fn start_dialing(
         config: TransportConfig,
+    ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
+        Self::start_with(config, Dialing::AllParties)
+    }
+
+    /// Like [`Self::start_dialing`], for the parties that `dialing` selects.
+    pub fn start_with(
+        config: TransportConfig,
+        dialing: Dialing,
     ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
         let (connector, shutdown) = Connector::new(config)?;
         let (events, receiver) = unbounded_channel();
@@ -72,7 +91,13 @@ impl ClientEndpoint {
             counters: TrafficCounters::default(),
             budget: InboundBudget::default(),
             events,
+            deferral: CancellationToken::new(),
         });
+        if dialing == Dialing::AllParties
+            || usize::from(shared.connector.member.0) >= shared.channels.len()
+        {
+            shared.deferral.cancel();
+        }
         for party in shared.connector.get_parties() {
             shared
                 .connector
@@ -87,19 +112,36 @@ impl ClientEndpoint {
         ))
     }
 
+    /// Returns whether only the bank's own party has been dialed.
+    pub fn is_dialing_deferred(&self) -> bool {
+        !self.shared.deferral.is_cancelled()
+    }
+
+    /// Starts the deferred dials.
+    pub fn dial_all_parties(&self) {
+        self.shared.deferral.cancel();
+    }
+
     /// Queues a message after earlier requests and ahead of uploads, if `party` is connected.
     pub fn send_request(&self, party: PartyId, pieces: Vec<Bytes>) {
         self.queue_message(party, pieces, Delivery::Control);
     }
 
     /// Queues a large message after earlier uploads, if `party` is connected.
-    pub fn send_upload(&self, party: PartyId, pieces: Vec<Bytes>) {
+    pub fn send_upload(&self, party: PartyId, group: u64, pieces: Vec<Bytes>) {
         let delivery = Delivery::Bulk {
             class: TrafficClass::Live,
             priority: 0,
-            tag: None,
+            tag: Some(SendTag { group, sequence: 0 }),
         };
         self.queue_message(party, pieces, delivery);
+    }
+
+    /// Drops the queued uploads of `group`, started or not.
+    pub fn cancel_uploads(&self, party: PartyId, group: u64) {
+        if let Some(channel) = self.shared.channels.get(party.to_index()) {
+            channel.cancel_messages(group, &(0..1));
+        }
     }
 
     /// Waits until every queued message is handed to the operating system, or lost with its connection.
@@ -123,6 +165,9 @@ impl ClientEndpoint {
 
 impl ClientState {
     async fn maintain_connection(self: Arc<Self>, party: PartyId) {
+        if self.connector.member != party.into() {
+            self.deferral.cancelled().await;
+        }
         let mut backoff = RedialBackoff::new(MAX_REDIAL_DELAY);
         loop {
             backoff.wait_for_dial().await;
@@ -135,6 +180,7 @@ impl ClientState {
                 Err(error) => error,
             };
             tracing::debug!(%party, %error, "no connection");
+            self.deferral.cancel();
             if let Some(reason) = error.get_refusal_reason() {
                 self.emit_event(ClientEvent::Refused { party, reason });
             }

@@ -23,7 +23,7 @@ mod ticker;
 mod tls;
 
 pub use channel::Traffic;
-pub use client::{ClientEndpoint, ClientEvent};
+pub use client::{ClientEndpoint, ClientEvent, Dialing};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};
 pub use descriptors::compute_descriptor_share;
 pub use emulation::{LinkChange, LinkSelection, Links, LinksError};

@@ -190,6 +190,7 @@ impl Cluster {
     }
 
     /// Sends `body` to the first party without any client-side check, and returns its first answer.
+    /// The answer to a range is the status with the receipt, or the refusal in that status.
     pub async fn send_request(&self, member: usize, body: RequestBody) -> ResponseBody {
         let environment = TestEnvironment {
             world: self.world.clone(),
@@ -197,9 +198,18 @@ impl Cluster {
         };
         let mut channel = environment.open_channel();
         channel.send_request(PartySet::from_iter([PartyId(0)]), &body);
-        match channel.receive_event(self.get_deadline()).await {
-            Some(ChannelEvent::Response(_, body)) => body,
-            event => panic!("expected a response, got {event:?}"),
+        loop {
+            match channel.receive_event(self.get_deadline()).await {
+                Some(ChannelEvent::Response(_, ResponseBody::Transfer(status))) => {
+                    match status.outcomes.first() {
+                        Some((_, Ok(_))) => return ResponseBody::Transfer(status),
+                        Some((_, Err(refusal))) => return ResponseBody::Refused(refusal.clone()),
+                        None => {}
+                    }
+                }
+                Some(ChannelEvent::Response(_, body)) => return body,
+                event => panic!("expected a response, got {event:?}"),
+            }
         }
     }
 }

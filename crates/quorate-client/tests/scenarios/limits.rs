@@ -4,13 +4,17 @@ use bytes::Bytes;
 use quorate_circuit::custom::{self, Array, Input, Notation, Operation, Output};
 use quorate_client::JobState;
 use quorate_protocol::content::ContentId;
-use quorate_protocol::directory::limits::{MAX_ACTIVE_JOB_COUNT, MAX_BUNDLE_BYTES};
+use quorate_protocol::directory::limits::{
+    MAX_ACTIVE_JOB_COUNT, MAX_BUNDLE_BYTES, MAX_TRANSFER_BYTES,
+};
 use quorate_protocol::directory::{Refusal, RequestBody, ResponseBody};
 use quorate_protocol::ids::encode_value;
 use quorate_protocol::signed::Signed;
+use quorate_protocol::transfer::TransferRange;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep_seconds};
+use crate::submission::build_range;
 
 #[tokio::test(start_paused = true)]
 async fn a_job_past_the_limit_is_refused_until_another_ends() {
@@ -42,16 +46,18 @@ async fn an_upload_past_the_size_limit_is_refused() {
         .await
         .unwrap();
     let blob_counts = cluster.count_blobs();
-    let request = RequestBody::StoreBundle {
-        job: job.get_id(),
-        header: Bytes::new(),
-        parts: vec![vec![0; MAX_BUNDLE_BYTES as usize + 1].into()],
-    };
-    let response = cluster.send_request(0, request).await;
-    assert!(
-        matches!(&response, ResponseBody::Refused(Refusal::InvalidRequest(cause)) if cause.contains("bytes")),
-        "{response:?}"
-    );
+    let parts = vec![vec![0; MAX_BUNDLE_BYTES as usize + 1].into()];
+    let oversized = build_range(&job, 0, Bytes::new(), parts);
+    let announced = TransferRange::new_query(oversized.id.clone(), MAX_TRANSFER_BYTES + 1);
+    for range in [oversized, announced] {
+        let response = cluster
+            .send_request(0, RequestBody::Transfer(Box::new(range)))
+            .await;
+        assert!(
+            matches!(&response, ResponseBody::Refused(Refusal::InvalidRequest(cause)) if cause.contains("bytes")),
+            "{response:?}"
+        );
+    }
     assert_eq!(cluster.count_blobs(), blob_counts);
 }
 

@@ -2,15 +2,43 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorate_circuit::Program;
-use quorate_client::{ClientError, Job, PolicyViolation};
+use quorate_client::{ClientError, InputReceipt, Job, PolicyViolation};
 use quorate_protocol::directory::limits::MAX_REVISION_COUNT;
 use quorate_protocol::directory::{InputProposal, Refusal, RequestBody, ResponseBody, Signatures};
+use quorate_protocol::ids::{Digest, PartyId};
+use quorate_protocol::message::Message;
+use quorate_protocol::storage::BlobName;
+use quorate_protocol::transfer::{BundleData, TransferId, TransferRange};
 
 use crate::cluster::{
     Cluster, JOB_DEADLINE, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
 };
 use crate::world::{LATENCY, Packet};
+
+/// Returns a whole upload as one range.
+pub fn build_range(job: &Job, bank: u8, header: Bytes, parts: Vec<Bytes>) -> TransferRange {
+    let id = TransferId {
+        header: Digest::from_bytes(&header),
+        bank: PartyId(bank),
+        job: job.get_id(),
+    };
+    let part_lists = vec![parts];
+    let data = BundleData { header, part_lists }.into_payloads().remove(0);
+    let query = TransferRange::new_query(id, data.len() as u64);
+    TransferRange { data, ..query }
+}
+
+/// Returns an upload in the name of `bank` of the saved input of `receipt`.
+fn rebuild_upload(cluster: &Cluster, job: &Job, bank: u8, receipt: &InputReceipt) -> RequestBody {
+    let world = cluster.lock_world();
+    let blobs = &world.nodes[receipt.bank.to_index()].blobs;
+    let mut contents = (receipt.record.bundle.iter_content())
+        .map(|blob| blobs[&BlobName::Content(blob.digest)].clone());
+    let header = contents.next().unwrap();
+    RequestBody::Transfer(Box::new(build_range(job, bank, header, contents.collect())))
+}
 
 #[tokio::test(start_paused = true)]
 async fn equal_amounts_succeed_and_other_amounts_need_a_replacement() {
@@ -156,28 +184,15 @@ async fn a_slot_takes_only_its_own_banks_stored_bundle() {
         .await
         .unwrap();
     let receipt = cluster.submit_input(&job, 0, 1).await.unwrap();
-    let blob = |digest| {
-        cluster.lock_world().nodes[0].blobs[&quorate_protocol::storage::BlobName::Content(digest)]
-            .clone()
-    };
-    let upload = RequestBody::StoreBundle {
-        job: job.get_id(),
-        header: blob(receipt.record.bundle.header.digest),
-        parts: receipt
-            .record
-            .bundle
-            .parts
-            .iter()
-            .map(|part| blob(part.digest))
-            .collect(),
-    };
+    let build_upload = |bank| rebuild_upload(&cluster, &job, bank, &receipt);
     let build_commit = |signatures| RequestBody::CommitInput {
         job: job.get_id(),
         position: 0,
         proposal: Box::new(InputProposal::Input(receipt.record.clone(), signatures)),
     };
     for request in [
-        upload,
+        build_upload(0),
+        build_upload(1),
         build_commit(Signatures::default()),
         build_commit(receipt.signatures.clone()),
     ] {
@@ -278,25 +293,32 @@ async fn an_upload_that_arrives_after_the_plan_needs_no_repair() {
         .await
         .unwrap();
     cluster.submit_inputs(&job, 0..3, 1).await;
-    let intercept_upload = async {
+    // The first party gets the last input neither from the bank nor by repair.
+    let drop_blobs = async {
         loop {
             tokio::time::sleep(LATENCY / 4).await;
-            let packets = &mut cluster.lock_world().packets;
-            let index = packets.iter().position(|packet| {
-                matches!(packet, Packet::Request(_, party, request) if party.0 == 0 && request.is_upload())
+            cluster.lock_world().packets.retain(|packet| {
+                !matches!(
+                    packet,
+                    Packet::Message(_, PartyId(0), Message::Directory(_))
+                )
             });
-            if let Some(Packet::Request(.., request)) =
-                index.and_then(|index| packets.remove(index))
-            {
-                return request.body;
-            }
         }
     };
-    let (upload, ()) = tokio::join!(intercept_upload, cluster.submit_inputs(&job, [3], 1));
-    assert_eq!(cluster.wait_for_total(&job).await, 4);
+    let finish_job = async {
+        let receipt = cluster.submit_input(&job, 3, 1).await.unwrap();
+        assert_eq!(cluster.wait_for_total(&job).await, 4);
+        rebuild_upload(&cluster, &job, 3, &receipt)
+    };
+    let upload = tokio::select! {
+        upload = drop_blobs => upload,
+        upload = finish_job => upload,
+    };
+    let blob_counts = cluster.count_blobs();
+    assert!(blob_counts[0] < blob_counts[1]);
     let response = cluster.send_request(3, upload).await;
     assert!(
-        matches!(response, ResponseBody::BundleStored(_)),
+        matches!(response, ResponseBody::Transfer(_)),
         "{response:?}"
     );
     let blob_counts = cluster.count_blobs();

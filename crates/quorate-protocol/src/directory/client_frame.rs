@@ -17,9 +17,8 @@ impl Request {
     /// Returns the pieces of the frame.
     pub fn to_frame(&self) -> Vec<Bytes> {
         match &self.body {
-            RequestBody::StoreContent(blobs) | RequestBody::StoreBundle { parts: blobs, .. } => {
-                encode_pieces(self, blobs)
-            }
+            RequestBody::StoreContent(blobs) => encode_pieces(self, blobs),
+            RequestBody::Transfer(range) => encode_pieces(self, std::slice::from_ref(&range.data)),
             _ => encode_pieces(self, &[]),
         }
     }
@@ -64,7 +63,7 @@ fn share_blob(data: &[u8]) -> Bytes {
     })
 }
 
-pub(super) fn deserialize_blob<'de, D: Deserializer<'de>>(input: D) -> Result<Bytes, D::Error> {
+pub(crate) fn deserialize_blob<'de, D: Deserializer<'de>>(input: D) -> Result<Bytes, D::Error> {
     Deserialize::deserialize(input).map(share_blob)
 }
 

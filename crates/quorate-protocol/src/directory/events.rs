@@ -45,7 +45,7 @@ impl Directory {
                 }
             }
             content::Event::Stored(digest, result) => {
-                self.uploads.handle_stored(context, digest, &result);
+                self.handle_upload_written(context, digest, &result);
             }
         }
     }

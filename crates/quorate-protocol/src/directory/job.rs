@@ -10,6 +10,7 @@ use super::job_id::JobRegister;
 use super::plan::{Closing, JobFailure, Plan, SlotValue};
 use super::slot::{Candidate, Certainty, Slot};
 use super::specification::JobInstance;
+use super::upload_quota::UploadQuota;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId};
@@ -44,8 +45,8 @@ pub(super) struct Job {
     pub(super) ended_at: Option<Timestamp>,
     /// The views that the engine is computing.
     pub(super) requested_views: BTreeSet<usize>,
-    /// Per bank, the header digests of its uploads.
-    pub(super) uploaded_headers: Vec<BTreeSet<Digest>>,
+    /// Per bank, the bundles that were stored for it while the job was open.
+    pub(super) upload_quotas: Vec<UploadQuota>,
     referenced_blobs: BTreeSet<Digest>,
     pub(super) referenced_bytes: u64,
 }
@@ -90,7 +91,7 @@ impl Job {
             failure: None,
             ended_at: None,
             requested_views: BTreeSet::new(),
-            uploaded_headers: vec![BTreeSet::new(); bank_count],
+            upload_quotas: vec![UploadQuota::default(); bank_count],
             referenced_blobs: BTreeSet::new(),
             referenced_bytes: 0,
         };
@@ -191,7 +192,7 @@ impl Job {
         self.plan = Some(plan.into());
         self.is_closing = true;
         self.defaulted_registers.clear();
-        self.uploaded_headers.clear();
+        self.upload_quotas.clear();
     }
 
     /// Returns the referenced blobs of input bundles.

@@ -12,14 +12,18 @@ pub const MAX_PROGRAM_BYTES: u64 = 16 << 20;
 pub const MAX_COUNTERPARTY_LIST_BYTES: u64 = 160 << 20;
 /// The largest input bundle, all parts together.
 pub const MAX_BUNDLE_BYTES: u64 = 192 << 20;
+/// The largest encoding of a bundle, with the lengths of its parts.
+pub const MAX_TRANSFER_BYTES: u64 = MAX_BUNDLE_BYTES + (4 << 10);
 /// The most parts of one input bundle.
 pub const MAX_BUNDLE_PART_COUNT: usize = 256;
 /// The most inputs that one bank can save for one job, replacements included.
 pub const MAX_REVISION_COUNT: u32 = 16;
 /// The most successful submissions of one bank for one job, repeated amounts included.
 pub const MAX_SUBMISSION_COUNT: u32 = 1024;
-/// The most bundles that one bank can upload for one job, abandoned ones included.
-pub const MAX_UPLOAD_COUNT: usize = 64;
+/// The most bytes of bundles that a party stores for one bank and job, abandoned ones included.
+pub const MAX_UPLOADED_BYTES: u64 = 64 * MAX_BUNDLE_BYTES;
+/// A smaller bundle counts as this size toward [`MAX_UPLOADED_BYTES`].
+pub const MIN_CHARGED_UPLOAD_BYTES: u64 = 1 << 20;
 /// The most jobs that are collecting inputs or running.
 pub const MAX_ACTIVE_JOB_COUNT: usize = 1024;
 /// The most unanswered requests of one client connection.

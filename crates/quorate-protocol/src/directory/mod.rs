@@ -37,6 +37,7 @@ mod task;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod upload_quota;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -46,6 +47,7 @@ use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::client_frame::deserialize_blob;
 use self::dealt_inputs::DealtInputs;
 use self::expanded_inputs::ExpandedInputs;
 use self::input_loads::{InputLoads, InputRequest};
@@ -86,6 +88,7 @@ use crate::register::{self, Registers};
 use crate::roster::Roster;
 use crate::storage::{StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
+use crate::transfer;
 
 /// A directory message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +101,8 @@ pub enum Message {
     Expired(BTreeSet<Vec<u8>>),
     /// A client's request or its response.
     Relay(RelayMessage),
+    /// A bank's bundle on its way to the parties.
+    Transfer(transfer::Message),
     /// Recovery of explicit input shares.
     Repair(RepairMessage),
     /// Who holds which dealers' bundles.
@@ -155,6 +160,7 @@ pub struct Directory {
     dealt_inputs: Option<DealtInputs>,
     requests: PendingRequests,
     relayed_origins: RelayedOrigins,
+    transfers: transfer::Receiver,
     uploads: Uploads,
     retention: Retention,
     /// Only reported to clients.
@@ -200,6 +206,7 @@ impl Directory {
                 .then(|| DealtInputs::new(PairwiseKeys::new(&roster, &identity, context.party))),
             requests: PendingRequests::default(),
             relayed_origins: RelayedOrigins::new(),
+            transfers: transfer::Receiver::new(context.party, roster.get_parameters()),
             uploads: Uploads::default(),
             retention: Retention::new(stored),
             links: LinkStatus::default(),
@@ -245,6 +252,10 @@ impl Directory {
             Message::Content(message) => self.content.handle_message(context, peer, message),
             Message::Preparation(message) => self.preparations.handle_message(peer, message),
             Message::KeySetup(message) => self.keys.handle_message(peer, message),
+            Message::Transfer(message) => {
+                self.transfers.handle_message(context, peer, message);
+                self.verify_bundles(context);
+            }
             Message::Relay(message) => self.handle_relay_message(context, peer, message),
             Message::Repair(message) => self.handle_repair_message(context, peer, message),
             Message::Expired(groups) => {
@@ -288,6 +299,7 @@ impl Directory {
 
     /// Drops the unanswered requests of `client`. Its uploads and proposals continue.
     pub fn handle_client_closed(&mut self, _: &mut Context, _: &mut Engine, client: ClientId) {
+        self.transfers.handle_client_closed(client);
         self.requests.remove_origin(Origin {
             client,
             relay: None,
@@ -297,6 +309,7 @@ impl Directory {
     /// Handles deadlines, retries, key rotation and retention.
     pub fn handle_tick(&mut self, context: &mut Context, engine: &mut Engine) {
         self.registers.handle_tick(context);
+        self.advance_transfers(context, engine);
         self.content.handle_tick(context);
         self.retry_inputs(context);
         (self.expanded_inputs)
@@ -322,6 +335,7 @@ impl Directory {
     ) {
         self.registers.handle_peer_returned(context, peer);
         self.content.handle_peer_returned(context, peer);
+        self.transfers.handle_peer_returned(peer);
         self.preparations.handle_peer_returned(context, peer);
         self.process_events(context, engine);
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::job_id::JobId;
 use super::limits::{
     MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT,
-    MAX_UPLOAD_COUNT,
+    MAX_UPLOADED_BYTES,
 };
 use super::specification::SpecificationError;
 
@@ -63,7 +63,7 @@ pub enum Refusal {
     )]
     TooManyRevisions,
     /// The bank has uploaded too many bundles.
-    #[error("a bank can upload at most {MAX_UPLOAD_COUNT} bundles per job")]
+    #[error("a bank can upload at most {} GiB per job", MAX_UPLOADED_BYTES >> 30)]
     TooManyUploads,
     /// The upload is not durable.
     #[error("the upload was not saved: {0}")]

@@ -23,6 +23,8 @@ use crate::{directory, message};
 
 /// A relayed request has no connection that could close, so it is dropped unless it is repeated.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// A request or response of up to this size does not wait behind bulk data.
+const MAX_CONTROL_BYTES: usize = 8 << 10;
 
 /// When each origin with a relay expires.
 pub(super) type RelayedOrigins = BTreeMap<Origin, Timestamp>;
@@ -95,15 +97,22 @@ fn send_payload(
     requester: Requester,
     payload: Payload,
 ) {
+    let size_bytes = match &payload {
+        Payload::Request(request) => request.value.body.len(),
+        Payload::Response { body, .. } => body.len(),
+    };
     let message = directory::Message::Relay(RelayMessage {
         connection: requester.origin.client.connection,
         request_id: requester.request_id,
         payload,
     });
-    let delivery = Delivery::Bulk {
-        class: TrafficClass::CatchUp,
-        priority: CLIENT_PRIORITY,
-        tag: None,
+    let delivery = match size_bytes {
+        ..=MAX_CONTROL_BYTES => Delivery::Control,
+        _ => Delivery::Bulk {
+            class: TrafficClass::CatchUp,
+            priority: CLIENT_PRIORITY,
+            tag: None,
+        },
     };
     context
         .outbox

@@ -21,6 +21,7 @@ use crate::ids::{Digest, PartyId, PartySet};
 use crate::sealing::Sealed;
 use crate::signed::Signed;
 use crate::time::Timestamp;
+use crate::transfer::{TransferRange, TransferStatus};
 
 /// A request from a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,16 +63,8 @@ pub enum RequestBody {
     GetContent(JobId, Digest),
     /// Reads the client's own slot. Answered with `Slot` when no register is being decided.
     GetSlot(JobId),
-    /// Stores a bundle. Answered with `BundleStored`.
-    StoreBundle {
-        /// The job.
-        job: JobId,
-        /// The postcard encoding of the signed header.
-        header: Bytes,
-        /// The masked parts.
-        #[serde(deserialize_with = "deserialize_blobs")]
-        parts: Vec<Bytes>,
-    },
+    /// Uploads a range of a bundle. Answered with `Transfer`, and again whenever the status changes.
+    Transfer(Box<TransferRange>),
     /// Proposes a value for one register of the client's own slot, and waits for its decision.
     /// Answered with `InputSaved` or `Superseded`.
     CommitInput {
@@ -104,18 +97,17 @@ pub enum RequestBody {
 impl RequestBody {
     /// Returns whether the request may carry blobs.
     pub fn is_upload(&self) -> bool {
-        matches!(
-            self,
-            Self::StoreContent(_) | Self::StoreBundle { .. } | Self::Relay(..)
-        )
+        match self {
+            Self::Transfer(range) => range.get_end() > 0,
+            _ => matches!(self, Self::StoreContent(_) | Self::Relay(..)),
+        }
     }
 
     /// Returns the total size of the blobs that the request carries.
     pub fn get_upload_size_bytes(&self) -> usize {
-        let add_sizes = |blobs: &[Bytes]| blobs.iter().map(Bytes::len).sum::<usize>();
         match self {
-            Self::StoreContent(blobs) => add_sizes(blobs),
-            Self::StoreBundle { header, parts, .. } => header.len() + add_sizes(parts),
+            Self::StoreContent(blobs) => blobs.iter().map(Bytes::len).sum(),
+            Self::Transfer(range) => range.data.len(),
             _ => 0,
         }
     }
@@ -136,8 +128,8 @@ pub enum ResponseBody {
     Content(#[serde(deserialize_with = "deserialize_blob")] Bytes),
     /// The client's own slot.
     Slot(SlotStatus),
-    /// The party's signature on [`super::BundleStored`].
-    BundleStored(Signature),
+    /// The progress of an upload, and the storage receipts.
+    Transfer(Box<TransferStatus>),
     /// The saved or confirmed input, and a signature on [`super::InputSaved`].
     InputSaved(Box<InputRecord>, Signature),
     /// The party's view of a job.

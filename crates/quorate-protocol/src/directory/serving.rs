@@ -42,8 +42,8 @@ impl Directory {
             RequestBody::Relay(targets, request) => {
                 return forward_request(context, requester, *targets, request.clone());
             }
-            RequestBody::StoreContent(_) | RequestBody::StoreBundle { .. } => {
-                let outcome = self.verify_upload(context, requester, body);
+            RequestBody::StoreContent(_) | RequestBody::Transfer(_) => {
+                let outcome = self.accept_upload(context, requester, body);
                 send_outcome(context, requester, outcome);
                 return;
             }

@@ -127,11 +127,19 @@ fn requests_and_responses_keep_their_format() {
     let job: JobId = "a@2".parse().unwrap();
     let requests = [
         RequestBody::Withdraw,
-        RequestBody::StoreBundle {
-            job: job.clone(),
-            header: Bytes::from_static(b"h"),
-            parts: vec![Bytes::from_static(b"p")],
-        },
+        RequestBody::Transfer(Box::new(crate::transfer::TransferRange {
+            id: crate::transfer::TransferId {
+                header: Digest([0x11; 32]),
+                bank: crate::ids::PartyId(2),
+                job: job.clone(),
+            },
+            size_bytes: 9,
+            offset: 4,
+            generation: 3,
+            targets: PartySet::with_all(3),
+            awaits_admission: false,
+            data: Bytes::from_static(b"p"),
+        })),
         RequestBody::CommitInput {
             job: job.clone(),
             position: 1,
@@ -150,7 +158,8 @@ fn requests_and_responses_keep_their_format() {
     assert_eq!(
         [requests.join(" "), responses.join(" ")].join(" "),
         concat!(
-            "0700 0706036140320168010170 070703614032010105 070a03614032 070c ",
+            "0700 07061111111111111111111111111111111111111111111111111111111111111111",
+            "020361403209040307000170 070703614032010105 070a03614032 070c ",
             "07000a03614032 070500000000 070b00"
         )
     );

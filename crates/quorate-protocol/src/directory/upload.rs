@@ -6,10 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Directory;
-use super::job_id::JobId;
 use super::limits::{
     MAX_BUNDLE_BYTES, MAX_BUNDLE_PART_COUNT, MAX_COUNTERPARTY_LIST_BYTES, MAX_PROGRAM_BYTES,
-    MAX_UPLOAD_COUNT,
 };
 use super::opener::BundleOpener;
 use super::pending::Requester;
@@ -21,31 +19,44 @@ use super::statement::{BundleStored, sign_statement};
 use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
 use crate::content::ContentId;
 use crate::context::Context;
+use crate::engine::Engine;
+use crate::identity::Signature;
 use crate::ids::Digest;
 use crate::storage::WriteError;
 use crate::time::Timestamp;
+use crate::transfer::{BundleData, TransferId, Upstream};
 
-/// Uploads are answered with `Busy` while this many bytes wait for verification or for the disk.
+/// Uploads wait while this many bytes wait for verification or for the disk.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_UPLOAD_COUNT: usize = 4096;
 /// How long a program and a counterparty list are kept without a job that names them.
 const CREATION_PIN_DURATION: Duration = Duration::from_secs(3600);
+/// How long other traffic keeps off a link after the bank's uploads have filled it.
+const LINK_RESERVATION_DURATION: Duration = Duration::from_secs(1);
+
+/// Who learns the outcome of an upload.
+enum Uploader {
+    /// The creator of a job.
+    Client(Requester),
+    Transfer(TransferId),
+}
 
 /// The output of an upload's verification task.
 pub(super) struct VerifiedUpload {
-    requester: Requester,
+    uploader: Uploader,
     size_bytes: usize,
     pinned_until: Timestamp,
-    /// The blobs, and the response that is sent once they are durable.
-    result: Result<(Vec<(Digest, Bytes)>, ResponseBody), Refusal>,
+    blobs: Vec<(Digest, Bytes)>,
+    /// With the receipt of a bundle, which is sent once the blobs are durable.
+    result: Result<Option<Signature>, Refusal>,
 }
 
 struct UnwrittenUpload {
-    requester: Requester,
+    uploader: Uploader,
     /// The blobs share one buffer, which the last unwritten one keeps in memory.
     size_bytes: usize,
     remaining_blobs: BTreeSet<Digest>,
-    response: ResponseBody,
+    receipt: Option<Signature>,
 }
 
 #[derive(Default)]
@@ -55,81 +66,135 @@ pub(super) struct Uploads {
     unwritten: Vec<UnwrittenUpload>,
 }
 
-impl Uploads {
-    pub(super) fn handle_stored(
-        &mut self,
-        context: &mut Context,
-        digest: Digest,
-        result: &Result<(), WriteError>,
-    ) {
-        let ended = self.unwritten.extract_if(.., |upload| {
-            upload.remaining_blobs.remove(&digest)
-                && (result.is_err() || upload.remaining_blobs.is_empty())
-        });
-        for upload in ended {
-            let body = match result {
-                Ok(()) => upload.response,
-                Err(error) => ResponseBody::Refused(Refusal::Storage(error.to_string())),
-            };
-            upload.requester.send_response(context, body);
-        }
-    }
-}
-
 impl Directory {
-    /// Starts the verification. An upload is never held: if it has to wait, the answer is `Busy`.
-    pub(super) fn verify_upload(
+    /// Accepts a range of a bundle, or the content of a new job.
+    pub(super) fn accept_upload(
         &mut self,
         context: &mut Context,
         requester: Requester,
         body: RequestBody,
     ) -> Outcome {
-        let upload_sizes = self
-            .uploads
-            .unwritten
-            .iter()
-            .map(|upload| upload.size_bytes);
-        let unwritten_bytes = self.content.get_unwritten_bytes().max(upload_sizes.sum());
-        if self.uploads.unverified_bytes + unwritten_bytes >= MAX_BUFFERED_BYTES
-            || self.uploads.unverified_count + self.uploads.unwritten.len()
-                >= MAX_BUFFERED_UPLOAD_COUNT
-        {
-            return Ok(Some(ResponseBody::Busy));
-        }
         match body {
+            RequestBody::StoreContent(_) if self.is_upload_buffer_full() => {
+                Ok(Some(ResponseBody::Busy))
+            }
             RequestBody::StoreContent(blobs) => self.verify_content(context, requester, blobs),
-            RequestBody::StoreBundle { job, header, parts } => {
-                self.verify_bundle(context, requester, &job, header, parts)
+            RequestBody::Transfer(range) => {
+                let client = requester.origin.client;
+                if self.get_bank(client.member)? != range.id.bank
+                    || requester.origin.relay.is_some()
+                {
+                    let cause = "a range must come directly from the bank that it names";
+                    return Err(Refusal::InvalidRequest(cause.to_owned()));
+                }
+                let upstream = Upstream::Client(client, requester.request_id);
+                self.transfers.handle_range(context, upstream, *range)?;
+                self.verify_bundles(context);
+                Ok(None)
             }
             _ => Ok(None),
         }
     }
 
+    /// Runs the timers of the transfers, and leaves a slow link to those of this party's bank.
+    pub(super) fn advance_transfers(&mut self, context: &mut Context, engine: &mut Engine) {
+        self.transfers
+            .handle_tick(context, &self.links.round_trip_times);
+        self.verify_bundles(context);
+        if self.transfers.is_link_saturated(context.now) {
+            let time = context.now + LINK_RESERVATION_DURATION;
+            self.content.reserve_link_until(time);
+            engine.reserve_link_until(context, time);
+        }
+    }
+
+    /// Starts to verify the bundles that have arrived.
+    pub(super) fn verify_bundles(&mut self, context: &mut Context) {
+        while let Some((id, bundle)) = self.transfers.poll_bundle() {
+            match self.verify_bundle(context, &id, &bundle) {
+                Ok(true) => {}
+                Ok(false) => self.transfers.handle_outcome(context, &id, None),
+                Err(refusal) => self
+                    .transfers
+                    .handle_outcome(context, &id, Some(Err(refusal))),
+            }
+        }
+    }
+
     pub(super) fn store_upload(&mut self, context: &mut Context, upload: VerifiedUpload) {
-        let requester = upload.requester;
         self.uploads.unverified_bytes -= upload.size_bytes;
         self.uploads.unverified_count -= 1;
-        let (blobs, response) = match upload.result {
-            Ok(verified) => verified,
-            Err(refusal) => {
-                return requester.send_response(context, ResponseBody::Refused(refusal));
-            }
+        let receipt = match upload.result {
+            Ok(receipt) if !upload.blobs.is_empty() => receipt,
+            result => return self.finish_upload(context, upload.uploader, result),
         };
         let mut remaining_blobs = BTreeSet::new();
-        for (digest, data) in blobs {
+        for (digest, data) in upload.blobs {
             self.content
                 .store_blob(context, digest, data, upload.pinned_until);
             remaining_blobs.insert(digest);
         }
-        if remaining_blobs.is_empty() {
-            return requester.send_response(context, response);
-        }
         self.uploads.unwritten.push(UnwrittenUpload {
-            requester,
+            uploader: upload.uploader,
             size_bytes: upload.size_bytes,
             remaining_blobs,
-            response,
+            receipt,
         });
+    }
+
+    /// Ends the uploads that have waited for the write of the blob `digest`.
+    pub(super) fn handle_upload_written(
+        &mut self,
+        context: &mut Context,
+        digest: Digest,
+        result: &Result<(), WriteError>,
+    ) {
+        let ended = self.uploads.unwritten.extract_if(.., |upload| {
+            upload.remaining_blobs.remove(&digest)
+                && (result.is_err() || upload.remaining_blobs.is_empty())
+        });
+        for upload in Vec::from_iter(ended) {
+            if let (Ok(()), Uploader::Transfer(id)) = (result, &upload.uploader)
+                && let Some(job) = self.jobs.get_mut(&id.job)
+                && let Some(quota) = job.upload_quotas.get_mut(id.bank.to_index())
+            {
+                quota.record_bundle(id.header, upload.size_bytes as u64);
+            }
+            let result = result
+                .clone()
+                .map_err(|error| Refusal::Storage(error.to_string()));
+            self.finish_upload(context, upload.uploader, result.map(|()| upload.receipt));
+        }
+    }
+
+    fn finish_upload(
+        &mut self,
+        context: &mut Context,
+        uploader: Uploader,
+        result: Result<Option<Signature>, Refusal>,
+    ) {
+        match uploader {
+            Uploader::Client(requester) => {
+                let body = result.map_or_else(ResponseBody::Refused, |_| ResponseBody::Done);
+                requester.send_response(context, body);
+            }
+            Uploader::Transfer(id) => {
+                self.transfers
+                    .handle_outcome(context, &id, result.transpose())
+            }
+        }
+    }
+
+    fn is_upload_buffer_full(&self) -> bool {
+        let Uploads {
+            unverified_bytes,
+            unverified_count,
+            unwritten,
+        } = &self.uploads;
+        let upload_bytes = unwritten.iter().map(|upload| upload.size_bytes).sum();
+        unverified_bytes + self.content.get_unwritten_bytes().max(upload_bytes)
+            >= MAX_BUFFERED_BYTES
+            || unverified_count + unwritten.len() >= MAX_BUFFERED_UPLOAD_COUNT
     }
 
     fn verify_content(
@@ -146,46 +211,39 @@ impl Directory {
             return Err(Refusal::BankAsCreator);
         }
         check_size(&blobs, 2, MAX_PROGRAM_BYTES + MAX_COUNTERPARTY_LIST_BYTES)?;
-        let pinned_until = context.get_wall_time() + CREATION_PIN_DURATION;
-        self.spawn_verification(context, requester, blobs, pinned_until, |_, _| {
-            Ok(ResponseBody::Done)
-        });
+        let pinned_until = context.now + CREATION_PIN_DURATION;
+        let uploader = Uploader::Client(requester);
+        self.spawn_verification(context, uploader, blobs, pinned_until, |_, _| Ok(None));
         Ok(None)
     }
 
+    /// Returns false if the verification cannot start yet.
     fn verify_bundle(
         &mut self,
         context: &mut Context,
-        requester: Requester,
-        id: &JobId,
-        header: Bytes,
-        parts: Vec<Bytes>,
-    ) -> Outcome {
-        let bank = self.get_bank(requester.origin.client.member)?;
-        let blobs: Vec<Bytes> = std::iter::once(header).chain(parts).collect();
+        transfer: &TransferId,
+        bundle: &BundleData,
+    ) -> Result<bool, Refusal> {
+        let (id, bank, header) = (&transfer.job, transfer.bank, transfer.header);
+        let parts = bundle.get_parts(context.party).unwrap_or_default();
+        let blobs = [std::slice::from_ref(&bundle.header), parts].concat();
         check_size(&blobs, 1 + MAX_BUNDLE_PART_COUNT, MAX_BUNDLE_BYTES)?;
-        let is_known = self.find_opened_job(context.get_wall_time(), id)?.is_some();
-        let Some(job) = self.jobs.get_mut(id).filter(|_| is_known) else {
-            return Ok(Some(ResponseBody::Busy));
+        let job = self.find_opened_job(context.get_wall_time(), id)?;
+        let Some(job) = job.filter(|_| !self.is_upload_buffer_full()) else {
+            return Ok(false);
         };
         // A planned input that arrives late is still taken, or else peers would have to repair it.
-        let is_planned = || {
-            let header = Digest::from_bytes(&blobs[0]);
-            job.iter_input_blobs().any(|digest| digest == header)
-        };
+        let is_planned = || job.iter_input_blobs().any(|digest| digest == header);
         if (job.plan.is_some() && !is_planned()) || job.failure.is_some() {
             return Err(Refusal::JobClosed(id.clone()));
         }
         let Some(program) = job.program.clone() else {
-            return Ok(Some(ResponseBody::Busy));
+            return Ok(false);
         };
-        // The end of the header is its signature, which identifies a repeated upload.
-        let header_id = Digest::from_bytes(&blobs[0][blobs[0].len().saturating_sub(64)..]);
-        if let Some(headers) = job.uploaded_headers.get_mut(bank.to_index()) {
-            if headers.len() >= MAX_UPLOAD_COUNT && !headers.contains(&header_id) {
-                return Err(Refusal::TooManyUploads);
-            }
-            headers.insert(header_id);
+        if (job.upload_quotas.get(bank.to_index()))
+            .is_some_and(|quota| !quota.allows_bundle(header))
+        {
+            return Err(Refusal::TooManyUploads);
         }
         let opener = BundleOpener {
             roster: self.roster.clone(),
@@ -198,10 +256,14 @@ impl Directory {
         let pinned_until = job.instance.get_deadline().max(context.get_wall_time());
         self.spawn_verification(
             context,
-            requester,
+            Uploader::Transfer(transfer.clone()),
             blobs,
             pinned_until,
             move |blobs, ids| {
+                if ids[0].digest != header {
+                    let cause = "the header does not have the digest that names the upload";
+                    return Err(Refusal::InvalidRequest(cause.to_owned()));
+                }
                 let bundle = BundleId {
                     header: ids[0],
                     parts: ids[1..].to_vec(),
@@ -214,22 +276,21 @@ impl Directory {
                     bank,
                     bundle: &bundle,
                 };
-                Ok(ResponseBody::BundleStored(sign_statement(
-                    &opener.identity,
-                    &statement,
-                )))
+                Ok(Some(sign_statement(&opener.identity, &statement)))
             },
         );
-        Ok(None)
+        Ok(true)
     }
 
     fn spawn_verification(
         &mut self,
         context: &mut Context,
-        requester: Requester,
+        uploader: Uploader,
         blobs: Vec<Bytes>,
         pinned_until: Timestamp,
-        verify: impl FnOnce(&[Bytes], &[ContentId]) -> Result<ResponseBody, Refusal> + Send + 'static,
+        verify: impl FnOnce(&[Bytes], &[ContentId]) -> Result<Option<Signature>, Refusal>
+        + Send
+        + 'static,
     ) {
         let size_bytes = blobs.iter().map(Bytes::len).sum();
         self.uploads.unverified_bytes += size_bytes;
@@ -239,13 +300,14 @@ impl Directory {
                 .iter()
                 .map(|data| ContentId::from_bytes(data))
                 .collect();
-            let response = verify(&blobs, &ids);
+            let result = verify(&blobs, &ids);
             let blobs = ids.iter().map(|id| id.digest).zip(blobs).collect();
             Computed::Upload(VerifiedUpload {
-                requester,
+                uploader,
                 size_bytes,
                 pinned_until,
-                result: response.map(|response| (blobs, response)),
+                blobs,
+                result,
             })
         });
     }

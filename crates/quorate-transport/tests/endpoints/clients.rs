@@ -83,7 +83,7 @@ async fn a_request_overtakes_an_upload_that_outlives_its_drained_client() {
     let mut party = cluster.start_party(0);
     let (client, mut events) = ClientEndpoint::start_dialing(cluster.build_config(1)).unwrap();
     wait_for_connection(&mut events).await;
-    client.send_upload(PartyId(0), vec![vec![0; 1_000_000].into()]);
+    client.send_upload(PartyId(0), 0, vec![vec![0; 1_000_000].into()]);
     tokio::time::sleep(Duration::from_millis(20)).await;
     client.send_request(PartyId(0), vec!["request".into()]);
     client.wait_until_drained().await;

@@ -1,0 +1,111 @@
+//! Files that the client processes of one user share. Nothing depends on them, so errors are only logged.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+/// One directory of the cache, in which the oldest files give way to new ones.
+#[derive(Clone, Debug)]
+pub(crate) struct DiskCache {
+    directory: PathBuf,
+    max_file_count: usize,
+}
+
+/// Returns systemd's `CacheDirectory=`, or `quorate` in the user's cache directory.
+pub(crate) fn find_cache_directory() -> Option<PathBuf> {
+    let get_path = |name| {
+        std::env::var_os(name)
+            .map(PathBuf::from)
+            .filter(|path| path.is_absolute())
+    };
+    let user_directory =
+        get_path("XDG_CACHE_HOME").or_else(|| Some(get_path("HOME")?.join(".cache")));
+    get_path("CACHE_DIRECTORY").or_else(|| Some(user_directory?.join("quorate")))
+}
+
+impl DiskCache {
+    pub(crate) fn new(directory: PathBuf, max_file_count: usize) -> Self {
+        Self {
+            directory,
+            max_file_count,
+        }
+    }
+
+    pub(crate) fn read_file(&self, name: &str) -> Option<Vec<u8>> {
+        std::fs::read(self.directory.join(name)).ok()
+    }
+
+    /// Replaces the file atomically, with mode 0600.
+    pub(crate) fn write_file(&self, name: &str, data: &[u8]) {
+        let write = || {
+            self.create_directory()?;
+            let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+            file.write_all(data)?;
+            file.persist(self.directory.join(name))?;
+            self.remove_oldest_files()
+        };
+        if let Err(error) = write() {
+            tracing::debug!(directory = ?self.directory, %error, "cannot write to the cache");
+        }
+    }
+
+    pub(crate) fn remove_file(&self, name: &str) {
+        if let Err(error) = std::fs::remove_file(self.directory.join(name)) {
+            tracing::debug!(directory = ?self.directory, %error, "cannot remove a cached file");
+        }
+    }
+
+    /// Takes the lock for `name`, which lasts until the file is dropped or its process ends.
+    pub(crate) fn try_lock(&self, name: &str) -> Result<File, TryLockError> {
+        let path = self.directory.join(format!("{name}.lock"));
+        let file = self.create_directory().and_then(|()| File::create(path));
+        let file = file.map_err(TryLockError::Error)?;
+        file.try_lock().map(|()| file)
+    }
+
+    fn create_directory(&self) -> io::Result<()> {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&self.directory)
+    }
+
+    fn remove_oldest_files(&self) -> io::Result<()> {
+        let mut entries: Vec<_> = self.directory.read_dir()?.flatten().collect();
+        if let Some(excess_count @ 1..) = entries.len().checked_sub(self.max_file_count) {
+            entries
+                .sort_by_cached_key(|entry| entry.metadata().and_then(|data| data.modified()).ok());
+            for entry in &entries[..excess_count] {
+                std::fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_is_bounded_and_a_lock_has_one_holder() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = DiskCache::new(directory.path().join("lists"), 2);
+        let names = ["a", "b", "c", "d"];
+        names
+            .iter()
+            .for_each(|name| cache.write_file(name, b"data"));
+        assert_eq!(
+            names
+                .iter()
+                .filter_map(|name| cache.read_file(name))
+                .count(),
+            2
+        );
+        let lock = cache.try_lock("a").unwrap();
+        assert!(matches!(cache.try_lock("a"), Err(TryLockError::WouldBlock)));
+        drop(lock);
+        assert!(cache.try_lock("a").is_ok());
+    }
+}

@@ -1,0 +1,56 @@
+//! Reports the progress of a transfer, and lets it extend the deadline.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use quorate_protocol::time::Timestamp;
+
+use crate::client::Client;
+
+type Observer = Arc<dyn Fn(f64) + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Progress {
+    /// The time that progress adds, and the deadline that the last progress has set.
+    extension: Option<(Duration, Arc<AtomicU64>)>,
+    observer: Option<Observer>,
+}
+
+impl Progress {
+    pub(crate) fn record_activity(&self, now: Timestamp) {
+        if let Some((timeout, deadline)) = &self.extension {
+            deadline.fetch_max((now + *timeout).0, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns `deadline`, or the later one that progress has set.
+    pub(crate) fn extend_deadline(&self, deadline: Timestamp) -> Timestamp {
+        let extended = self
+            .extension
+            .as_ref()
+            .map(|(_, time)| time.load(Ordering::Relaxed));
+        deadline.max(Timestamp(extended.unwrap_or(0)))
+    }
+
+    pub(crate) fn report_fraction(&self, fraction: f64) {
+        if let Some(observer) = &self.observer {
+            observer(fraction);
+        }
+    }
+}
+
+impl<E> Client<E> {
+    /// Extends every deadline of this client and its later clones to `timeout` after the last progress
+    /// of an upload or download. An upload that is queued behind the bank's others counts their progress.
+    pub fn with_progress_timeout(mut self, timeout: Duration) -> Self {
+        self.progress.extension = Some((timeout, Arc::default()));
+        self
+    }
+
+    /// Calls `observer` repeatedly during an upload, with the fraction that has left the bank.
+    pub fn with_upload_observer(mut self, observer: impl Fn(f64) + Send + Sync + 'static) -> Self {
+        self.progress.observer = Some(Arc::new(observer));
+        self
+    }
+}

@@ -1,0 +1,371 @@
+//! Uploads one bundle until 2t+1 parties have signed that they store it.
+//!
+//! The bank's own party is asked to carry the bundle: its connections are open, and it orders the
+//! uploads of all the bank's processes. If it is down, silent or stuck, the client sends the bundle itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_protocol::directory::limits::MAX_BUNDLE_BYTES;
+use quorate_protocol::directory::{
+    BundleId, BundleStored, JobInstance, Refusal, RequestBody, ResponseBody, Signatures,
+    verify_statement,
+};
+use quorate_protocol::identity::Signature;
+use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_protocol::time::Timestamp;
+use quorate_protocol::transfer::{
+    BundleData, Output, Sender, StorageOutcome, Strategy, TransferId, TransferRange, TransferStatus,
+};
+
+use crate::client::Client;
+use crate::environment::{Channel, ChannelEvent, Environment};
+use crate::error::ClientError;
+use crate::exchange::{OWN_PARTY_TIMEOUT, find_common_refusal};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The period at which parties that have not answered are asked again.
+const QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// A party reports on a pending transfer four times per second.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The longest pause in the progress of all the bank's uploads at one party.
+const STALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// Explicit shares go to all parties at once, so each party lengthens the pauses on a slow link.
+const DEALT_STALL_TIMEOUT_PER_PARTY: Duration = Duration::from_millis(300);
+/// The own party is not asked to hold more explicit shares than this in memory.
+const MAX_DELEGATED_SHARE_BYTES: u64 = 32 << 20;
+
+/// The party that admits the upload, and that forwards it if the client does not send it itself.
+struct Gateway {
+    party: PartyId,
+    silent_at: Timestamp,
+    active_at: Timestamp,
+    activity_bytes: u64,
+}
+
+enum Phase {
+    /// The first party to answer becomes the gateway.
+    Selecting,
+    /// The gateway admits the bank's uploads a few at a time.
+    Queued(Gateway),
+    /// The gateway forwards the bundle.
+    Delegated(Gateway),
+    /// The client has sent the bundle itself since this time.
+    Sending(Timestamp),
+}
+
+pub(crate) struct Upload<'a, E: Environment> {
+    client: &'a Client<E>,
+    channel: E::Channel,
+    id: TransferId,
+    job: Digest,
+    bundle: BundleId,
+    /// One for all parties, or one for each.
+    payloads: Vec<Bytes>,
+    /// The parties that have answered since `sender` was created, nearest first.
+    responders: Vec<PartyId>,
+    next_query_at: Timestamp,
+    sender: Sender,
+    /// The party that `sender` delegates to, with the size of its payload.
+    delegation: Option<(PartyId, u64)>,
+    delegation_count: usize,
+    phase: Phase,
+    /// Only bytes beyond these are progress, so attempts that repeat each other end at the deadline.
+    max_received_bytes: BTreeMap<PartyId, u64>,
+    receipts: BTreeMap<PartyId, Signature>,
+    refusals: BTreeMap<PartyId, Refusal>,
+}
+
+impl<'a, E: Environment> Upload<'a, E> {
+    pub(crate) fn new(
+        client: &'a Client<E>,
+        job: &JobInstance,
+        bank: PartyId,
+        bundle: BundleId,
+        data: BundleData,
+    ) -> Self {
+        let mut upload = Self {
+            client,
+            channel: client.environment.open_channel(),
+            id: TransferId {
+                header: bundle.header.digest,
+                bank,
+                job: job.get_id(),
+            },
+            job: job.compute_digest(),
+            bundle,
+            payloads: data.into_payloads(),
+            responders: Vec::new(),
+            next_query_at: Timestamp::default(),
+            sender: Sender::new(Strategy::Direct),
+            delegation: None,
+            delegation_count: 0,
+            phase: Phase::Selecting,
+            max_received_bytes: BTreeMap::new(),
+            receipts: BTreeMap::new(),
+            refusals: BTreeMap::new(),
+        };
+        let can_delegate = client.environment.get_connected_parties().contains(bank)
+            && (upload.payloads.len() == 1
+                || upload.get_total_bytes() <= MAX_DELEGATED_SHARE_BYTES);
+        upload.start_attempt(can_delegate.then_some(bank));
+        upload
+    }
+
+    /// Returns 2t+1 storage receipts.
+    pub(crate) async fn collect_receipts(
+        &mut self,
+        deadline: Timestamp,
+    ) -> Result<Signatures, ClientError> {
+        let quorum_size = self.client.get_quorum_size();
+        let spare_count = self.client.roster.get_parties().len() - quorum_size;
+        while self.receipts.len() < quorum_size {
+            match find_common_refusal(&self.refusals) {
+                Some(refusal @ Refusal::DeletedJob(_)) => return Err(refusal.into()),
+                Some(refusal) if self.refusals.len() > spare_count => return Err(refusal.into()),
+                refusal if self.get_time() >= self.client.progress.extend_deadline(deadline) => {
+                    return Err(ClientError::Timeout {
+                        activity: "storing the input",
+                        answer_count: self.receipts.len(),
+                        refusal,
+                    });
+                }
+                _ => self.advance_upload().await,
+            }
+        }
+        let receipts = self.receipts.clone().into_iter();
+        Ok(Signatures(receipts.take(quorum_size).collect()))
+    }
+
+    /// Serves the slower parties until the future is dropped.
+    pub(crate) async fn serve_remaining_parties(mut self) {
+        while matches!(self.phase, Phase::Sending(_)) && !self.sender.is_idle() {
+            self.advance_upload().await;
+        }
+    }
+
+    /// Sends what is due, and handles one event.
+    async fn advance_upload(&mut self) {
+        let now = self.get_time();
+        self.update_phase(now);
+        self.send_requests(now);
+        match self.channel.receive_event(now + TICK_INTERVAL).await {
+            Some(ChannelEvent::Response(party, ResponseBody::Transfer(status))) => {
+                self.handle_status(party, *status)
+            }
+            Some(ChannelEvent::Response(party, ResponseBody::Refused(refusal))) => {
+                self.record_outcome(party, &Err(refusal));
+            }
+            Some(ChannelEvent::Connected(party)) => {
+                self.sender.handle_reconnection(party);
+                if self.delegation.is_none() && !self.responders.contains(&party) {
+                    self.send_query(party, false);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts to send through `delegate`, or else to the parties themselves. Both resume what they have.
+    fn start_attempt(&mut self, delegate: Option<PartyId>) {
+        let (now, parties) = (self.get_time(), self.client.roster.get_parties());
+        self.channel.cancel_uploads(parties);
+        let (strategy, payloads) = match delegate {
+            Some(party) => (
+                Strategy::Through(party),
+                vec![BundleData::join_payloads(&self.payloads)],
+            ),
+            None if self.payloads.len() == 1 => (Strategy::Adaptive, self.payloads.clone()),
+            None => (Strategy::Direct, self.payloads.clone()),
+        };
+        self.delegation = delegate.map(|party| (party, payloads[0].len() as u64));
+        self.sender = Sender::new(strategy);
+        (self.sender).add_transfer(
+            self.id.clone(),
+            payloads,
+            parties,
+            self.client.get_quorum_size(),
+        );
+        for (&party, &signature) in &self.receipts {
+            self.sender
+                .record_outcome(now, party, &self.id, &Ok(signature));
+        }
+        (self.phase, self.responders, self.next_query_at) = (Phase::Selecting, Vec::new(), now);
+        match delegate {
+            Some(party) => self.request_admission(now, party),
+            None => self.client.environment.dial_all_parties(),
+        }
+    }
+
+    fn request_admission(&mut self, now: Timestamp, party: PartyId) {
+        self.send_query(party, true);
+        self.phase = Phase::Queued(Gateway {
+            party,
+            silent_at: now
+                + if party == self.id.bank {
+                    OWN_PARTY_TIMEOUT
+                } else {
+                    SILENCE_TIMEOUT
+                },
+            active_at: now,
+            activity_bytes: 0,
+        });
+    }
+
+    fn update_phase(&mut self, now: Timestamp) {
+        let connected = self.client.environment.get_connected_parties();
+        self.responders.retain(|&party| connected.contains(party));
+        let is_dealt = self.payloads.len() > 1;
+        match &self.phase {
+            Phase::Queued(gateway) | Phase::Delegated(gateway) => {
+                let stall_timeout = STALL_TIMEOUT
+                    + DEALT_STALL_TIMEOUT_PER_PARTY * (self.payloads.len() as u32 - 1);
+                if now > gateway.silent_at
+                    || now - gateway.active_at > stall_timeout
+                    || !connected.contains(gateway.party)
+                {
+                    self.leave_gateway(now);
+                }
+            }
+            // Too few parties answer, and the sender has no forwarder to reach the others with.
+            &Phase::Sending(started_at)
+                if (1..self.client.get_quorum_size()).contains(&self.responders.len())
+                    && (is_dealt || self.responders == [self.id.bank])
+                    && now - started_at > QUERY_INTERVAL
+                    && self.get_total_bytes() <= MAX_BUNDLE_BYTES =>
+            {
+                self.delegation_count += 1;
+                self.start_attempt(Some(
+                    self.responders[self.delegation_count % self.responders.len()],
+                ));
+            }
+            Phase::Selecting if now >= self.next_query_at && !self.responders.is_empty() => {
+                self.phase = Phase::Sending(now);
+            }
+            _ => {}
+        }
+    }
+
+    fn leave_gateway(&mut self, now: Timestamp) {
+        match self.delegation {
+            Some((party, _)) => {
+                tracing::debug!(%party, "the party does not carry the upload");
+                self.start_attempt(None)
+            }
+            None => self.phase = Phase::Sending(now),
+        }
+    }
+
+    fn send_requests(&mut self, now: Timestamp) {
+        if self.delegation.is_none() && now >= self.next_query_at {
+            self.next_query_at = now + QUERY_INTERVAL;
+            let responders = self.responders.iter().copied().collect();
+            for party in (self.client.roster.get_parties() - responders).iter() {
+                self.send_query(party, false);
+            }
+        }
+        let outputs = match &self.phase {
+            Phase::Selecting | Phase::Queued(_) => Vec::new(),
+            Phase::Delegated(gateway) => self.sender.poll_outputs(now, &[gateway.party]),
+            Phase::Sending(_) => self.sender.poll_outputs(now, &self.responders),
+        };
+        for output in outputs {
+            match output {
+                Output::Send(parties, range) => {
+                    (self.channel).send_request(parties, &RequestBody::Transfer(Box::new(range)))
+                }
+                Output::Cancel(party, _) => {
+                    self.channel.cancel_uploads(PartySet::from_iter([party]))
+                }
+            }
+        }
+    }
+
+    fn send_query(&mut self, party: PartyId, awaits_admission: bool) {
+        let payload = &self.payloads[party.to_index() % self.payloads.len()];
+        let size_bytes = self
+            .delegation
+            .map_or(payload.len() as u64, |(_, size_bytes)| size_bytes);
+        let query = TransferRange {
+            awaits_admission,
+            ..TransferRange::new_query(self.id.clone(), size_bytes)
+        };
+        (self.channel).send_request(
+            PartySet::from_iter([party]),
+            &RequestBody::Transfer(Box::new(query)),
+        );
+    }
+
+    fn handle_status(&mut self, party: PartyId, mut status: TransferStatus) {
+        let (now, progress) = (self.get_time(), &self.client.progress);
+        if !self.responders.contains(&party) {
+            self.responders.push(party);
+        }
+        status
+            .outcomes
+            .retain(|(party, outcome)| self.record_outcome(*party, outcome));
+        self.sender.handle_status(now, party, &self.id, &status);
+        let max_bytes = self.max_received_bytes.entry(party).or_default();
+        let mut is_active = status.received_bytes > *max_bytes;
+        *max_bytes = status.received_bytes.max(*max_bytes);
+        match std::mem::replace(&mut self.phase, Phase::Selecting) {
+            Phase::Selecting if party != self.id.bank => self.request_admission(now, party),
+            Phase::Queued(mut gateway) | Phase::Delegated(mut gateway)
+                if gateway.party == party =>
+            {
+                gateway.silent_at = now + SILENCE_TIMEOUT;
+                if status.activity_bytes > gateway.activity_bytes {
+                    is_active |= gateway.activity_bytes > 0;
+                    (gateway.activity_bytes, gateway.active_at) = (status.activity_bytes, now);
+                }
+                match (self.delegation, status.is_admitted) {
+                    (Some(_), _) if !status.can_forward => self.leave_gateway(now),
+                    (_, false) => self.phase = Phase::Queued(gateway),
+                    (Some(_), true) => self.phase = Phase::Delegated(gateway),
+                    (None, true) => self.phase = Phase::Sending(now),
+                }
+            }
+            phase => self.phase = phase,
+        }
+        if is_active {
+            progress.record_activity(now);
+        }
+        progress.report_fraction(match self.delegation {
+            Some((_, size_bytes)) => status.forwarded_bytes as f64 / size_bytes as f64,
+            None => self.sender.get_progress(&self.id).unwrap_or(1.0),
+        });
+    }
+
+    /// Returns whether `outcome` is valid.
+    fn record_outcome(&mut self, party: PartyId, outcome: &StorageOutcome) -> bool {
+        let statement = BundleStored {
+            job: self.job,
+            bank: self.id.bank,
+            bundle: &self.bundle,
+        };
+        match outcome {
+            _ if self.receipts.contains_key(&party) => return outcome.is_ok(),
+            Ok(signature) => {
+                if verify_statement(&self.client.roster, party, &statement, signature).is_err() {
+                    return false;
+                }
+                self.refusals.remove(&party);
+                self.receipts.insert(party, *signature);
+            }
+            Err(refusal) => drop(self.refusals.insert(party, refusal.clone())),
+        }
+        true
+    }
+
+    fn get_total_bytes(&self) -> u64 {
+        self.payloads
+            .iter()
+            .map(|payload| payload.len() as u64)
+            .sum()
+    }
+
+    fn get_time(&self) -> Timestamp {
+        self.client.environment.get_time()
+    }
+}

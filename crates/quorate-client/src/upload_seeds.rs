@@ -1,0 +1,70 @@
+//! The seeds of uploads that 2t+1 parties have not stored yet.
+//!
+//! With the same seed, a repeated submission builds the same bundle. It therefore resumes the upload,
+//! and counts once toward the upload limit. Masks also depend on the bank's key, the job and the
+//! amounts, so a seed reveals no mask, and other amounts get other masks.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use quorate_protocol::directory::limits::MAX_ACTIVE_JOB_COUNT;
+use quorate_protocol::ids::{Digest, PartyId};
+use zeroize::Zeroizing;
+
+use crate::disk_cache::DiskCache;
+
+pub(crate) type Seed = Zeroizing<[u8; 32]>;
+
+/// One seed per job and bank, in memory and optionally on disk. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct UploadSeeds {
+    seeds: Arc<Mutex<BTreeMap<String, Seed>>>,
+    disk: Option<DiskCache>,
+}
+
+impl UploadSeeds {
+    pub(crate) fn set_cache_directory(&mut self, directory: &Path) {
+        self.disk = Some(DiskCache::new(
+            directory.join("uploads"),
+            MAX_ACTIVE_JOB_COUNT,
+        ));
+    }
+
+    /// Returns the seed of the unfinished upload, or else keeps and returns `new_seed`.
+    pub(crate) fn get_or_insert(&self, job: Digest, bank: PartyId, new_seed: Seed) -> Seed {
+        let (name, mut seeds) = (format_name(job, bank), self.lock_seeds());
+        let read_seed = || self.disk.as_ref()?.read_file(&name)?.try_into().ok();
+        if let Some(seed) = seeds
+            .get(&name)
+            .cloned()
+            .or_else(|| read_seed().map(Zeroizing::new))
+        {
+            return seed;
+        }
+        if let Some(disk) = &self.disk {
+            disk.write_file(&name, &*new_seed);
+        }
+        if seeds.len() >= MAX_ACTIVE_JOB_COUNT {
+            seeds.pop_first();
+        }
+        seeds.insert(name, new_seed.clone());
+        new_seed
+    }
+
+    pub(crate) fn remove_seed(&self, job: Digest, bank: PartyId) {
+        let name = format_name(job, bank);
+        self.lock_seeds().remove(&name);
+        if let Some(disk) = &self.disk {
+            disk.remove_file(&name);
+        }
+    }
+
+    fn lock_seeds(&self) -> MutexGuard<'_, BTreeMap<String, Seed>> {
+        self.seeds.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn format_name(job: Digest, bank: PartyId) -> String {
+    format!("{job}-{}", bank.0)
+}

@@ -1,0 +1,112 @@
+//! Joins ranges that may overlap, repeat or arrive out of order.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::message::RateSample;
+use crate::time::Timestamp;
+
+/// A longer pause is an interruption, and says nothing about the link's rate.
+const MAX_SAMPLE_GAP: Duration = Duration::from_secs(2);
+const MAX_EARLY_RANGE_COUNT: usize = 1024;
+
+/// The received ranges of one payload.
+#[derive(Default)]
+pub struct Assembly {
+    size_bytes: u64,
+    prefix: Vec<Bytes>,
+    prefix_bytes: u64,
+    /// The ranges after a gap, by offset.
+    early_ranges: BTreeMap<u64, Bytes>,
+    rate: RateSample,
+    extended_at: Option<Timestamp>,
+}
+
+impl Assembly {
+    /// Starts a payload of `size_bytes`.
+    pub fn new(size_bytes: u64) -> Self {
+        Self {
+            size_bytes,
+            ..Self::default()
+        }
+    }
+
+    /// Adds a range that ends within the payload.
+    pub fn insert_range(&mut self, now: Timestamp, offset: u64, data: Bytes) {
+        let early_bytes: usize = self.early_ranges.values().map(Bytes::len).sum();
+        let is_full = self.early_ranges.len() >= MAX_EARLY_RANGE_COUNT
+            || self.prefix_bytes + (early_bytes + data.len()) as u64 > self.size_bytes;
+        if data.is_empty() || (offset > self.prefix_bytes && is_full) {
+            return;
+        }
+        self.early_ranges.insert(offset, data);
+        let previous_bytes = self.prefix_bytes;
+        while let Some(entry) = self.early_ranges.first_entry()
+            && let Some(overlap_bytes) = self.prefix_bytes.checked_sub(*entry.key())
+        {
+            let data = match entry.remove() {
+                data if overlap_bytes == 0 => data,
+                data if overlap_bytes >= data.len() as u64 => continue,
+                // A slice would keep the overlap in memory.
+                data => Bytes::copy_from_slice(&data[overlap_bytes as usize..]),
+            };
+            self.prefix_bytes += data.len() as u64;
+            self.prefix.push(data);
+        }
+        if self.prefix_bytes > previous_bytes {
+            self.rate = match self.extended_at.replace(now) {
+                Some(time) if now - time <= MAX_SAMPLE_GAP => RateSample {
+                    size_bytes: self.rate.size_bytes + self.prefix_bytes - previous_bytes,
+                    duration: self.rate.duration + (now - time),
+                },
+                _ => RateSample::default(),
+            };
+        }
+    }
+
+    /// Returns the size of the prefix without a gap.
+    pub fn get_received_bytes(&self) -> u64 {
+        self.prefix_bytes
+    }
+
+    /// Returns how fast the prefix has grown since the last interruption.
+    pub fn get_rate(&self) -> RateSample {
+        self.rate
+    }
+
+    /// Returns the payload if it is complete.
+    pub fn join_ranges(&self) -> Option<Bytes> {
+        (self.prefix_bytes == self.size_bytes).then(|| match &self.prefix[..] {
+            [payload] => payload.clone(),
+            ranges => ranges.concat().into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlapping_repeated_and_reordered_ranges_give_the_payload() {
+        let payload = Bytes::from_iter(0..100);
+        let mut assembly = Assembly::new(100);
+        let steps = [
+            (0..20, 20),
+            (60..100, 20),
+            (0..20, 20),
+            (10..40, 40),
+            (30..70, 100),
+        ];
+        for ((range, expected_bytes), time_us) in steps.into_iter().zip(0..) {
+            assert_eq!(assembly.join_ranges(), None);
+            assembly.insert_range(Timestamp(time_us), range.start as u64, payload.slice(range));
+            assert_eq!(assembly.get_received_bytes(), expected_bytes);
+        }
+        assert_eq!(assembly.join_ranges(), Some(payload));
+        let rate = assembly.get_rate();
+        assert_eq!((rate.size_bytes, rate.duration.as_micros()), (80, 4));
+    }
+}

@@ -1,0 +1,243 @@
+//! One bundle at a party that receives it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::assembly::Assembly;
+use super::message::{RateSample, StorageOutcome, TransferRange, TransferStatus};
+use super::receiver::Upstream;
+use crate::ids::{ClientId, PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// How long an interrupted transfer can be resumed.
+const PARTIAL_LIFETIME: Duration = Duration::from_secs(600);
+/// How long any other transfer is remembered after its last range.
+const IDLE_LIFETIME: Duration = Duration::from_secs(60);
+/// A sender that is probing names the targets only after the data.
+const PAYLOAD_LIFETIME: Duration = Duration::from_secs(2);
+/// An admitted transfer without progress for this long no longer delays the bank's others.
+const TURN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A transfer without progress for this long gives up its memory when another needs it.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_UPSTREAM_COUNT: usize = 32;
+
+enum State {
+    /// A sender has asked for the status.
+    Announced,
+    /// A sender has waited for admission since this time.
+    Queued(Timestamp),
+    Receiving(Assembly),
+    Complete(Bytes),
+    /// The payload is no longer needed.
+    Released,
+}
+
+pub(super) struct Incoming {
+    size_bytes: u64,
+    state: State,
+    rate: RateSample,
+    upstreams: BTreeSet<Upstream>,
+    requested_targets: PartySet,
+    started_targets: PartySet,
+    is_verifying: bool,
+    outcomes: BTreeMap<PartyId, StorageOutcome>,
+    contacted_at: Timestamp,
+    progressed_at: Timestamp,
+}
+
+impl Incoming {
+    pub(super) fn new(now: Timestamp, size_bytes: u64) -> Self {
+        Self {
+            size_bytes,
+            state: State::Announced,
+            rate: RateSample::default(),
+            upstreams: BTreeSet::new(),
+            requested_targets: PartySet::default(),
+            started_targets: PartySet::default(),
+            is_verifying: false,
+            outcomes: BTreeMap::new(),
+            contacted_at: now,
+            progressed_at: now,
+        }
+    }
+
+    /// Returns whether `range` starts the transfer anew. A refusal holds for one attempt only.
+    pub(super) fn is_superseded_by(&self, range: &TransferRange) -> bool {
+        range.size_bytes != self.size_bytes
+            || (range.offset == 0 && self.outcomes.values().any(Result::is_err))
+    }
+
+    pub(super) fn is_admitted(&self) -> bool {
+        !matches!(self.state, State::Announced | State::Queued(_))
+    }
+
+    /// Returns since when a connected client has waited for admission.
+    pub(super) fn get_queue_time(&self) -> Option<Timestamp> {
+        match self.state {
+            State::Queued(time) if self.has_client() => Some(time),
+            _ => None,
+        }
+    }
+
+    pub(super) fn get_contact_time(&self) -> Timestamp {
+        self.contacted_at
+    }
+
+    pub(super) fn get_received_bytes(&self) -> u64 {
+        match &self.state {
+            State::Announced | State::Queued(_) => 0,
+            State::Receiving(assembly) => assembly.get_received_bytes(),
+            State::Complete(_) | State::Released => self.size_bytes,
+        }
+    }
+
+    pub(super) fn get_reserved_bytes(&self) -> u64 {
+        match self.state {
+            State::Receiving(_) | State::Complete(_) => self.size_bytes,
+            _ => 0,
+        }
+    }
+
+    /// Returns what a client is about to send.
+    pub(super) fn get_expected_bytes(&self, now: Timestamp) -> u64 {
+        let is_active =
+            self.is_admitted() && self.has_client() && now - self.progressed_at < TURN_TIMEOUT;
+        u64::from(is_active) * (self.size_bytes - self.get_received_bytes())
+    }
+
+    /// Returns whether a client may be waiting for the transfer.
+    pub(super) fn is_pending(&self) -> bool {
+        !matches!(self.state, State::Announced | State::Released)
+    }
+
+    pub(super) fn is_expired(&self, now: Timestamp) -> bool {
+        let is_partial = matches!(self.state, State::Receiving(_));
+        now - self.contacted_at
+            > if is_partial {
+                PARTIAL_LIFETIME
+            } else {
+                IDLE_LIFETIME
+            }
+    }
+
+    pub(super) fn is_evictable(&self, now: Timestamp) -> bool {
+        matches!(self.state, State::Receiving(_)) && now - self.progressed_at > EVICTION_TIMEOUT
+    }
+
+    pub(super) fn iter_upstreams(&self) -> impl Iterator<Item = Upstream> {
+        self.upstreams.iter().copied()
+    }
+
+    pub(super) fn remove_client(&mut self, client: ClientId) {
+        (self.upstreams)
+            .retain(|upstream| !matches!(upstream, Upstream::Client(id, _) if *id == client));
+    }
+
+    /// Records everything in `range` except its data.
+    pub(super) fn record_request(
+        &mut self,
+        now: Timestamp,
+        upstream: Upstream,
+        range: &TransferRange,
+    ) {
+        self.contacted_at = now;
+        if !self.upstreams.contains(&upstream) {
+            if self.upstreams.len() >= MAX_UPSTREAM_COUNT {
+                self.upstreams.pop_first();
+            }
+            self.upstreams.insert(upstream);
+        }
+        self.requested_targets = self.requested_targets | range.targets;
+        if matches!(self.state, State::Released) && self.has_new_targets() {
+            self.state = State::Announced;
+        }
+        if matches!(self.state, State::Announced) && range.awaits_admission {
+            self.state = State::Queued(now);
+        }
+    }
+
+    pub(super) fn admit_transfer(&mut self, now: Timestamp) {
+        (self.state, self.progressed_at) = (State::Receiving(Assembly::new(self.size_bytes)), now);
+    }
+
+    /// Adds the data of a range, if the transfer is admitted and incomplete.
+    pub(super) fn insert_range(&mut self, now: Timestamp, offset: u64, data: Bytes) {
+        let State::Receiving(assembly) = &mut self.state else {
+            return;
+        };
+        let previous_bytes = assembly.get_received_bytes();
+        assembly.insert_range(now, offset, data);
+        if assembly.get_received_bytes() > previous_bytes {
+            (self.rate, self.progressed_at) = (assembly.get_rate(), now);
+        }
+        if let Some(payload) = assembly.join_ranges() {
+            self.state = State::Complete(payload);
+        }
+    }
+
+    /// Returns the payload, if `party` has yet to verify and store it.
+    pub(super) fn start_verification(&mut self, party: PartyId) -> Option<Bytes> {
+        let State::Complete(payload) = &self.state else {
+            return None;
+        };
+        let is_due =
+            !self.outcomes.contains_key(&party) && !std::mem::replace(&mut self.is_verifying, true);
+        is_due.then(|| payload.clone())
+    }
+
+    /// Makes the verification due again.
+    pub(super) fn postpone_verification(&mut self) {
+        self.is_verifying = false;
+    }
+
+    /// Returns the payload and all of its targets, if there are new ones.
+    pub(super) fn start_forwarding(&mut self) -> Option<(Bytes, PartySet)> {
+        let (State::Complete(payload), true) = (&self.state, self.has_new_targets()) else {
+            return None;
+        };
+        self.started_targets = self.requested_targets;
+        Some((payload.clone(), self.started_targets))
+    }
+
+    /// Returns whether the outcome is new.
+    pub(super) fn record_outcome(&mut self, party: PartyId, outcome: &StorageOutcome) -> bool {
+        self.outcomes.insert(party, outcome.clone()).as_ref() != Some(outcome)
+    }
+
+    /// Drops the payload if `party` has its outcome and no target is to be expected.
+    pub(super) fn release_payload(&mut self, now: Timestamp, party: PartyId) {
+        let may_be_probe = self.rate.size_bytes > 0 && now - self.progressed_at < PAYLOAD_LIFETIME;
+        if matches!(self.state, State::Complete(_))
+            && self.outcomes.contains_key(&party)
+            && !may_be_probe
+        {
+            self.state = State::Released;
+        }
+    }
+
+    /// Returns the status, without outcomes and without what depends on other transfers.
+    pub(super) fn build_status(&self, forwarded_fraction: Option<f64>) -> TransferStatus {
+        let fraction = forwarded_fraction.unwrap_or(f64::from(!self.started_targets.is_empty()));
+        TransferStatus {
+            received_bytes: self.get_received_bytes(),
+            rate: self.rate,
+            is_admitted: self.is_admitted(),
+            forwarded_bytes: (fraction * self.size_bytes as f64) as u64,
+            ..TransferStatus::default()
+        }
+    }
+
+    pub(super) fn list_outcomes(&self) -> Vec<(PartyId, StorageOutcome)> {
+        self.outcomes.clone().into_iter().collect()
+    }
+
+    fn has_new_targets(&self) -> bool {
+        self.requested_targets != self.started_targets
+    }
+
+    fn has_client(&self) -> bool {
+        self.upstreams.iter().any(Upstream::is_client)
+    }
+}

@@ -1,0 +1,181 @@
+//! The wire format of a transfer.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{self, JobId, Refusal, deserialize_blob};
+use crate::identity::Signature;
+use crate::ids::{Digest, PartyId, PartySet, encode_value};
+use crate::message;
+
+/// Names a bundle on its way to the parties.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransferId {
+    /// The digest of the bundle's header.
+    pub header: Digest,
+    /// The bank that submits it.
+    pub bank: PartyId,
+    /// The job.
+    pub job: JobId,
+}
+
+/// A range of an encoded [`BundleData`]. Without `data`, it only asks for a [`TransferStatus`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferRange {
+    /// The transfer.
+    pub id: TransferId,
+    /// The size of the whole encoding.
+    pub size_bytes: u64,
+    /// The start of `data`. The sender has sent everything before it.
+    pub offset: u64,
+    /// How often the sender has followed [`TransferStatus::misaligned_generation`].
+    pub generation: u32,
+    /// The parties to which the receiver forwards the bundle.
+    pub targets: PartySet,
+    /// Whether the sender waits for [`TransferStatus::is_admitted`] before it sends data.
+    pub awaits_admission: bool,
+    /// The bytes.
+    #[serde(deserialize_with = "deserialize_blob")]
+    pub data: Bytes,
+}
+
+impl TransferRange {
+    /// Returns a request for the status of a transfer of which nothing has been sent.
+    pub fn new_query(id: TransferId, size_bytes: u64) -> Self {
+        Self {
+            id,
+            size_bytes,
+            offset: 0,
+            generation: 0,
+            targets: PartySet::default(),
+            awaits_admission: false,
+            data: Bytes::new(),
+        }
+    }
+
+    /// Returns the offset after `data`.
+    pub fn get_end(&self) -> u64 {
+        self.offset.saturating_add(self.data.len() as u64)
+    }
+}
+
+/// A party's signature on [`directory::BundleStored`], or why it does not store the bundle.
+pub type StorageOutcome = Result<Signature, Refusal>;
+
+/// What the receiver of a transfer reports to its sender.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TransferStatus {
+    /// The size of the prefix that has arrived.
+    pub received_bytes: u64,
+    /// The generation of a range that followed a gap or was not needed. Its sender continues at
+    /// `received_bytes`.
+    pub misaligned_generation: Option<u32>,
+    /// How fast the ranges arrived.
+    pub rate: RateSample,
+    /// Whether the receiver has reserved memory for the transfer.
+    pub is_admitted: bool,
+    /// Whether the receiver reaches a quorum and has bandwidth for this bank's bundles.
+    pub can_forward: bool,
+    /// How much of the bundle has left the receiver, on the scale of `received_bytes`.
+    pub forwarded_bytes: u64,
+    /// Grows while any transfer of the same bank makes progress at the receiver.
+    pub activity_bytes: u64,
+    /// Outcomes of the receiver and of its targets.
+    pub outcomes: Vec<(PartyId, StorageOutcome)>,
+}
+
+/// The bytes that followed a first range, and the time that they took. The receiver measures both, so
+/// they depend neither on the latency nor on the sender's socket buffers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RateSample {
+    /// The size of the later ranges.
+    pub size_bytes: u64,
+    /// The time from the first range to the last.
+    pub duration: Duration,
+}
+
+/// A transfer message between parties.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// From a sender.
+    Range(Box<TransferRange>),
+    /// From a receiver.
+    Status(TransferId, Box<TransferStatus>),
+}
+
+impl From<Message> for message::Message {
+    fn from(message: Message) -> Self {
+        Self::Directory(directory::Message::Transfer(message))
+    }
+}
+
+/// The content of a transfer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BundleData {
+    /// The postcard encoding of the signed header.
+    pub header: Bytes,
+    /// One list of parts for every receiver, or with dealt randomness a list for each party.
+    pub part_lists: Vec<Vec<Bytes>>,
+}
+
+impl BundleData {
+    /// Returns one encoding with all lists of the output of [`Self::into_payloads`].
+    pub fn join_payloads(payloads: &[Bytes]) -> Bytes {
+        if let [payload] = payloads {
+            return payload.clone();
+        }
+        let bundles = Vec::from_iter(payloads.iter().filter_map(Self::from_payload));
+        let lists = Vec::from_iter(bundles.iter().flat_map(|bundle| &bundle.part_lists));
+        let header = bundles.first().map(|bundle| bundle.header.clone());
+        encode_value(&(header.unwrap_or_default(), lists)).into()
+    }
+
+    /// Returns one encoding for each list.
+    pub fn into_payloads(self) -> Vec<Bytes> {
+        let encode_list = |list| encode_value(&(&self.header, vec![list])).into();
+        self.part_lists.into_iter().map(encode_list).collect()
+    }
+
+    /// Returns one encoding for each list of `payload`, if it has one list or `party_count`.
+    pub(super) fn split_payload(payload: Bytes, party_count: usize) -> Option<Vec<Bytes>> {
+        let bundle = Self::from_payload(&payload)?;
+        match bundle.part_lists.len() {
+            1 => Some(vec![payload]),
+            count => (count == party_count).then(|| bundle.into_payloads()),
+        }
+    }
+
+    /// Decodes `payload` without copying it.
+    pub fn from_payload(payload: &Bytes) -> Option<Self> {
+        let (header, lists): (&[u8], Vec<Vec<&[u8]>>) = decode_lists(payload)?;
+        let share_list = |list: Vec<_>| list.into_iter().map(|part| payload.slice_ref(part));
+        Some(Self {
+            header: payload.slice_ref(header),
+            part_lists: (lists.into_iter().map(|list| share_list(list).collect())).collect(),
+        })
+    }
+
+    /// Returns the parts that `party` stores.
+    pub fn get_parts(&self, party: PartyId) -> Option<&[Bytes]> {
+        match &self.part_lists[..] {
+            [list] => Some(list),
+            lists => lists.get(party.to_index()).map(Vec::as_slice),
+        }
+    }
+}
+
+/// Checks each count before it allocates, since an empty part has one byte and its handle has 32.
+fn decode_lists(payload: &[u8]) -> Option<(&[u8], Vec<Vec<&[u8]>>)> {
+    let mut input = postcard::Deserializer::from_bytes(payload);
+    let header = Deserialize::deserialize(&mut input).ok()?;
+    let is_allowed = |count: &usize| *count <= directory::limits::MAX_BUNDLE_PART_COUNT;
+    let mut lists = Vec::new();
+    for _ in 0..usize::deserialize(&mut input).ok().filter(is_allowed)? {
+        let part_count = usize::deserialize(&mut input).ok().filter(is_allowed)?;
+        let parts = (0..part_count).map(|_| Deserialize::deserialize(&mut input).ok());
+        lists.push(parts.collect::<Option<_>>()?);
+    }
+    (input.finalize().ok()?.is_empty()).then_some((header, lists))
+}

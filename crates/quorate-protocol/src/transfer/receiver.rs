@@ -1,0 +1,490 @@
+//! A party's side of the transfers: it admits, assembles and forwards bundles, and reports on them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::incoming::Incoming;
+use super::message::{
+    BundleData, Message, StorageOutcome, TransferId, TransferRange, TransferStatus,
+};
+use super::route::Strategy;
+use super::sender::{Output, Sender};
+use crate::action::{Action, Delivery, SendTag, TrafficClass};
+use crate::context::Context;
+use crate::directory::limits::MAX_TRANSFER_BYTES;
+use crate::directory::{Refusal, Response, ResponseBody};
+use crate::ids::{ClientId, PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// The period of the timers, and of the statuses that waiting clients get.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// No transfer is admitted while this much memory is reserved, in all or for its bank.
+const MAX_RESERVED_BYTES: u64 = 256 << 20;
+const MAX_RESERVED_BYTES_PER_BANK: u64 = 64 << 20;
+const MAX_TRANSFER_COUNT_PER_BANK: usize = 2048;
+/// A bank's clients are admitted while they have less to send than this, or than in the last second.
+const MIN_ALLOWANCE_BYTES: u64 = 512 << 10;
+/// After relayed requests, which are small and which a client waits for.
+const RANGE_PRIORITY: u64 = 1;
+
+/// The sender of a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Upstream {
+    /// A client of the bank, with its request ID.
+    Client(ClientId, u64),
+    /// A party that forwards the bundle.
+    Peer(PartyId),
+}
+
+impl Upstream {
+    pub(super) fn is_client(&self) -> bool {
+        matches!(self, Self::Client(..))
+    }
+}
+
+#[derive(Default)]
+struct BankTransfers {
+    transfers: BTreeMap<TransferId, Incoming>,
+    received_bytes: u64,
+    /// Decays so that it is about what arrived in the last second.
+    recent_bytes: u64,
+}
+
+impl BankTransfers {
+    fn get_reserved_bytes(&self) -> u64 {
+        self.transfers
+            .values()
+            .map(Incoming::get_reserved_bytes)
+            .sum()
+    }
+}
+
+/// The bundles that are arriving at a party or passing through it.
+pub struct Receiver {
+    party: PartyId,
+    quorum_size: usize,
+    banks: Vec<BankTransfers>,
+    /// Carries the bundles of this party's bank, whose clients share its link.
+    own_sender: Sender,
+    /// Carries the bundles of banks that chose this party for its fast link.
+    foreign_sender: Sender,
+    /// The peers, nearest first.
+    peer_order: Vec<PartyId>,
+    complete_bundles: VecDeque<(TransferId, BundleData)>,
+    next_sweep_at: Timestamp,
+}
+
+impl Receiver {
+    /// Creates the receiver of `party`.
+    pub fn new(party: PartyId, parameters: quorate_math::SharingParameters) -> Self {
+        let parties = PartySet::with_all(parameters.party_count);
+        Self {
+            party,
+            quorum_size: parameters.get_quorum_size(),
+            banks: parties.iter().map(|_| BankTransfers::default()).collect(),
+            own_sender: Sender::new(match parameters.is_dealt {
+                true => Strategy::Direct,
+                false => Strategy::Adaptive,
+            }),
+            foreign_sender: Sender::new(Strategy::Direct),
+            peer_order: parties.without_party(party).iter().collect(),
+            complete_bundles: VecDeque::new(),
+            next_sweep_at: Timestamp::default(),
+        }
+    }
+
+    /// Returns whether the bank's uploads fill a slow link, which other traffic should leave to them.
+    pub fn is_link_saturated(&self, now: Timestamp) -> bool {
+        self.own_sender.is_link_saturated(now)
+    }
+
+    /// Takes a bundle to verify and store. Answer with [`Self::handle_outcome`].
+    pub fn poll_bundle(&mut self) -> Option<(TransferId, BundleData)> {
+        self.complete_bundles.pop_front()
+    }
+
+    /// Applies this party's outcome. Without one, the bundle is offered again shortly.
+    pub fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        id: &TransferId,
+        outcome: Option<StorageOutcome>,
+    ) {
+        match (outcome, self.get_transfer(id)) {
+            (Some(outcome), _) => {
+                let party = self.party;
+                self.get_sender(id)
+                    .record_outcome(context.now, party, id, &outcome);
+                self.publish_outcomes(context, id, vec![(party, outcome)]);
+                self.advance_transfer(context, id);
+            }
+            (None, Some(transfer)) => transfer.postpone_verification(),
+            (None, None) => {}
+        }
+    }
+
+    /// Applies a range. The caller has checked that a client belongs to the transfer's bank.
+    pub fn handle_range(
+        &mut self,
+        context: &mut Context,
+        upstream: Upstream,
+        mut range: TransferRange,
+    ) -> Result<(), Refusal> {
+        let (now, id) = (context.now, &range.id.clone());
+        if range.size_bytes > MAX_TRANSFER_BYTES || range.get_end() > range.size_bytes {
+            return Err(Refusal::InvalidRequest(format!(
+                "a range ends at byte {} of an upload of {} bytes; the limit is {MAX_TRANSFER_BYTES} bytes",
+                range.get_end(),
+                range.size_bytes
+            )));
+        }
+        range.targets = range.targets & context.peers;
+        let transfer = self.open_transfer(now, &range).ok_or(Refusal::NotBank)?;
+        transfer.record_request(now, upstream, &range);
+        if !transfer.is_admitted() && !range.data.is_empty() {
+            self.admit_transfer(now, id);
+        }
+        let bank = &mut self.banks[id.bank.to_index()];
+        let Some(transfer) = bank.transfers.get_mut(id) else {
+            return Ok(());
+        };
+        let (previous_bytes, is_query) = (transfer.get_received_bytes(), range.data.is_empty());
+        let is_misaligned =
+            range.get_end() < previous_bytes || (is_query && range.offset > previous_bytes);
+        transfer.insert_range(now, range.offset, range.data);
+        let added_bytes = transfer.get_received_bytes() - previous_bytes;
+        bank.received_bytes += added_bytes;
+        bank.recent_bytes += added_bytes;
+        let is_last = previous_bytes + added_bytes == range.size_bytes;
+        let outcomes = if is_query || range.offset == 0 {
+            transfer.list_outcomes()
+        } else {
+            Vec::new()
+        };
+        if upstream.is_client() && (is_last || range.awaits_admission) {
+            self.admit_queued_transfers(context, id.bank);
+        }
+        let status = TransferStatus {
+            misaligned_generation: is_misaligned.then_some(range.generation),
+            outcomes,
+            ..self.build_status(context, id)
+        };
+        send_status(context, upstream, id, status);
+        self.advance_transfer(context, id);
+        self.flush_senders(context);
+        Ok(())
+    }
+
+    /// Applies a message from `peer`.
+    pub fn handle_message(&mut self, context: &mut Context, peer: PartyId, message: Message) {
+        match message {
+            Message::Range(range) => {
+                if let Err(refusal) = self.handle_range(context, Upstream::Peer(peer), *range) {
+                    tracing::warn!(%peer, %refusal, "a forwarded range is invalid");
+                }
+            }
+            Message::Status(id, mut status) => {
+                self.get_sender(&id)
+                    .handle_status(context.now, peer, &id, &status);
+                // This party may have corrupted the bundle itself, so its sender has to try another.
+                status.outcomes.retain(|(party, outcome)| {
+                    context.peers.contains(*party)
+                        && !matches!(outcome, Err(Refusal::InvalidRequest(_)))
+                });
+                self.publish_outcomes(context, &id, status.outcomes);
+                self.flush_senders(context);
+            }
+        }
+    }
+
+    /// Stops reporting to `client`. Its transfers continue, and another client can resume them.
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        if let Some(bank) = self.banks.get_mut(usize::from(client.member.0)) {
+            (bank.transfers.values_mut()).for_each(|transfer| transfer.remove_client(client));
+        }
+    }
+
+    /// Finds out what `peer` has missed.
+    pub fn handle_peer_returned(&mut self, peer: PartyId) {
+        self.own_sender.handle_reconnection(peer);
+        self.foreign_sender.handle_reconnection(peer);
+    }
+
+    /// Runs the timers. `round_trip_times` is indexed by party.
+    pub fn handle_tick(&mut self, context: &mut Context, round_trip_times: &[Option<Duration>]) {
+        if context.now >= self.next_sweep_at {
+            self.next_sweep_at = context.now + SWEEP_INTERVAL;
+            // Among equally near peers each party prefers its successors, which spreads the load.
+            self.peer_order.sort_by_key(|&peer| {
+                let time = round_trip_times.get(peer.to_index()).copied().flatten();
+                (
+                    time.map_or(u128::MAX, |time| time.as_millis() / 5),
+                    peer < self.party,
+                    peer,
+                )
+            });
+            for bank in PartySet::with_all(self.banks.len()).iter() {
+                self.sweep_transfers(context, bank);
+            }
+        }
+        self.flush_senders(context);
+    }
+
+    fn sweep_transfers(&mut self, context: &mut Context, bank: PartyId) {
+        let (now, state) = (context.now, &mut self.banks[bank.to_index()]);
+        state.recent_bytes -= state.recent_bytes.div_ceil(4);
+        let is_due = |transfer: &Incoming| transfer.is_pending() || transfer.is_expired(now);
+        let due_transfers = state
+            .transfers
+            .iter()
+            .filter(|(_, transfer)| is_due(transfer));
+        for id in Vec::from_iter(due_transfers.map(|(id, _)| id.clone())) {
+            if self
+                .get_transfer(&id)
+                .is_some_and(|transfer| transfer.is_expired(now))
+            {
+                self.remove_transfer(&id);
+            } else {
+                self.advance_transfer(context, &id);
+                self.report_status(context, &id, Vec::new());
+            }
+        }
+        self.admit_queued_transfers(context, bank);
+    }
+
+    /// Returns the transfer of `range`, or `None` if its bank is not in the roster.
+    fn open_transfer(&mut self, now: Timestamp, range: &TransferRange) -> Option<&mut Incoming> {
+        let transfers = &self.banks.get(range.id.bank.to_index())?.transfers;
+        let obsolete = match transfers.get_key_value(&range.id) {
+            None if transfers.len() >= MAX_TRANSFER_COUNT_PER_BANK => {
+                (transfers.iter()).min_by_key(|(_, transfer)| transfer.get_contact_time())
+            }
+            entry => entry.filter(|(_, transfer)| transfer.is_superseded_by(range)),
+        };
+        if let Some(id) = obsolete.map(|(id, _)| id.clone()) {
+            self.remove_transfer(&id);
+        }
+        let entry = self.banks[range.id.bank.to_index()]
+            .transfers
+            .entry(range.id.clone());
+        Some(entry.or_insert_with(|| Incoming::new(now, range.size_bytes)))
+    }
+
+    fn remove_transfer(&mut self, id: &TransferId) {
+        self.banks[id.bank.to_index()].transfers.remove(id);
+        self.get_sender(id).remove_transfer(id);
+    }
+
+    /// Reserves the memory of a transfer, and returns whether there was any.
+    fn admit_transfer(&mut self, now: Timestamp, id: &TransferId) -> bool {
+        let has_memory = |banks: &[BankTransfers]| {
+            banks[id.bank.to_index()].get_reserved_bytes() < MAX_RESERVED_BYTES_PER_BANK
+                && banks
+                    .iter()
+                    .map(BankTransfers::get_reserved_bytes)
+                    .sum::<u64>()
+                    < MAX_RESERVED_BYTES
+        };
+        if !has_memory(&self.banks) {
+            for bank in &mut self.banks {
+                bank.transfers
+                    .retain(|_, transfer| !transfer.is_evictable(now));
+            }
+            if !has_memory(&self.banks) {
+                return false;
+            }
+        }
+        (self
+            .get_transfer(id)
+            .map(|transfer| transfer.admit_transfer(now)))
+        .is_some()
+    }
+
+    /// Lets a few of the bank's clients send at a time, so that on a slow link they finish in turn.
+    fn admit_queued_transfers(&mut self, context: &mut Context, bank: PartyId) {
+        loop {
+            let state = &self.banks[bank.to_index()];
+            let queue = (state.transfers.iter())
+                .filter_map(|(id, transfer)| Some((transfer.get_queue_time()?, id)));
+            let Some(id) = queue.min().map(|(_, id)| id.clone()) else {
+                return;
+            };
+            let sizes = state
+                .transfers
+                .values()
+                .map(|transfer| transfer.get_expected_bytes(context.now));
+            if sizes.sum::<u64>() >= state.recent_bytes.max(MIN_ALLOWANCE_BYTES)
+                || !self.admit_transfer(context.now, &id)
+            {
+                return;
+            }
+            self.report_status(context, &id, Vec::new());
+        }
+    }
+
+    /// Takes the steps that a complete bundle allows: forwarding, verification and release.
+    fn advance_transfer(&mut self, context: &mut Context, id: &TransferId) {
+        let (now, party, party_count) = (context.now, self.party, self.banks.len());
+        let sender = if id.bank == party {
+            &mut self.own_sender
+        } else {
+            &mut self.foreign_sender
+        };
+        let Some(transfer) = self.banks[id.bank.to_index()].transfers.get_mut(id) else {
+            return;
+        };
+        if let Some((payload, targets)) = transfer.start_forwarding()
+            && let Some(payloads) = BundleData::split_payload(payload, party_count)
+        {
+            let targets = if id.bank == party {
+                context.peers
+            } else {
+                targets
+            };
+            sender.add_transfer(
+                id.clone(),
+                payloads,
+                targets,
+                self.quorum_size.min(targets.len() + 1),
+            );
+            for (party, outcome) in transfer.list_outcomes() {
+                sender.record_outcome(now, party, id, &outcome);
+            }
+        }
+        if sender.get_progress(id).is_none() {
+            transfer.release_payload(now, party);
+        }
+        match (transfer.start_verification(party)).map(|payload| BundleData::from_payload(&payload))
+        {
+            Some(Some(bundle)) => self.complete_bundles.push_back((id.clone(), bundle)),
+            Some(None) => {
+                let refusal = Refusal::InvalidRequest("the upload is malformed".to_owned());
+                self.handle_outcome(context, id, Some(Err(refusal)));
+            }
+            None => {}
+        }
+    }
+
+    /// Records `outcomes`, and passes the new ones to the senders of the transfer.
+    fn publish_outcomes(
+        &mut self,
+        context: &mut Context,
+        id: &TransferId,
+        mut outcomes: Vec<(PartyId, StorageOutcome)>,
+    ) {
+        if let Some(transfer) = self.get_transfer(id) {
+            outcomes.retain(|(party, outcome)| transfer.record_outcome(*party, outcome));
+            if !outcomes.is_empty() {
+                self.report_status(context, id, outcomes);
+            }
+        }
+    }
+
+    /// Sends the status to the transfer's clients, and to its peers if there are `outcomes`.
+    fn report_status(
+        &self,
+        context: &mut Context,
+        id: &TransferId,
+        outcomes: Vec<(PartyId, StorageOutcome)>,
+    ) {
+        let status = TransferStatus {
+            outcomes,
+            ..self.build_status(context, id)
+        };
+        let transfer = self.banks[id.bank.to_index()].transfers.get(id);
+        for upstream in transfer.into_iter().flat_map(Incoming::iter_upstreams) {
+            if upstream.is_client() || !status.outcomes.is_empty() {
+                send_status(context, upstream, id, status.clone());
+            }
+        }
+    }
+
+    fn build_status(&self, context: &Context, id: &TransferId) -> TransferStatus {
+        let (bank, is_own) = (&self.banks[id.bank.to_index()], id.bank == self.party);
+        let sender = if is_own {
+            &self.own_sender
+        } else {
+            &self.foreign_sender
+        };
+        let status = bank
+            .transfers
+            .get(id)
+            .map(|transfer| transfer.build_status(sender.get_progress(id)));
+        TransferStatus {
+            can_forward: context.responsive_peers.len() + 1 >= self.quorum_size
+                && (is_own || !self.is_link_saturated(context.now)),
+            activity_bytes: bank.received_bytes + u64::from(is_own) * sender.get_confirmed_bytes(),
+            ..status.unwrap_or_default()
+        }
+    }
+
+    fn flush_senders(&mut self, context: &mut Context) {
+        for sender in [&mut self.own_sender, &mut self.foreign_sender] {
+            if !sender.is_idle() {
+                let mut peers = self.peer_order.clone();
+                peers.retain(|&peer| context.responsive_peers.contains(peer));
+                for output in sender.poll_outputs(context.now, &peers) {
+                    perform_output(context, output);
+                }
+            }
+        }
+    }
+
+    fn get_transfer(&mut self, id: &TransferId) -> Option<&mut Incoming> {
+        self.banks
+            .get_mut(id.bank.to_index())?
+            .transfers
+            .get_mut(id)
+    }
+
+    fn get_sender(&mut self, id: &TransferId) -> &mut Sender {
+        if id.bank == self.party {
+            &mut self.own_sender
+        } else {
+            &mut self.foreign_sender
+        }
+    }
+}
+
+fn perform_output(context: &mut Context, output: Output) {
+    // The prefix itself tags the header when a peer fetches it as a blob.
+    let get_group = |id: &TransferId| !id.header.to_prefix();
+    match output {
+        Output::Send(parties, range) => {
+            let delivery = Delivery::Bulk {
+                class: TrafficClass::CatchUp,
+                priority: RANGE_PRIORITY,
+                tag: Some(SendTag {
+                    group: get_group(&range.id),
+                    sequence: 0,
+                }),
+            };
+            (context.outbox).send_message(
+                parties,
+                Message::Range(Box::new(range)).into(),
+                delivery,
+            );
+        }
+        Output::Cancel(party, id) => context.outbox.push_action(Action::CancelSends {
+            receivers: PartySet::from_iter([party]),
+            group: get_group(&id),
+            sequences: 0..1,
+        }),
+    }
+}
+
+fn send_status(context: &mut Context, upstream: Upstream, id: &TransferId, status: TransferStatus) {
+    let status = Box::new(status);
+    match upstream {
+        Upstream::Client(client, id) => context.outbox.push_action(Action::Respond {
+            client,
+            response: Response {
+                id,
+                body: ResponseBody::Transfer(status),
+            },
+        }),
+        Upstream::Peer(peer) => {
+            (context.outbox).send_control(peer, Message::Status(id.clone(), status).into())
+        }
+    }
+}

@@ -1,0 +1,318 @@
+//! Chooses between a copy for each party and one copy for a forwarder.
+//!
+//! The first bundle goes to the two nearest parties. If either receives it fast, so is the sender's
+//! link. If neither does, the link that they have in common is taken to be slow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::message::{RateSample, TransferStatus};
+use super::outgoing::Outgoing;
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+const PROBE_PARTY_COUNT: usize = 2;
+/// How long a probe continues after its last party has first answered.
+const PROBE_DURATION: Duration = Duration::from_millis(80);
+/// A bundle of up to this size is too small to measure a rate with.
+const MAX_UNPROBED_BYTES: u64 = 32 << 10;
+/// A smaller sample of an incomplete copy may be a burst after a retransmission.
+const MIN_SAMPLE_BYTES: u64 = 256 << 10;
+/// One copy that arrives at this rate selects direct copies.
+const FAST_COPY_MBIT: u64 = 64;
+/// Direct copies end when together they fall [`DIRECT_TOLERANCE`] behind this rate.
+const MIN_DIRECT_MBIT: u64 = 200;
+const DIRECT_TOLERANCE: Duration = Duration::from_millis(800);
+/// How long direct copies last at least once every forwarder has failed.
+const FALLBACK_DURATION: Duration = Duration::from_secs(30);
+/// A link is saturated while a sample of [`MIN_SATURATION_DURATION`] is below this rate.
+const SATURATION_MBIT: u64 = 25;
+const MIN_SATURATION_DURATION: Duration = Duration::from_millis(150);
+const SATURATION_HOLD_DURATION: Duration = Duration::from_secs(1);
+/// A silent party is replaced after this time, which doubles until a bundle is stored.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A forwarder gets this time for the receipts, plus that of its copies at [`FORWARDER_MBIT`].
+const FORWARDING_TIMEOUT: Duration = Duration::from_millis(1200);
+const FORWARDER_MBIT: u64 = 100;
+/// A forwarder that has returned others' receipts is probably waiting for a slow target.
+const PROVEN_FORWARDER_FACTOR: u32 = 4;
+/// What is known about the link is forgotten after this time without a transfer.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How a [`super::Sender`] reaches the receivers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strategy {
+    /// Each gets its own copy.
+    Direct,
+    /// This party forwards every bundle.
+    Through(PartyId),
+    /// The measured rate decides, and a forwarder that fails is replaced.
+    Adaptive,
+}
+
+enum Mode {
+    Direct {
+        /// When the confirmed bytes no longer justify this mode.
+        expires_at: Timestamp,
+    },
+    Probing {
+        started_at: Timestamp,
+        /// With the time of each party's first answer.
+        parties: BTreeMap<PartyId, Option<Timestamp>>,
+    },
+    Forwarding(PartyId),
+}
+
+/// Who gets data now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    Direct,
+    /// These parties get the oldest unfinished bundle.
+    Probe(PartySet),
+    Through(PartyId),
+}
+
+/// The state of [`Strategy::Adaptive`].
+pub(super) struct RouteSelector {
+    mode: Mode,
+    failed_forwarders: PartySet,
+    /// When each party last answered, or owed no answer.
+    heard_at: BTreeMap<PartyId, Timestamp>,
+    rates: BTreeMap<PartyId, RateSample>,
+    silence_timeout: Duration,
+    fast_copy_mbit: u64,
+    saturated_until: Timestamp,
+    active_at: Option<Timestamp>,
+}
+
+impl RouteSelector {
+    pub(super) fn new(now: Timestamp) -> Self {
+        Self {
+            mode: start_probe(now),
+            failed_forwarders: PartySet::default(),
+            heard_at: BTreeMap::new(),
+            rates: BTreeMap::new(),
+            silence_timeout: MIN_SILENCE_TIMEOUT,
+            fast_copy_mbit: FAST_COPY_MBIT,
+            saturated_until: Timestamp::default(),
+            active_at: None,
+        }
+    }
+
+    pub(super) fn is_link_saturated(&self, now: Timestamp) -> bool {
+        now < self.saturated_until && matches!(self.mode, Mode::Forwarding(_))
+    }
+
+    pub(super) fn record_answer(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        status: &TransferStatus,
+    ) {
+        self.heard_at.insert(party, now);
+        if !status.can_forward {
+            self.failed_forwarders.insert(party);
+        }
+        if let Mode::Probing { parties, .. } = &mut self.mode
+            && let Some(answered_at) = parties.get_mut(&party)
+            && status.received_bytes > 0
+        {
+            answered_at.get_or_insert(now);
+        }
+    }
+
+    /// Records the rate of a copy that has grown.
+    pub(super) fn record_rate(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        rate: RateSample,
+        is_complete: bool,
+    ) {
+        self.rates.insert(party, rate);
+        let is_slower_than =
+            |mbit| rate.duration > compute_transmission_time(rate.size_bytes, mbit);
+        let min_bytes = if is_complete {
+            MAX_UNPROBED_BYTES / 2
+        } else {
+            MIN_SAMPLE_BYTES
+        };
+        if is_complete {
+            self.silence_timeout = MIN_SILENCE_TIMEOUT;
+        }
+        if rate.duration >= MIN_SATURATION_DURATION && is_slower_than(SATURATION_MBIT) {
+            self.saturated_until = now + SATURATION_HOLD_DURATION;
+        } else if rate.size_bytes >= min_bytes
+            && !is_slower_than(self.fast_copy_mbit)
+            && !matches!(self.mode, Mode::Direct { .. })
+        {
+            self.mode = Mode::Direct {
+                expires_at: now + DIRECT_TOLERANCE,
+            };
+        }
+    }
+
+    pub(super) fn record_confirmed_bytes(&mut self, now: Timestamp, size_bytes: u64) {
+        if let Mode::Direct { expires_at } = &mut self.mode {
+            let extended = *expires_at + compute_transmission_time(size_bytes, MIN_DIRECT_MBIT);
+            *expires_at = extended.min(now + DIRECT_TOLERANCE).max(*expires_at);
+        }
+    }
+
+    /// Returns the route for `transfers`, oldest first. `candidates` are reachable, nearest first.
+    pub(super) fn select_route(
+        &mut self,
+        now: Timestamp,
+        transfers: &[Outgoing],
+        candidates: &[PartyId],
+        has_direct_quorum: bool,
+    ) -> Route {
+        let unfinished = transfers.iter().find(|transfer| !transfer.is_finished());
+        if let Some(oldest) = unfinished.or(transfers.last()) {
+            if self.active_at.is_none_or(|time| now - time > IDLE_TIMEOUT) {
+                *self = Self::new(now);
+                if oldest.get_size_bytes() <= MAX_UNPROBED_BYTES {
+                    self.mode = Mode::Direct {
+                        expires_at: now + DIRECT_TOLERANCE,
+                    };
+                }
+            }
+            self.active_at = Some(now);
+            if self.has_mode_failed(now, transfers, candidates, has_direct_quorum) {
+                self.mode = start_probe(now);
+            }
+            self.advance_probe(now, oldest, candidates);
+        }
+        match &self.mode {
+            Mode::Direct { .. } => Route::Direct,
+            Mode::Probing { parties, .. } => Route::Probe(parties.keys().copied().collect()),
+            Mode::Forwarding(party) => Route::Through(*party),
+        }
+    }
+
+    fn has_mode_failed(
+        &mut self,
+        now: Timestamp,
+        transfers: &[Outgoing],
+        candidates: &[PartyId],
+        has_direct_quorum: bool,
+    ) -> bool {
+        let iter_unfinished = || transfers.iter().filter(|transfer| !transfer.is_finished());
+        let is_backlogged =
+            |party| iter_unfinished().any(|transfer| transfer.get_unconfirmed_bytes(party) > 0);
+        match &mut self.mode {
+            Mode::Direct { expires_at } => {
+                // A backlog toward a minority is due to their links.
+                let backlogged = candidates.iter().filter(|&&party| is_backlogged(party));
+                if 2 * backlogged.count() <= candidates.len() {
+                    *expires_at = (now + DIRECT_TOLERANCE).max(*expires_at);
+                }
+                if now > *expires_at {
+                    self.fast_copy_mbit = 2 * MIN_DIRECT_MBIT;
+                }
+                now > *expires_at || !has_direct_quorum
+            }
+            Mode::Probing { .. } => false,
+            &mut Mode::Forwarding(party) => {
+                if !is_backlogged(party) {
+                    self.heard_at.insert(party, now);
+                }
+                self.exclude_silent_parties(now, PartySet::from_iter([party]));
+                if iter_unfinished().any(|transfer| is_forwarding_overdue(now, transfer, party)) {
+                    self.failed_forwarders.insert(party);
+                }
+                self.failed_forwarders.contains(party) || !candidates.contains(&party)
+            }
+        }
+    }
+
+    fn exclude_silent_parties(&mut self, now: Timestamp, parties: PartySet) {
+        let is_silent = |party: &PartyId| {
+            (self.heard_at.get(party)).is_some_and(|&time| now - time > self.silence_timeout)
+        };
+        let silent_parties: PartySet = parties.iter().filter(is_silent).collect();
+        if !silent_parties.is_empty() {
+            self.failed_forwarders = self.failed_forwarders | silent_parties;
+            self.silence_timeout = (self.silence_timeout * 2).min(MAX_SILENCE_TIMEOUT);
+        }
+    }
+
+    fn advance_probe(&mut self, now: Timestamp, transfer: &Outgoing, candidates: &[PartyId]) {
+        let Mode::Probing {
+            started_at,
+            parties,
+        } = &mut self.mode
+        else {
+            return;
+        };
+        let (started_at, mut parties) = (*started_at, std::mem::take(parties));
+        let is_complete = |party| transfer.get_confirmed_bytes(party) == transfer.get_size_bytes();
+        let awaited = (parties.iter())
+            .filter(|&(&party, answered_at)| answered_at.is_none() || !is_complete(party));
+        self.exclude_silent_parties(now, awaited.map(|(&party, _)| party).collect());
+        let mut usable = candidates.to_vec();
+        usable.retain(|&party| !self.failed_forwarders.contains(party));
+        if usable.is_empty() && !candidates.is_empty() {
+            self.failed_forwarders = PartySet::default();
+            self.mode = Mode::Direct {
+                expires_at: now + FALLBACK_DURATION,
+            };
+            return;
+        }
+        parties.retain(|party, _| usable.contains(party));
+        usable.sort_by_key(|&party| std::cmp::Reverse(transfer.get_confirmed_bytes(party)));
+        for party in usable {
+            if parties.len() < PROBE_PARTY_COUNT && !parties.contains_key(&party) {
+                parties.insert(party, None);
+                self.heard_at.insert(party, now);
+            }
+        }
+        let is_measured = |(&party, answered_at): (&PartyId, &Option<Timestamp>)| {
+            answered_at.is_some_and(|time| is_complete(party) || now - time >= PROBE_DURATION)
+        };
+        let is_decided = parties.iter().all(is_measured)
+            && (parties.len() == PROBE_PARTY_COUNT || now - started_at >= MIN_SILENCE_TIMEOUT);
+        let leader = parties.keys().copied().max_by_key(|party| {
+            let duration = self.rates.get(party).map(|rate| rate.duration);
+            (
+                transfer.get_confirmed_bytes(*party),
+                std::cmp::Reverse(duration),
+            )
+        });
+        self.mode = match leader.filter(|_| is_decided) {
+            Some(party) => {
+                self.heard_at.insert(party, now);
+                Mode::Forwarding(party)
+            }
+            None => Mode::Probing {
+                started_at,
+                parties,
+            },
+        };
+    }
+}
+
+fn start_probe(now: Timestamp) -> Mode {
+    Mode::Probing {
+        started_at: now,
+        parties: BTreeMap::new(),
+    }
+}
+
+fn is_forwarding_overdue(now: Timestamp, transfer: &Outgoing, party: PartyId) -> bool {
+    let mut timeout = compute_forwarding_timeout(transfer);
+    if transfer.get_receipt_count() > PROBE_PARTY_COUNT + 1 {
+        timeout *= PROVEN_FORWARDER_FACTOR;
+    }
+    (transfer.get_forwarding_start(party)).is_some_and(|time| now - time > timeout)
+}
+
+/// Returns how long a party with a fast link may take to send a copy to every receiver.
+pub(super) fn compute_forwarding_timeout(transfer: &Outgoing) -> Duration {
+    FORWARDING_TIMEOUT + compute_transmission_time(transfer.get_total_bytes(), FORWARDER_MBIT)
+}
+
+fn compute_transmission_time(size_bytes: u64, bandwidth_mbit: u64) -> Duration {
+    Duration::from_micros(size_bytes.saturating_mul(8) / bandwidth_mbit)
+}

@@ -1,0 +1,293 @@
+//! Sends bundles to the parties, oldest first.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
+use super::outgoing::Outgoing;
+use super::route::{Route, RouteSelector, Strategy, compute_forwarding_timeout};
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// On a link that may be slow, ranges grow from the first size to the second.
+const FIRST_RANGE_BYTES: u64 = 4 << 10;
+const SLOW_RANGE_BYTES: u64 = 16_000;
+const SLOW_WINDOW_BYTES: u64 = 1 << 20;
+const FAST_RANGE_BYTES: u64 = 512 << 10;
+const FAST_WINDOW_BYTES: u64 = 32 << 20;
+/// Explicit shares go to all parties at once, however slow the link is.
+const SHARE_RANGE_BYTES: u64 = 32 << 10;
+/// Explicit shares are expensive to repair, so they are sent until no copy has grown for this long.
+const SHARE_LINGER_DURATION: Duration = Duration::from_secs(10);
+
+/// What the owner of a [`Sender`] has to do. The ranges for one party must share a FIFO queue.
+#[derive(Debug)]
+pub enum Output {
+    /// Queues the range for these parties.
+    Send(PartySet, TransferRange),
+    /// Drops the queued ranges of the transfer for this party.
+    Cancel(PartyId, TransferId),
+}
+
+/// The outgoing transfers of a client or party.
+pub struct Sender {
+    strategy: Strategy,
+    selector: RouteSelector,
+    route: Route,
+    transfers: Vec<Outgoing>,
+    confirmed_bytes: u64,
+    outputs: Vec<Output>,
+}
+
+impl Sender {
+    /// Creates a sender without transfers.
+    pub fn new(strategy: Strategy) -> Self {
+        Self {
+            strategy,
+            selector: RouteSelector::new(Timestamp::default()),
+            route: Route::Probe(PartySet::default()),
+            transfers: Vec::new(),
+            confirmed_bytes: 0,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Queues a bundle until `required_count` parties store it. `payloads` has one entry for all
+    /// `receivers`, or with [`Strategy::Direct`] one for each party.
+    pub fn add_transfer(
+        &mut self,
+        id: TransferId,
+        payloads: Vec<Bytes>,
+        receivers: PartySet,
+        required_count: usize,
+    ) {
+        self.remove_transfer(&id);
+        (self.transfers).push(Outgoing::new(id, payloads, receivers, required_count));
+    }
+
+    /// Ends a transfer and cancels its queued ranges.
+    pub fn remove_transfer(&mut self, id: &TransferId) {
+        self.remove_transfers(|transfer| transfer.get_id() == id);
+    }
+
+    /// Returns whether there is neither a transfer nor an output.
+    pub fn is_idle(&self) -> bool {
+        self.transfers.is_empty() && self.outputs.is_empty()
+    }
+
+    /// Returns the fraction of the transfer that has crossed the sender's link, unless it has ended.
+    pub fn get_progress(&self, id: &TransferId) -> Option<f64> {
+        let transfer = self.transfers.iter().find(|entry| entry.get_id() == id);
+        transfer.map(Outgoing::get_progress)
+    }
+
+    /// Returns the bytes that receivers have confirmed since the sender was created.
+    pub fn get_confirmed_bytes(&self) -> u64 {
+        self.confirmed_bytes
+    }
+
+    /// Returns whether the transfers fill a slow link.
+    pub fn is_link_saturated(&self, now: Timestamp) -> bool {
+        self.selector.is_link_saturated(now)
+    }
+
+    /// Applies a status from `party`.
+    pub fn handle_status(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        id: &TransferId,
+        status: &TransferStatus,
+    ) {
+        self.selector.record_answer(now, party, status);
+        let Some(transfer) = self.transfers.iter_mut().find(|entry| entry.get_id() == id) else {
+            return;
+        };
+        let previous_bytes = transfer.get_confirmed_bytes(party);
+        if transfer.apply_status(now, party, status) {
+            self.outputs.push(Output::Cancel(party, id.clone()));
+        }
+        let confirmed_bytes = transfer.get_confirmed_bytes(party);
+        let added_bytes = confirmed_bytes.saturating_sub(previous_bytes);
+        self.confirmed_bytes += added_bytes;
+        // The copy for the bank's own party does not cross the bank's link.
+        if added_bytes > 0 && party != id.bank {
+            let is_complete = confirmed_bytes == transfer.get_size_bytes();
+            self.selector.record_confirmed_bytes(now, added_bytes);
+            self.selector
+                .record_rate(now, party, status.rate, is_complete);
+        }
+        for (party, outcome) in &status.outcomes {
+            transfer.record_outcome(now, *party, outcome);
+        }
+    }
+
+    /// Counts an outcome that no status carries, such as that of the sending party.
+    pub fn record_outcome(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        id: &TransferId,
+        outcome: &StorageOutcome,
+    ) {
+        if let Some(transfer) = self.transfers.iter_mut().find(|entry| entry.get_id() == id) {
+            transfer.record_outcome(now, party, outcome);
+        }
+    }
+
+    /// Asks `party` what it has, because messages in either direction may have been lost.
+    pub fn handle_reconnection(&mut self, party: PartyId) {
+        (self.transfers.iter_mut()).for_each(|transfer| transfer.schedule_query(party));
+    }
+
+    /// Runs the timers and returns what to send. `reachable_parties` are ordered nearest first.
+    pub fn poll_outputs(&mut self, now: Timestamp, reachable_parties: &[PartyId]) -> Vec<Output> {
+        self.remove_transfers(|transfer| is_expired(now, transfer));
+        self.update_route(now, reachable_parties);
+        let reachable: PartySet = reachable_parties.iter().copied().collect();
+        let oldest_index = self.transfers.iter().position(|entry| !entry.is_finished());
+        let mut window_usage = [0; u8::MAX as usize + 1];
+        for (index, transfer) in self.transfers.iter_mut().enumerate() {
+            let mut parties = match self.route {
+                Route::Direct => transfer.get_pending_receivers(),
+                Route::Probe(parties) if Some(index) == oldest_index => parties,
+                Route::Through(party)
+                    if !transfer.is_finished() || transfer.get_confirmed_bytes(party) > 0 =>
+                {
+                    transfer.request_forwarding(now, party);
+                    PartySet::from_iter([party])
+                }
+                _ => PartySet::default(),
+            };
+            if transfer
+                .get_pending_receivers()
+                .contains(transfer.get_id().bank)
+            {
+                parties.insert(transfer.get_id().bank);
+            }
+            let mut ranges = Vec::new();
+            for party in (parties & reachable & transfer.get_receivers()).iter() {
+                let used_bytes = &mut window_usage[party.to_index()];
+                fill_window(now, self.route, transfer, party, used_bytes, &mut ranges);
+            }
+            let sends = ranges
+                .into_iter()
+                .map(|(parties, range)| Output::Send(parties, range));
+            self.outputs.extend(sends);
+        }
+        std::mem::take(&mut self.outputs)
+    }
+
+    fn update_route(&mut self, now: Timestamp, reachable_parties: &[PartyId]) {
+        let Some(newest) = self.transfers.last() else {
+            return;
+        };
+        let (bank, receivers) = (newest.get_id().bank, newest.get_receivers());
+        let route = match self.strategy {
+            Strategy::Direct => Route::Direct,
+            Strategy::Through(party) => Route::Through(party),
+            Strategy::Adaptive => {
+                // A party is no receiver of its own bank's bundles, but stores them too.
+                let count = reachable_parties.len() + usize::from(!receivers.contains(bank));
+                let has_quorum = count >= newest.get_required_count();
+                let mut candidates = reachable_parties.to_vec();
+                candidates.retain(|&party| party != bank);
+                (self.selector).select_route(now, &self.transfers, &candidates, has_quorum)
+            }
+        };
+        let get_parties = |route| match route {
+            Route::Direct => receivers.without_party(bank),
+            Route::Probe(parties) => parties,
+            Route::Through(party) => PartySet::from_iter([party]),
+        };
+        let previous = std::mem::replace(&mut self.route, route);
+        if route == previous {
+            return;
+        }
+        tracing::debug!(?route, "the route of the uploads changed");
+        let stopped_parties = match previous {
+            // Its ranges are too large to measure a slow link with.
+            Route::Direct => get_parties(previous),
+            _ => get_parties(previous) - get_parties(route),
+        };
+        for transfer in &mut self.transfers {
+            cancel_copies(transfer, stopped_parties, &mut self.outputs);
+            if let Route::Probe(parties) = route {
+                parties
+                    .iter()
+                    .for_each(|party| transfer.schedule_query(party));
+            }
+        }
+    }
+
+    fn remove_transfers(&mut self, is_removed: impl Fn(&Outgoing) -> bool) {
+        for mut transfer in self.transfers.extract_if(.., |entry| is_removed(entry)) {
+            let receivers = transfer.get_receivers();
+            cancel_copies(&mut transfer, receivers, &mut self.outputs);
+        }
+    }
+}
+
+/// A finished transfer continues for a while. The parties that are slower fetch the bundle later.
+fn is_expired(now: Timestamp, transfer: &Outgoing) -> bool {
+    transfer
+        .get_finish_time()
+        .is_some_and(|time| match transfer.is_shared() {
+            _ if transfer.get_pending_receivers().is_empty() => true,
+            true => now - time > compute_forwarding_timeout(transfer),
+            false => now - time.max(transfer.get_last_change_time()) > SHARE_LINGER_DURATION,
+        })
+}
+
+fn cancel_copies(transfer: &mut Outgoing, parties: PartySet, outputs: &mut Vec<Output>) {
+    for party in parties.iter() {
+        if transfer.rewind_copy(party) {
+            outputs.push(Output::Cancel(party, transfer.get_id().clone()));
+        }
+    }
+}
+
+/// Adds the ranges for `party` to `ranges`, in which parties share equal ones. `used_bytes` counts
+/// the unconfirmed bytes of this transfer and the older ones.
+fn fill_window(
+    now: Timestamp,
+    route: Route,
+    transfer: &mut Outgoing,
+    party: PartyId,
+    used_bytes: &mut u64,
+    ranges: &mut Vec<(PartySet, TransferRange)>,
+) {
+    let is_shared = transfer.is_shared();
+    let window_bytes = match route {
+        Route::Direct => FAST_WINDOW_BYTES,
+        _ => SLOW_WINDOW_BYTES.max(transfer.get_size_bytes() / 4),
+    };
+    *used_bytes += transfer.get_unconfirmed_bytes(party);
+    while let Some(range) = transfer.take_range(now, party, |offset| match route {
+        _ if *used_bytes >= window_bytes => 0,
+        Route::Direct if is_shared => FAST_RANGE_BYTES,
+        Route::Direct => SHARE_RANGE_BYTES,
+        _ => offset.clamp(FIRST_RANGE_BYTES, SLOW_RANGE_BYTES),
+    }) {
+        *used_bytes += range.data.len() as u64;
+        let get_key = |range: &TransferRange| {
+            (
+                range.offset,
+                range.data.len(),
+                range.generation,
+                range.targets,
+            )
+        };
+        if is_shared
+            && route == Route::Direct
+            && let Some(entry) = ranges
+                .iter_mut()
+                .find(|entry| get_key(&entry.1) == get_key(&range))
+        {
+            entry.0.insert(party);
+        } else {
+            ranges.push((PartySet::from_iter([party]), range));
+        }
+    }
+}

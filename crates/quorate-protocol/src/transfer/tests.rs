@@ -1,0 +1,371 @@
+//! Receivers joined by links on which all traffic of one party shares its bandwidth.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_math::SharingParameters;
+
+use super::*;
+use crate::action::{Action, Delivery, Outbox};
+use crate::context::Context;
+use crate::directory::{self, ResponseBody};
+use crate::identity::Signature;
+use crate::ids::{ClientId, Digest, MemberId, PartyId, PartySet};
+use crate::message;
+use crate::time::Timestamp;
+
+const PARTY_COUNT: usize = 11;
+const QUORUM_SIZE: usize = 7;
+const PART_BYTES: usize = 340_000;
+const FAST_MBIT: u64 = 1000;
+const BANK: PartyId = PartyId(0);
+
+struct Node {
+    receiver: Receiver,
+    outbox: Outbox,
+    bandwidth_mbit: u64,
+    /// The ranges for each peer, with their tag groups.
+    queues: Vec<VecDeque<(u64, Message)>>,
+    next_queue_index: usize,
+    uplink_free_us: u64,
+    downlink_free_us: u64,
+    sent_bytes: usize,
+    is_frozen: bool,
+    drops_ranges: bool,
+}
+
+struct Network {
+    now_us: u64,
+    nodes: Vec<Node>,
+    /// By arrival time and sequence number.
+    in_flight: BTreeMap<(u64, usize), (PartyId, PartyId, Message)>,
+    message_count: usize,
+    /// The statuses that the bank's clients got, with the index of their transfer.
+    statuses: Vec<(u64, TransferStatus)>,
+}
+
+fn build_range(index: u64) -> TransferRange {
+    let bundle = BundleData {
+        header: Bytes::from(index.to_string()),
+        part_lists: vec![vec![
+            (0..PART_BYTES).map(|offset| (offset / 3) as u8).collect(),
+        ]],
+    };
+    let id = TransferId {
+        header: Digest::from_bytes(&bundle.header),
+        bank: BANK,
+        job: "job".parse().unwrap(),
+    };
+    let data = bundle.into_payloads().remove(0);
+    let query = TransferRange::new_query(id, data.len() as u64);
+    TransferRange { data, ..query }
+}
+
+impl Network {
+    fn new(bank_mbit: u64) -> Self {
+        let parameters = SharingParameters::new(PARTY_COUNT, 3).unwrap();
+        let build_node = |party| Node {
+            receiver: Receiver::new(party, parameters),
+            outbox: Outbox::default(),
+            bandwidth_mbit: if party == BANK { bank_mbit } else { FAST_MBIT },
+            queues: vec![VecDeque::new(); PARTY_COUNT],
+            next_queue_index: 0,
+            uplink_free_us: 0,
+            downlink_free_us: 0,
+            sent_bytes: 0,
+            is_frozen: false,
+            drops_ranges: false,
+        };
+        Self {
+            now_us: 1_000_000,
+            nodes: PartySet::with_all(PARTY_COUNT)
+                .iter()
+                .map(build_node)
+                .collect(),
+            in_flight: BTreeMap::new(),
+            message_count: 0,
+            statuses: Vec::new(),
+        }
+    }
+
+    fn send_from_client(&mut self, index: u64, range: TransferRange) {
+        let client = ClientId {
+            member: MemberId(0),
+            connection: index,
+        };
+        self.run_party(BANK, |receiver, context| {
+            (receiver.handle_range(context, Upstream::Client(client, index), range)).unwrap()
+        });
+    }
+
+    fn start_transfers(&mut self, count: u64) {
+        for index in 0..count {
+            let targets = PartySet::with_all(PARTY_COUNT);
+            self.send_from_client(
+                index,
+                TransferRange {
+                    targets,
+                    ..build_range(index)
+                },
+            );
+        }
+    }
+
+    /// Returns the transfers in the order in which they got `receipt_count` receipts.
+    fn list_stored_transfers(&self, receipt_count: usize) -> Vec<u64> {
+        let mut counts = BTreeMap::<u64, usize>::new();
+        let receipts = (self.statuses.iter())
+            .flat_map(|(index, status)| status.outcomes.iter().map(|_| *index));
+        let is_last = |index: &u64| {
+            let count = counts.entry(*index).or_default();
+            *count += 1;
+            *count == receipt_count
+        };
+        receipts.filter(is_last).collect()
+    }
+
+    fn count_sent_copies(&self, party: PartyId) -> f64 {
+        self.nodes[party.to_index()].sent_bytes as f64 / PART_BYTES as f64
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() {
+            self.now_us += 1000;
+            while let Some(entry) = self
+                .in_flight
+                .first_entry()
+                .filter(|entry| entry.key().0 <= self.now_us)
+            {
+                let (sender, party, message) = entry.remove();
+                self.run_party(party, |receiver, context| {
+                    receiver.handle_message(context, sender, message)
+                });
+            }
+            for party in PartySet::with_all(PARTY_COUNT).iter() {
+                if self.now_us.is_multiple_of(20_000) {
+                    self.run_party(party, |receiver, context| {
+                        receiver.handle_tick(context, &[])
+                    });
+                }
+                self.transmit_ranges(party);
+            }
+        }
+    }
+
+    /// Sends for one millisecond, from the queues in turn.
+    fn transmit_ranges(&mut self, sender: PartyId) {
+        loop {
+            let node = &mut self.nodes[sender.to_index()];
+            if node.uplink_free_us > self.now_us + 1000
+                || node.queues.iter().all(VecDeque::is_empty)
+            {
+                return;
+            }
+            node.next_queue_index = (node.next_queue_index + 1) % PARTY_COUNT;
+            let index = node.next_queue_index;
+            let Some((_, Message::Range(range))) = node.queues[index].pop_front() else {
+                continue;
+            };
+            let bit_count = 8 * range.data.len() as u64;
+            node.sent_bytes += range.data.len();
+            node.uplink_free_us =
+                node.uplink_free_us.max(self.now_us) + bit_count / node.bandwidth_mbit;
+            let (sent_us, peer) = (node.uplink_free_us, &mut self.nodes[index]);
+            peer.downlink_free_us =
+                peer.downlink_free_us.max(sent_us) + bit_count / peer.bandwidth_mbit;
+            let time_us = peer.downlink_free_us;
+            self.schedule_arrival(time_us, sender, PartyId(index as u8), Message::Range(range));
+        }
+    }
+
+    fn schedule_arrival(
+        &mut self,
+        time_us: u64,
+        sender: PartyId,
+        receiver: PartyId,
+        message: Message,
+    ) {
+        self.message_count += 1;
+        let latency_us = 20_000 + 5_000 * u64::from(sender.0 + receiver.0);
+        (self.in_flight).insert(
+            (time_us + latency_us, self.message_count),
+            (sender, receiver, message),
+        );
+    }
+
+    fn run_party(&mut self, party: PartyId, handle: impl FnOnce(&mut Receiver, &mut Context)) {
+        let node = &mut self.nodes[party.to_index()];
+        if node.is_frozen {
+            return;
+        }
+        let peers = PartySet::with_all(PARTY_COUNT).without_party(party);
+        let context = &mut Context {
+            now: Timestamp(self.now_us),
+            party,
+            peers,
+            responsive_peers: peers,
+            wall_clock: Default::default(),
+            outbox: &mut node.outbox,
+        };
+        handle(&mut node.receiver, context);
+        while let Some((id, bundle)) = node.receiver.poll_bundle() {
+            let index = str::from_utf8(&bundle.header).unwrap().parse().unwrap();
+            assert!(bundle.into_payloads() == [build_range(index).data]);
+            let receipt = Signature::from_bytes(&[party.0; 64]);
+            node.receiver
+                .handle_outcome(context, &id, Some(Ok(receipt)));
+        }
+        while let Some(action) = self.nodes[party.to_index()].outbox.poll_action() {
+            self.perform_action(party, action);
+        }
+    }
+
+    fn perform_action(&mut self, party: PartyId, action: Action) {
+        match action {
+            Action::Send {
+                receivers,
+                message: message::Message::Directory(directory::Message::Transfer(message)),
+                delivery,
+            } => {
+                for receiver in receivers.iter() {
+                    let node = &mut self.nodes[party.to_index()];
+                    match delivery {
+                        Delivery::Control => {
+                            self.schedule_arrival(self.now_us, party, receiver, message.clone())
+                        }
+                        Delivery::Bulk { .. } if node.drops_ranges => {}
+                        Delivery::Bulk { tag, .. } => node.queues[receiver.to_index()]
+                            .push_back((tag.unwrap().group, message.clone())),
+                    }
+                }
+            }
+            Action::CancelSends {
+                receivers, group, ..
+            } => {
+                for receiver in receivers.iter() {
+                    self.nodes[party.to_index()].queues[receiver.to_index()]
+                        .retain(|entry| entry.0 != group);
+                }
+            }
+            Action::Respond { response, .. } => {
+                if let ResponseBody::Transfer(status) = response.body {
+                    self.statuses.push((response.id, *status));
+                }
+            }
+            _ => panic!("unexpected action"),
+        }
+    }
+}
+
+#[test]
+fn a_fast_link_gives_each_party_its_own_copy() {
+    let mut network = Network::new(FAST_MBIT);
+    network.start_transfers(30);
+    network.run_for(Duration::from_millis(1200));
+    assert_eq!(network.list_stored_transfers(PARTY_COUNT).len(), 30);
+    assert!(network.count_sent_copies(BANK) < 301.0);
+    assert!(network.nodes[1..].iter().all(|node| node.sent_bytes == 0));
+}
+
+#[test]
+fn a_slow_link_carries_one_copy_of_each_bundle_in_order() {
+    for (bandwidth_mbit, count) in [(10, 30), (1, 3)] {
+        let mut network = Network::new(bandwidth_mbit);
+        network.start_transfers(count);
+        let is_saturated = |network: &Network| {
+            network.nodes[0]
+                .receiver
+                .is_link_saturated(Timestamp(network.now_us))
+        };
+        network.run_for(Duration::from_secs(4));
+        assert!(is_saturated(&network));
+        assert!(network.list_stored_transfers(PARTY_COUNT).len() as u64 >= count / 3);
+        network.run_for(Duration::from_secs(6));
+        assert_eq!(
+            network.list_stored_transfers(PARTY_COUNT),
+            Vec::from_iter(0..count)
+        );
+        assert!(network.count_sent_copies(BANK) < count as f64 + 0.5);
+        assert!(!is_saturated(&network));
+    }
+}
+
+#[test]
+fn frozen_slow_or_cut_off_neighbours_do_not_hold_up_a_bank() {
+    let faults: [fn(&mut Node); 3] = [
+        |node| node.is_frozen = true,
+        |node| node.bandwidth_mbit = 1,
+        |node| node.drops_ranges = true,
+    ];
+    for (fault_index, apply_fault) in faults.into_iter().enumerate() {
+        for (bandwidth_mbit, faulty_count, limit_seconds) in [
+            (FAST_MBIT, 1, 1),
+            (10, 1, 4),
+            (FAST_MBIT, 4, 15),
+            (10, 4, 15),
+        ] {
+            let mut network = Network::new(bandwidth_mbit);
+            network.nodes[1..=faulty_count]
+                .iter_mut()
+                .for_each(apply_fault);
+            network.start_transfers(3);
+            network.run_for(Duration::from_secs(limit_seconds));
+            let stored_count = network.list_stored_transfers(QUORUM_SIZE).len();
+            assert_eq!(
+                stored_count, 3,
+                "fault {fault_index} at {faulty_count} parties, {bandwidth_mbit} Mbit/s"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_transfer_continues_after_lost_ranges_without_repeating_the_received_ones() {
+    let mut network = Network::new(1);
+    network.start_transfers(1);
+    network.run_for(Duration::from_secs(2));
+    network.in_flight.clear();
+    network.nodes[0].queues.iter_mut().for_each(VecDeque::clear);
+    network.run_for(Duration::from_secs(12));
+    assert_eq!(network.list_stored_transfers(QUORUM_SIZE), [0]);
+    let copy_count = network.count_sent_copies(BANK);
+    assert!(copy_count < 1.4, "{copy_count}");
+}
+
+#[test]
+fn a_link_that_becomes_slow_changes_to_one_copy() {
+    let mut network = Network::new(FAST_MBIT);
+    network.start_transfers(30);
+    network.run_for(Duration::from_millis(300));
+    network.nodes[0].bandwidth_mbit = 10;
+    network.run_for(Duration::from_secs(9));
+    assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 30);
+}
+
+#[test]
+fn clients_of_one_bank_are_admitted_a_few_at_a_time() {
+    let mut network = Network::new(FAST_MBIT);
+    let list_admitted = |network: &Network| {
+        let admitted = network
+            .statuses
+            .iter()
+            .filter(|(_, status)| status.is_admitted);
+        std::collections::BTreeSet::from_iter(admitted.map(|(index, _)| *index))
+    };
+    for index in 0..8 {
+        let query = TransferRange {
+            data: Bytes::new(),
+            awaits_admission: true,
+            ..build_range(index)
+        };
+        network.send_from_client(index, query);
+        network.run_for(Duration::from_millis(1));
+    }
+    assert_eq!(list_admitted(&network), [0, 1].into());
+    network.send_from_client(0, build_range(0));
+    assert_eq!(list_admitted(&network), [0, 1, 2].into());
+    // The admitted clients are frozen.
+    network.run_for(Duration::from_secs(4));
+    assert_eq!(list_admitted(&network), [0, 1, 2, 3, 4].into());
+}
