@@ -15,7 +15,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
-use super::programs::JobShape;
+use super::programs::{JobShape, is_first_of_size};
 use super::submissions::Submitter;
 use super::{RETENTION, Run};
 
@@ -117,6 +117,9 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
 
     let banks = Vec::from_iter(run.testbed.cluster.get_parties().iter());
     let absent_count = match random.random_bool(ABSENT_BANK_PROBABILITY) {
+        // A job starts before its last submission returns, so only a deadline gives the whole
+        // no-fault time.
+        _ if is_first_of_size(number) => 1,
         true => random.random_range(1..=banks.len() * 2 / 3),
         false => 0,
     };

@@ -36,16 +36,27 @@ pub enum JobShape {
     Custom(RandomProgram),
 }
 
+/// Returns whether the job with this `number` is the first report of its size.
+pub fn is_first_of_size(number: u64) -> bool {
+    let size = get_report_size(number);
+    size.is_some() && (0..number).all(|earlier| get_report_size(earlier) != size)
+}
+
+/// Returns the unscaled counterparty count of the job with this `number`, unless it is a program.
+fn get_report_size(number: u64) -> Option<usize> {
+    let size = COUNTERPARTY_COUNTS[number as usize % COUNTERPARTY_COUNTS.len()];
+    (!(number + 1).is_multiple_of(PROGRAM_INTERVAL)).then_some(size)
+}
+
 impl JobShape {
     /// Returns the program of the job with this `number`.
     pub fn draw_shape(number: u64, scale: f64, bank_count: usize, random: &mut impl Rng) -> Self {
-        if (number + 1).is_multiple_of(PROGRAM_INTERVAL) {
+        let Some(size) = get_report_size(number) else {
             return Self::Custom(RandomProgram {
                 seed: random.random(),
                 bank_count,
             });
-        }
-        let size = COUNTERPARTY_COUNTS[number as usize % COUNTERPARTY_COUNTS.len()];
+        };
         Self::Report {
             counterparty_count: (size as f64 * scale).ceil() as usize,
             top_count: TOP_COUNTS[random.random_range(0..TOP_COUNTS.len())],
