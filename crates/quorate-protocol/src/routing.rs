@@ -52,8 +52,6 @@ struct Peer {
     last_message_at: Option<Timestamp>,
     /// When the last silence of the peer ended.
     resumed_at: Timestamp,
-    /// When the peer was last unresponsive.
-    unresponsive_at: Timestamp,
     /// When the peer was last known to hear this party.
     last_direct_at: Timestamp,
     /// The latest report and the local time of its arrival.
@@ -339,20 +337,17 @@ impl Router {
             }
             let may_be_delayed = now - peer.last_direct_at < CONGESTED_RELAY_DELAY
                 && (is_congested || peer.report.is_some_and(|(report, _)| report.is_congested));
+            let has_waited = (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY);
+            let was_reached = peer.relay.is_some() || now - peer.last_direct_at < RELAY_DELAY;
             let relay = relay.filter(|_| match needs_relays {
-                true => now - peer.unresponsive_at >= RELAY_DELAY,
-                false => {
-                    !may_be_delayed
-                        && (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY)
-                }
+                true => has_waited || was_reached,
+                false => has_waited && !may_be_delayed,
             });
             if std::mem::replace(&mut peer.relay, relay) != relay {
                 changes.rerouted_peers.insert(party);
             }
             if next_hop.is_some() {
                 self.responsive_peers.insert(party);
-            } else {
-                peer.unresponsive_at = now;
             }
         }
         changes.returned_peers = self.responsive_peers - previous_peers;

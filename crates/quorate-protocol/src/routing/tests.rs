@@ -194,6 +194,9 @@ fn healed_partition_does_not_delay_a_relay_that_the_quorum_needs() {
 fn relay_is_replaced_only_by_a_much_faster_one() {
     let (mut routers, now) = run_routers(|sender, receiver| (sender, receiver) != (0, 3));
     routers[0].set_round_trip_times(&[Some(Duration::from_millis(100)); 4]);
+    routers[2].set_round_trip_times(&[Some(Duration::ZERO); 4]);
+    let reports = routers[2].build_heartbeat(now, PartyId(0));
+    routers[0].handle_heartbeat(now, PartyId(2), &reports);
     let relays = [30, 200].map(|onward_ms| {
         routers[1].set_round_trip_times(&[Some(Duration::from_millis(onward_ms)); 4]);
         let reports = routers[1].build_heartbeat(now, PartyId(0));
