@@ -156,6 +156,20 @@ fn a_rolling_restart_keeps_the_preparation() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn key_rotations_keep_the_preparation() -> TestResult {
+    let mut config = build_config();
+    config.directory.key_rotation_period = Some(LATE_DELAY);
+    config.directory.retention = 2 * LATE_DELAY;
+    let mut simulation = start_cluster(config, 11)?;
+    simulation.start_job(build_delayed_job("job", 4 * LATE_DELAY));
+    simulation.run_until("the job ends", TIMEOUT, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    assert_eq!(count_preparations(&simulation), 11);
+    Ok(())
+}
+
 /// Every party deals first in some job, and the faults hit each step from dealing to the claim.
 #[test]
 fn jobs_are_prepared_although_dealers_die_or_are_restored() -> TestResult {

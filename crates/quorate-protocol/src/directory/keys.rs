@@ -24,9 +24,6 @@ use crate::roster::Roster;
 use crate::time::Timestamp;
 
 const GROUP_PREFIX: &[u8] = b"k";
-/// A rotation replaces the preparations of all open jobs. It follows the start of its period by this
-/// fraction, 18 minutes of a day, so that it does not fall on the hour at which jobs become due.
-const ROTATION_DELAY_DIVISOR: u32 = 80;
 
 pub(super) struct KeyEpochs {
     setup: KeySetup,
@@ -90,8 +87,7 @@ impl KeyEpochs {
         rotation_period: Option<Duration>,
     ) -> Option<u64> {
         let current_epoch = rotation_period.map_or(0, |period| {
-            let delay = period / ROTATION_DELAY_DIVISOR;
-            let seconds = (context.get_wall_time() - (Timestamp::default() + delay)).as_secs();
+            let seconds = (context.get_wall_time() - Timestamp::default()).as_secs();
             seconds - seconds % period.as_secs().max(1)
         });
         match self.installed_at.last_key_value() {

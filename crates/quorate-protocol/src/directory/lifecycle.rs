@@ -223,7 +223,7 @@ impl Directory {
 
     /// Proposes the value that ends each open register of the job.
     fn propose_closing(&mut self, context: &Context, id: &JobId) {
-        if let Some(key_epoch) = self.find_key_epoch().filter(|_| self.is_ready()) {
+        if let Some(key_epoch) = self.choose_key_epoch(id).filter(|_| self.is_ready()) {
             self.propose_default(
                 context,
                 id,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::Program;
+use quorate_circuit::{InputPart, Program};
 
 use super::plan::BundleId;
 use crate::bundle::{BundleError, OpenedBundle, VerifiedHeader};
@@ -32,8 +32,8 @@ impl BundleOpener {
         header: &[u8],
         mut bundle: BundleId,
     ) -> Result<BundleId, BundleError> {
+        let layout = self.program.get_input_layout(self.bank.to_index());
         if self.roster.get_parameters().is_dealt {
-            let layout = self.program.get_input_layout(self.bank.to_index());
             let (parties, corrections) =
                 ((self.bank, self.party), std::mem::take(&mut bundle.parts));
             DealtHeader::verify_upload(
@@ -46,7 +46,7 @@ impl BundleOpener {
             )?;
             return Ok(bundle);
         }
-        let opened = self.open_header(header)?;
+        let opened = self.open_header(header, &layout)?;
         let expected = (opened.get_parts().iter())
             .map(|part| (part.digest, part.layout.get_size_bytes() as u64));
         let actual = bundle
@@ -65,12 +65,21 @@ impl BundleOpener {
         index: usize,
         part: Bytes,
     ) -> Result<InputShares, BundleError> {
-        self.open_header(header)?.open_part(index, part)
+        let layout = self.program.get_input_layout(self.bank.to_index());
+        let opened = self.open_header(header, &layout).or_else(|error| {
+            let bit_layout =
+                (self.program.get_bit_input_layout()).filter(|_| error == BundleError::WrongLayout);
+            self.open_header(header, &bit_layout.ok_or(error)?)
+        });
+        opened?.open_part(index, part)
     }
 
-    fn open_header(&self, header: &[u8]) -> Result<OpenedBundle, BundleError> {
-        let layout = self.program.get_input_layout(self.bank.to_index());
-        VerifiedHeader::decode_header(header, &self.roster, self.bank, self.job, &layout)?
+    fn open_header(
+        &self,
+        header: &[u8],
+        layout: &[InputPart],
+    ) -> Result<OpenedBundle, BundleError> {
+        VerifiedHeader::decode_header(header, &self.roster, self.bank, self.job, layout)?
             .open_seeds(&self.roster, &self.identity, self.party)
     }
 }

@@ -33,7 +33,7 @@ impl Job {
     fn build_demand(
         &self,
         now: Timestamp,
-        latest_key_epoch: u64,
+        expected_key_epoch: u64,
         state: AttemptState,
     ) -> Option<Demand<'_>> {
         let plan = self.started_plan.as_ref().map(|plan| &plan.value);
@@ -48,7 +48,7 @@ impl Job {
             },
             key_epoch: match plan.map(|plan| plan.closing) {
                 Some(Closing::Run { key_epoch }) => key_epoch,
-                _ => latest_key_epoch,
+                _ => expected_key_epoch,
             },
             claim: self.claim.as_ref(),
             state,
@@ -57,12 +57,24 @@ impl Job {
 }
 
 impl Directory {
+    /// Returns the key epoch that the job closes with. A rotation does not cost it its preparation.
+    pub(super) fn choose_key_epoch(&self, id: &JobId) -> Option<u64> {
+        let claimed = self
+            .jobs
+            .get(id)?
+            .claim
+            .as_ref()
+            .map(|claim| claim.get_key_epoch());
+        let has_keys =
+            |&epoch: &u64| matches!(self.keys.find_keys(&self.registers, epoch), Ok(Some(_)));
+        claimed.filter(has_keys).or(self.find_key_epoch())
+    }
+
     /// Tells the preparations which jobs need one, and carries out their events.
     pub(super) fn advance_preparations(&mut self, context: &mut Context, engine: &mut Engine) {
-        let should_advance = self.preparations.should_advance(context.now);
-        let Some(key_epoch) = self.find_key_epoch().filter(|_| should_advance) else {
+        if !self.preparations.should_advance(context.now) {
             return;
-        };
+        }
         let parameters = self.roster.get_parameters();
         let is_waiting = |job: &Job| {
             job.started_plan.is_none()
@@ -77,7 +89,9 @@ impl Directory {
         let mut ids: BTreeMap<Digest, JobId> = BTreeMap::new();
         let mut demands = Vec::new();
         for (id, state) in open_jobs.chain(due_jobs) {
-            let job = &self.jobs[id];
+            let (job, Some(key_epoch)) = (&self.jobs[id], self.choose_key_epoch(id)) else {
+                continue;
+            };
             if let Some(digest) =
                 (self.preparations.get_preparation(job.digest)).map(|known| known.id.digest)
                 && engine.has_unused_preparation_failed(digest)

@@ -196,10 +196,13 @@ impl Directory {
 
     fn find_used_epochs(&self) -> BTreeSet<u64> {
         (self.jobs.values())
-            .filter_map(|job| match job.closing.as_ref()?.value {
-                Closing::Run { key_epoch } => Some(key_epoch),
-                Closing::Cancelled { .. } => None,
-            })
+            .filter_map(
+                |job| match job.closing.as_ref().map(|closing| closing.value) {
+                    Some(Closing::Run { key_epoch }) => Some(key_epoch),
+                    Some(Closing::Cancelled { .. }) => None,
+                    None => Some(job.claim.as_ref()?.get_key_epoch()),
+                },
+            )
             .collect()
     }
 }

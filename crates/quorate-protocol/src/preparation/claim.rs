@@ -63,6 +63,11 @@ impl Claim {
         self.attempt
     }
 
+    /// Returns the key epoch that a plan needs in order to use this claim.
+    pub fn get_key_epoch(&self) -> u64 {
+        self.generation.key_epoch
+    }
+
     pub(super) fn compute_id(&self, is_dealt: bool) -> PreparationId {
         PreparationId {
             digest: Digest::from_value("quorate v2 preparation", &(self.generation, &self.offers)),
