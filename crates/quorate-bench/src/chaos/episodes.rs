@@ -1,6 +1,7 @@
 //! The fault schedule: a period without faults, then episodes in random order.
 //!
-//! It keeps the promises' assumptions: no job sees damaged disks at more than t parties.
+//! It keeps the promises' assumptions: no job sees damaged disks at more than t parties, unless
+//! the cluster has reported each of them as safe to stop.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -35,7 +36,16 @@ const MAX_DEALER_EPISODE_COUNT: usize = 8;
 const DEALER_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(10);
 
-const OUTAGE_KINDS: &[FaultKind] = &[Kill, Kill, Freeze, Freeze, Partition, OneWayCut];
+const OUTAGE_KINDS: &[FaultKind] = &[
+    Kill,
+    Kill,
+    Freeze,
+    Freeze,
+    Partition,
+    OneWayCut,
+    #[cfg(target_os = "linux")]
+    DiskErrors,
+];
 const DEGRADATION_KINDS: &[FaultKind] = &[LinkCut, SlowLink, SlowLink, FullDisk];
 const DAMAGE_KINDS: &[FaultKind] = &[LostDisk, RestoredDisk, CorruptedDisk];
 
@@ -59,12 +69,14 @@ enum Episode {
     FaultsBeforeSubmissions,
     /// The same with slow links, which the banks' clients share.
     SlowSubmissions,
+    /// Every party in turn loses its disk, as soon as the cluster status says that it is safe to stop.
+    RollingWipe,
     /// Dealers fail while the parties that lack their dealings return, and again in the new epoch.
     DealerFailures,
 }
 
 /// Each episode, and whether it damages disks.
-const EPISODES: [(Episode, bool); 14] = [
+const EPISODES: [(Episode, bool); 15] = [
     (Episode::KillsBeforeSubmissions, false),
     (Episode::KillsBeforeSubmissions, true),
     (Episode::FaultsBeforeSubmissions, false),
@@ -79,6 +91,7 @@ const EPISODES: [(Episode, bool); 14] = [
     (Episode::BelowQuorum, true),
     (Episode::TotalRestart, false),
     (Episode::TotalRestart, true),
+    (Episode::RollingWipe, true),
 ];
 
 /// Injects faults for the duration of the run. An error is a stall or a party that has exited.
@@ -185,6 +198,7 @@ impl<'a> Script<'a> {
         let (run, party_count) = (self.run, self.parties.len());
         let faults = match episode {
             Episode::Churn => return self.run_churn(),
+            Episode::RollingWipe => return self.wipe_parties_in_turn(),
             Episode::ExactQuorum => {
                 let kinds = [OUTAGE_KINDS, DEGRADATION_KINDS].concat();
                 let faults = self.start_faults(self.slack, &kinds)?;
@@ -311,6 +325,24 @@ impl<'a> Script<'a> {
             self.parties[party_count - 1],
             &mut self.random,
         )?])
+    }
+
+    fn wipe_parties_in_turn(&mut self) -> anyhow::Result<()> {
+        let (run, runtime) = (self.run, tokio::runtime::Handle::current());
+        let desk = &run.testbed.desk;
+        for &party in &self.parties {
+            wait_until(
+                &format!("{party} is safe to stop"),
+                PROGRESS_TIMEOUT,
+                || {
+                    let status = runtime
+                        .block_on(desk.get_cluster_status(desk.compute_deadline(CALL_TIMEOUT)))?;
+                    Ok(status.parties[party.to_index()].is_safe_to_stop)
+                },
+            )?;
+            run.end_faults(vec![run.start_fault(LostDisk, party, &mut self.random)?])?;
+        }
+        Ok(())
     }
 
     /// Divides the parties into `slack` groups, each of which has one fault at a time.

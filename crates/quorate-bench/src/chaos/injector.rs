@@ -85,6 +85,7 @@ impl Run {
                 }
                 disks::corrupt_files(&data_directory, random)?;
             }
+            FaultKind::DiskErrors => self.limit_open_files(party, Some(0))?,
             FaultKind::FullDisk => {
                 self.stop_with_quota(party, Some(1))?;
                 cluster.start_party(party)?;
@@ -129,6 +130,7 @@ impl Run {
             for party in fault.parties.iter() {
                 match fault.kind {
                     FaultKind::Freeze => cluster.thaw_party(party)?,
+                    FaultKind::DiskErrors => self.limit_open_files(party, None)?,
                     FaultKind::FullDisk => self.stop_with_quota(party, None)?,
                     FaultKind::CorruptedDisk => cluster.kill_party(party)?,
                     _ => {}
@@ -189,6 +191,29 @@ impl Run {
             cluster
                 .change_party_config(party, |config| config.storage.quota_bytes = quota_bytes)?,
         )
+    }
+
+    /// Sets the soft limit of open files of a running party. `None` restores its hard limit.
+    #[cfg(target_os = "linux")]
+    fn limit_open_files(&self, party: PartyId, file_count: Option<u64>) -> anyhow::Result<()> {
+        use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+        let process_id = self.testbed.cluster.find_process_id(party)?;
+        let process_id = (process_id.and_then(|id| Pid::from_raw(id as i32)))
+            .with_context(|| format!("{party} exited by itself"))?;
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let current = file_count.or(maximum);
+        prlimit(
+            Some(process_id),
+            Resource::Nofile,
+            Rlimit { current, maximum },
+        )?;
+        Ok(())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn limit_open_files(&self, _: PartyId, _: Option<u64>) -> anyhow::Result<()> {
+        bail!("only Linux can change the limits of a running process")
     }
 
     fn draw_link_changes(
