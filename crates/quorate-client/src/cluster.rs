@@ -23,7 +23,8 @@ pub struct ClusterStatus {
     pub quorum_size: usize,
     /// The number of parties that are ready.
     pub ready_count: usize,
-    /// How many more parties can become unresponsive; negative below quorum.
+    /// How many more parties can become unresponsive. Below quorum it is negative: minus the number
+    /// of parties that must return or recover.
     pub slack: isize,
     /// All parties, in roster order.
     pub parties: Vec<PartyHealth>,
@@ -36,8 +37,11 @@ pub struct PartyHealth {
     pub name: String,
     /// Whether it answered this client.
     pub is_responsive: bool,
-    /// Whether it has recovered its state and keys, and is in contact with a quorum.
+    /// Whether it has recovered its state and keys, can write to its disk, and is in contact with a
+    /// quorum. If no party is, it must be in the largest group of connected parties.
     pub is_ready: bool,
+    /// Why it cannot write to its disk.
+    pub disk_error: Option<String>,
     /// Whether 2t+1 other parties are ready, hold every input and reach each other without it.
     pub is_safe_to_stop: bool,
     /// The number of such other parties minus 2t+1.
@@ -55,7 +59,7 @@ pub struct PartyHealth {
     pub clock_error_seconds: Option<i64>,
     /// The number of jobs that are collecting inputs or running.
     pub active_job_count: Option<usize>,
-    /// The number of blobs that it still has to fetch.
+    /// The number of blobs, input shares and results that it still has to fetch.
     pub missing_blob_count: Option<usize>,
 }
 
@@ -82,20 +86,37 @@ impl<E: Environment> Client<E> {
         let answers = exchange
             .collect_available(parties.len(), accept, |_| GRACE_PERIOD)
             .await?;
-        let ready = answers
+        let quorum_size = self.get_quorum_size();
+        let is_below_quorum =
+            |status: &PartyStatus| status.responsive_peers.len() + 1 < quorum_size;
+        // Without a quorum, a party cannot finish its recovery, which is then no fault of its own.
+        let available = answers.iter().filter(|(_, (status, _))| {
+            status.disk_error.is_none() && (status.is_ready || is_below_quorum(status))
+        });
+        let available_links =
+            available.map(|(party, (status, _))| (*party, status.links.direct_peers));
+        let available_parties = find_largest_group(&available_links.collect(), parties);
+        let is_paused = answers
             .iter()
-            .filter(|(_, (status, _))| self.is_party_ready(status));
+            .all(|(_, (status, _))| is_below_quorum(status));
+        let ready = answers.iter().filter(|(party, (status, _))| {
+            self.is_party_ready(status)
+                || (is_paused && status.is_ready && available_parties.contains(*party))
+        });
         let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
         let complete = ready.filter(|(_, (status, _))| status.missing_blob_count == 0);
         let complete_links: BTreeMap<PartyId, PartySet> = complete
             .map(|(party, (status, _))| (*party, status.links.direct_peers))
             .collect();
-        let quorum_size = self.get_quorum_size();
+        let available_count = ready_parties
+            .len()
+            .max(available_parties.len().min(quorum_size - 1));
         let build_health = |party: PartyId| {
             let answer = answers.iter().find(|(other, _)| *other == party);
             let (status, response_time) = answer.map(|(_, (status, time))| (status, *time)).unzip();
-            let slack_after_stop =
-                count_connected_parties(&complete_links, party) as isize - quorum_size as isize;
+            let slack_after_stop = find_largest_group(&complete_links, parties.without_party(party))
+                .len() as isize
+                - quorum_size as isize;
             let get_round_trip_time = |peer: PartyId| {
                 let links = &status?.links;
                 let time = (*links.round_trip_times.get(peer.to_index())?)?;
@@ -108,6 +129,7 @@ impl<E: Environment> Client<E> {
                 name: get_member_name(&self.roster, party.into()),
                 is_responsive: status.is_some(),
                 is_ready: ready_parties.contains(party),
+                disk_error: status.and_then(|status| Some(status.disk_error.as_ref()?.to_string())),
                 is_safe_to_stop: slack_after_stop >= 0,
                 slack_after_stop,
                 response_time_milliseconds: response_time.map(|time| time.as_millis() as u64),
@@ -122,7 +144,7 @@ impl<E: Environment> Client<E> {
         Ok(ClusterStatus {
             quorum_size,
             ready_count: ready_parties.len(),
-            slack: ready_parties.len() as isize - quorum_size as isize,
+            slack: available_count as isize - quorum_size as isize,
             parties: parties.iter().map(build_health).collect(),
         })
     }
@@ -158,21 +180,19 @@ impl<E: Environment> Client<E> {
     }
 
     fn is_party_ready(&self, status: &PartyStatus) -> bool {
-        status.is_ready && status.responsive_peers.len() + 1 >= self.get_quorum_size()
+        status.is_ready
+            && status.disk_error.is_none()
+            && status.responsive_peers.len() + 1 >= self.get_quorum_size()
     }
 }
 
-/// Returns the size of the largest set of parties in `links`, apart from `excluded`, that two-way
-/// links connect. `links` holds the peers that each party hears directly.
-fn count_connected_parties(links: &BTreeMap<PartyId, PartySet>, excluded: PartyId) -> usize {
-    let mut unvisited = links
-        .keys()
-        .copied()
-        .collect::<PartySet>()
-        .without_party(excluded);
-    let mut largest_count = 0;
+/// Returns the largest set of `candidates` in `links` that two-way links connect.
+/// `links` holds the peers that each party hears directly.
+fn find_largest_group(links: &BTreeMap<PartyId, PartySet>, candidates: PartySet) -> PartySet {
+    let mut unvisited = candidates & links.keys().copied().collect();
+    let mut largest_group = PartySet::default();
     while let Some(first) = unvisited.iter().next() {
-        let previous_count = unvisited.len();
+        let previous = unvisited;
         unvisited = unvisited.without_party(first);
         let mut stack = vec![first];
         while let Some(party) = stack.pop() {
@@ -182,9 +202,10 @@ fn count_connected_parties(links: &BTreeMap<PartyId, PartySet>, excluded: PartyI
                 stack.push(peer);
             }
         }
-        largest_count = largest_count.max(previous_count - unvisited.len());
+        largest_group =
+            std::cmp::max_by_key(largest_group, previous - unvisited, |group| group.len());
     }
-    largest_count
+    largest_group
 }
 
 #[cfg(test)]
@@ -199,7 +220,8 @@ mod tests {
             (party, neighbors.collect())
         };
         let links = parties.iter().map(find_neighbors).collect();
-        let counts = (parties.iter()).map(|party| count_connected_parties(&links, party));
+        let counts = (parties.iter())
+            .map(|party| find_largest_group(&links, parties.without_party(party)).len());
         assert_eq!(counts.collect::<Vec<_>>(), [4, 3, 2, 3, 4]);
     }
 }

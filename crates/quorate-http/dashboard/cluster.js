@@ -50,7 +50,7 @@ function createPartyRow(party, index, organization) {
   const [tone, state] = party.is_ready
     ? ["good", "ready"]
     : party.is_responsive
-      ? ["warning", "not ready"]
+      ? ["warning", party.disk_error ?? "not ready"]
       : ["bad", "unresponsive"];
   const numbers = [
     party.response_time_milliseconds,

@@ -40,27 +40,28 @@ pub(crate) struct EventLoop {
 impl EventLoop {
     /// Runs until [`Event::Shutdown`].
     pub(crate) async fn run_until_shutdown(&mut self) -> ControlFlow<()> {
-        self.perform_actions();
+        self.handle_tick();
         let mut ticker = create_ticker(TICK_INTERVAL);
         let mut next_measurement_at = Instant::now();
         loop {
             tokio::select! {
-                biased;
-                _ = ticker.tick() => {
-                    // The timers must not count a peer as silent whose message is in the queue.
-                    self.handle_queued_events().await?;
-                    if Instant::now() >= next_measurement_at {
-                        next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
-                        self.party
-                            .set_round_trip_times(self.endpoint.get_round_trip_times());
-                    }
-                    self.handle_tick();
-                }
-                Some(event) = self.receiver.recv() => {
-                    self.handle_event(event)?;
-                    self.handle_queued_events().await?;
-                }
-            }
+                            biased;
+                            _ = ticker.tick() => {
+                                // The timers must not count a peer as silent whose message is in the queue.
+                                self.handle_queued_events().await?;
+                                if Instant::now() >= next_measurement_at {
+                                    next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
+            self.storage.probe_disk();
+                                    self.party
+                                        .set_round_trip_times(self.endpoint.get_round_trip_times());
+                                }
+                                self.handle_tick();
+                            }
+                            Some(event) = self.receiver.recv() => {
+                                self.handle_event(event)?;
+                                self.handle_queued_events().await?;
+                            }
+                        }
         }
     }
 
@@ -85,6 +86,8 @@ impl EventLoop {
 
     fn handle_tick(&mut self) {
         let started_at = Instant::now();
+        self.party
+            .set_disk_error(self.storage.get_statistics().health.get_error());
         let now = self.clock.read_time();
         (self.party).set_wall_time(now, Timestamp::default() + read_wall_time());
         self.party.handle_tick(now);

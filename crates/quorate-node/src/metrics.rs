@@ -91,6 +91,11 @@ impl Snapshot {
                 is_damaged.into(),
             ),
             (
+                "is_disk_writable",
+                "0 while the disk is full or failing",
+                storage.health.get_error().is_none().into(),
+            ),
+            (
                 "queued_event_count",
                 "Events that wait for the event loop",
                 self.queued_event_count as f64,

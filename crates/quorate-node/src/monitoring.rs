@@ -69,8 +69,14 @@ async fn get_health(State(sender): State<EventSender>) -> Result<&'static str, F
 }
 
 async fn get_readiness(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
-    let is_ready = request_snapshot(&sender).await?.party.is_ready;
-    is_ready.then_some("ok\n").ok_or((
+    let snapshot = request_snapshot(&sender).await?;
+    if snapshot.storage.health.get_error().is_some() {
+        return Err((
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the disk is full or failing\n",
+        ));
+    }
+    snapshot.party.is_ready.then_some("ok\n").ok_or((
         StatusCode::SERVICE_UNAVAILABLE,
         "the party has not synced with a quorum\n",
     ))

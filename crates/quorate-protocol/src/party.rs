@@ -20,7 +20,7 @@ use crate::message::{Forward, Message};
 use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
 use crate::routing::Router;
-use crate::storage::{BlobName, ReadError, ReadResult, StoredState, WriteError, WriteId};
+use crate::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
 use crate::time::{ClockMonitor, ClockOffset, Timestamp};
 
 /// After a freeze, the timers wait this long for the messages in the socket buffers.
@@ -214,6 +214,11 @@ impl Party {
         self.directory.links.round_trip_times = round_trip_times;
     }
 
+    /// Sets the error that a write would get now. It is only reported to clients.
+    pub fn set_disk_error(&mut self, error: Option<WriteError>) {
+        self.directory.disk_error = error;
+    }
+
     /// Applies the outcome of a write.
     pub fn handle_written(&mut self, now: Timestamp, id: WriteId, outcome: Result<(), WriteError>) {
         self.run_handler(now, |context, directory, engine| {
@@ -227,10 +232,7 @@ impl Party {
     pub fn handle_read(&mut self, now: Timestamp, name: BlobName, result: ReadResult) {
         self.read_retries.record_result(now, name, &result);
         self.run_handler(now, |context, directory, engine| match name {
-            BlobName::Content(_) if matches!(result, Err(ReadError::Failed(_))) => {}
-            BlobName::Content(digest) => {
-                directory.handle_read(context, engine, digest, result.ok())
-            }
+            BlobName::Content(digest) => directory.handle_read(context, engine, digest, result),
             BlobName::Checkpoint(plan) => engine.handle_read(context, plan, result),
         });
     }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::ids::Digest;
 
@@ -50,7 +51,7 @@ pub enum DiskCondition {
 }
 
 /// Why a write is not durable.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum WriteError {
     /// The disk has no space for the data. Earlier writes are unaffected.
     #[error("the disk is full")]

@@ -6,6 +6,7 @@ mod cluster;
 mod creation;
 mod limits;
 mod recovery;
+mod repair;
 mod results;
 mod series;
 mod submission;

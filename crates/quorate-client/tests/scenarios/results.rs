@@ -196,7 +196,7 @@ async fn an_altered_certificate_or_receipt_does_not_verify() {
 #[tokio::test(start_paused = true)]
 async fn cluster_status_reports_the_slack() {
     let cluster = Cluster::start_default().await;
-    for (stopped_count, expected_slack) in [(0, 1), (1, 0), (2, -3)] {
+    for (stopped_count, expected_slack) in [(0, 1), (1, 0), (2, -1), (3, -2)] {
         cluster.stop_parties(0..stopped_count);
         sleep_seconds(5).await;
         let status = cluster
@@ -205,6 +205,7 @@ async fn cluster_status_reports_the_slack() {
             .await
             .unwrap();
         assert_eq!(status.slack, expected_slack);
+        assert_eq!(status.ready_count as isize, 3 + expected_slack);
         assert_eq!(status.parties[0].is_responsive, stopped_count == 0);
         assert_eq!(status.parties[3].is_safe_to_stop, expected_slack > 0);
     }

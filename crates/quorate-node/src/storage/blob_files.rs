@@ -55,6 +55,9 @@ impl BlobFiles {
         self.replace_blob(name, data).map_err(|error| {
             tracing::warn!(?name, size_bytes = data.len(), %error, "blob write failed");
             self.statistics
+                .health
+                .record_failed_blob((HEADER_SIZE_BYTES + data.len()) as u64);
+            self.statistics
                 .failed_write_count
                 .fetch_add(1, Ordering::Relaxed);
             to_write_error(&error)
@@ -92,6 +95,31 @@ impl BlobFiles {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(?name, %error, "blob deletion failed"),
         }
+    }
+
+    /// Records whether a blob could be written now. It writes a file only after a failed write.
+    pub(super) fn probe_directory(&self) {
+        let path = (self.get_path(BlobName::Content(Digest::default())))
+            .with_extension(files::TEMPORARY_EXTENSION);
+        let probe = |size_bytes, has_failed_write| {
+            self.check_free_space(size_bytes)?;
+            let used_bytes = self.statistics.blob_bytes.load(Ordering::Relaxed);
+            if (self.config.quota_bytes)
+                .is_some_and(|quota_bytes| used_bytes + size_bytes > quota_bytes)
+            {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            if has_failed_write {
+                files::replace_file(&path, &[&vec![0; size_bytes as usize]])?;
+                fs::remove_file(&path)?;
+            }
+            fs::File::open(&self.config.data_directory).map(drop)
+        };
+        self.statistics
+            .health
+            .run_probe(|size_bytes, has_failed_write| {
+                probe(size_bytes, has_failed_write).map_err(|error| to_write_error(&error))
+            });
     }
 
     fn read_file(&self, name: BlobName) -> ReadResult {
@@ -133,16 +161,20 @@ impl BlobFiles {
         files::sync_parent(&path)
     }
 
-    fn reserve_bytes(&self, size_bytes: u64, replaced_bytes: u64) -> io::Result<()> {
-        let refuse = |message: String| io::Error::new(io::ErrorKind::StorageFull, message);
+    fn check_free_space(&self, size_bytes: u64) -> io::Result<()> {
         let file_system = rustix::fs::statvfs(&self.config.data_directory)?;
         let free_bytes = file_system.f_bavail.saturating_mul(file_system.f_frsize);
         let reserve_bytes = self.config.reserve_bytes;
         if free_bytes.saturating_sub(size_bytes) < reserve_bytes {
-            return Err(refuse(format!(
+            return Err(build_full_error(format!(
                 "{free_bytes} bytes are free and reserve_bytes is {reserve_bytes}"
             )));
         }
+        Ok(())
+    }
+
+    fn reserve_bytes(&self, size_bytes: u64, replaced_bytes: u64) -> io::Result<()> {
+        self.check_free_space(size_bytes)?;
         let quota_bytes = self.config.quota_bytes.unwrap_or(u64::MAX);
         self.statistics
             .blob_bytes
@@ -152,7 +184,7 @@ impl BlobFiles {
             })
             .map(drop)
             .map_err(|used_bytes| {
-                refuse(format!(
+                build_full_error(format!(
                     "{used_bytes} bytes are used and quota_bytes is {quota_bytes}"
                 ))
             })
@@ -197,6 +229,10 @@ fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64)>> {
     // A killed process may have renamed a file without syncing the directory.
     fs::File::open(directory)?.sync_all()?;
     Ok(blobs)
+}
+
+fn build_full_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::StorageFull, message)
 }
 
 fn get_file_size(path: &Path) -> u64 {

@@ -48,6 +48,7 @@ struct Writers {
 impl BlobQueue {
     /// Starts the threads.
     pub(super) fn start_threads(files: BlobFiles, sink: EventSink) -> io::Result<Arc<Self>> {
+        files.probe_directory();
         let start_writers = |name| {
             PriorityPool::new(name, WRITE_THREAD_COUNT).map(|pool| Writers {
                 pool,
@@ -81,6 +82,12 @@ impl BlobQueue {
                 self.start_operation(name, operation);
             }
         }
+    }
+
+    /// Tests in the background whether a blob could be written.
+    pub(super) fn start_probe(self: &Arc<Self>) {
+        let queue = Arc::clone(self);
+        (self.content_writers.pool).spawn_task(0, move || queue.files.probe_directory());
     }
 
     fn start_operation(self: &Arc<Self>, name: BlobName, operation: BlobOperation) {

@@ -45,9 +45,13 @@ impl DiskHealth {
         let failed_bytes = self.failed_blob_bytes.swap(0, Ordering::Relaxed);
         let error = probe(failed_bytes.max(MIN_HEADROOM_BYTES), failed_bytes > 0).err();
         if error.is_some() {
-            self.failed_blob_bytes.fetch_max(failed_bytes, Ordering::Relaxed);
+            self.failed_blob_bytes
+                .fetch_max(failed_bytes, Ordering::Relaxed);
         }
-        match (std::mem::replace(&mut *self.probe_error.lock(), error.clone()), error) {
+        match (
+            std::mem::replace(&mut *self.probe_error.lock(), error.clone()),
+            error,
+        ) {
             (None, Some(error)) => tracing::warn!(%error, "the disk does not accept blobs"),
             (Some(_), None) => tracing::info!("the disk accepts blobs again"),
             _ => {}

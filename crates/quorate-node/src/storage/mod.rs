@@ -6,6 +6,7 @@ mod blob_queue;
 mod error;
 mod files;
 mod frame;
+mod health;
 mod record_log;
 mod record_store;
 mod state_file;
@@ -30,6 +31,7 @@ pub use error::StorageError;
 pub(crate) use error::WithPath;
 pub use files::create_directory;
 pub(crate) use files::lock_file;
+pub use health::DiskHealth;
 use record_store::{RecordCommand, RecordStore, RecordWriter};
 
 /// The version of all formats in the data directory and of the state file.
@@ -96,6 +98,8 @@ pub struct StorageStatistics {
     pub corrupted_blob_count: AtomicU64,
     /// Whether the records are not known to be complete.
     pub is_damaged: AtomicBool,
+    /// Whether the disk accepts writes.
+    pub health: DiskHealth,
 }
 
 type EventSink = Arc<dyn Fn(StorageEvent) + Send + Sync>;
@@ -179,6 +183,13 @@ impl Storage {
     /// Deletes a blob, if it exists.
     pub fn delete_blob(&self, name: BlobName) {
         self.blobs.submit_operation(name, BlobOperation::Delete);
+    }
+
+    /// Updates [`StorageStatistics::health`] in the background.
+    pub fn probe_disk(&self) {
+        if self.statistics.health.schedule_probe() {
+            self.blobs.start_probe();
+        }
     }
 
     /// Returns the live counters.

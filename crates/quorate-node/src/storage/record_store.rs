@@ -127,6 +127,7 @@ impl RecordStore {
                     self.has_failed_write = true;
                     to_write_error(&error)
                 });
+            self.statistics.health.record_commit(&result);
             for id in ids {
                 sink(StorageEvent::Written(id, result.clone()));
             }

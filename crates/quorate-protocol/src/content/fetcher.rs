@@ -54,9 +54,10 @@ type RequestKey = (Digest, u32);
 pub(super) struct Fetcher {
     blobs: BTreeMap<Digest, MissingBlob>,
     blob_count: u64,
+    lost_blobs: BTreeSet<Digest>,
     delayed_blobs: BTreeSet<(Timestamp, Digest)>,
     requests: BTreeMap<RequestKey, Request>,
-    /// Indexed by [`get_lane_index`].
+    /// Indexed by [`Urgency::get_lane_index`].
     lanes: [Lane; 2],
     /// Nothing of this urgency or a lower one is requested.
     paused_urgency: Option<Urgency>,
@@ -67,6 +68,7 @@ impl Default for Fetcher {
         Self {
             blobs: BTreeMap::new(),
             blob_count: 0,
+            lost_blobs: BTreeSet::new(),
             delayed_blobs: BTreeSet::new(),
             requests: BTreeMap::new(),
             lanes: [
@@ -79,16 +81,13 @@ impl Default for Fetcher {
 }
 
 impl Fetcher {
+    /// Returns the number of missing blobs that are not lost.
     pub(super) fn get_missing_count(&self) -> usize {
-        self.blobs.len()
+        self.blobs.len() - self.lost_blobs.len()
     }
 
     pub(super) fn is_lost(&self, digest: Digest) -> bool {
-        let sources = self
-            .blobs
-            .get(&digest)
-            .and_then(|blob| blob.sources.as_ref());
-        sources.is_some_and(|sources| sources.is_lost())
+        self.lost_blobs.contains(&digest)
     }
 
     pub(super) fn set_paused_urgency(&mut self, urgency: Option<Urgency>) {
@@ -135,6 +134,7 @@ impl Fetcher {
     pub(super) fn remove_blob(&mut self, context: &mut Context, digest: Digest) {
         self.stop_fetching(context, digest);
         self.blobs.remove(&digest);
+        self.lost_blobs.remove(&digest);
     }
 
     /// Returns the urgency and all chunks of the blob if this was the last one. The caller verifies
@@ -161,7 +161,7 @@ impl Fetcher {
         let mut finished_key = None;
         if let Some((&key, request)) = answered {
             request.pending_chunks.remove(&index);
-            let lane = &mut self.lanes[get_lane_index(request.urgency)];
+            let lane = &mut self.lanes[request.urgency.get_lane_index()];
             lane.requested_bytes -= size_bytes;
             (lane.get_window_mut(peer)).record_delivery(context.now, request.start, size_bytes);
             finished_key = request.pending_chunks.is_empty().then_some(key);
@@ -222,7 +222,7 @@ impl Fetcher {
             let Some(blob) = self.blobs.get_mut(&key.0) else {
                 continue;
             };
-            let lane_index = get_lane_index(request.urgency);
+            let lane_index = request.urgency.get_lane_index();
             let window = self.lanes[lane_index].get_window_mut(request.peer);
             let has_timed_out = window.check_timeout(context.now, &mut request.start);
             if has_timed_out && window.is_minimal() {
@@ -230,7 +230,7 @@ impl Fetcher {
             }
             if has_timed_out
                 || !context.responsive_peers.contains(request.peer)
-                || lane_index != get_lane_index(blob.urgency)
+                || lane_index != blob.urgency.get_lane_index()
                 || self
                     .paused_urgency
                     .is_some_and(|urgency| blob.urgency >= urgency)
@@ -299,7 +299,7 @@ impl Fetcher {
         let Some(blob) = self.blobs.get_mut(&digest) else {
             return;
         };
-        let lane = &mut self.lanes[get_lane_index(urgency)];
+        let lane = &mut self.lanes[urgency.get_lane_index()];
         let window = lane.get_window_mut(peer);
         let chunks =
             (blob.data).request_chunks(window.count_free_chunks().min(MAX_REQUEST_CHUNK_COUNT));
@@ -326,13 +326,22 @@ impl Fetcher {
         if let Phase::DelayedUntil(time) = blob.phase {
             self.delayed_blobs.remove(&(time, digest));
         }
-        let queue = &mut self.lanes[get_lane_index(blob.urgency)].queue;
+        let queue = &mut self.lanes[blob.urgency.get_lane_index()].queue;
         queue.remove(&(blob.urgency, blob.sequence, digest));
         change(blob);
+        if !blob
+            .sources
+            .as_ref()
+            .is_some_and(|sources| sources.is_lost())
+        {
+            self.lost_blobs.remove(&digest);
+        } else if self.lost_blobs.insert(digest) {
+            tracing::error!(%digest, "no other party holds a referenced blob");
+        }
         if let Phase::DelayedUntil(time) = blob.phase {
             self.delayed_blobs.insert((time, digest));
         } else if blob.phase == Phase::Fetching && blob.data.has_unrequested_chunk() {
-            let queue = &mut self.lanes[get_lane_index(blob.urgency)].queue;
+            let queue = &mut self.lanes[blob.urgency.get_lane_index()].queue;
             queue.insert((blob.urgency, blob.sequence, digest));
         }
     }
@@ -371,7 +380,7 @@ impl Fetcher {
         let size_bytes: u64 = pending_chunks()
             .map(|index| data.get_size_bytes(index..index + 1))
             .sum();
-        let lane = &mut self.lanes[get_lane_index(request.urgency)];
+        let lane = &mut self.lanes[request.urgency.get_lane_index()];
         lane.requested_bytes -= size_bytes;
         lane.request_count -= 1;
         lane.get_window_mut(request.peer).release_bytes(size_bytes);
@@ -384,9 +393,4 @@ impl MissingBlob {
     fn get_sources(&mut self) -> &mut Sources {
         self.sources.get_or_insert_default()
     }
-}
-
-/// Repair has windows of its own, because its small share of a busy link would shrink the others.
-fn get_lane_index(urgency: Urgency) -> usize {
-    usize::from(matches!(urgency, Urgency::Repair(_)))
 }

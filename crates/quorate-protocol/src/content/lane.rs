@@ -30,7 +30,7 @@ impl Lane {
             requested_bytes: 0,
             request_count: 0,
             max_requested_bytes,
-            initial_window: RequestWindow::new(initial_window_bytes),
+            initial_window: RequestWindow::new(initial_window_bytes, 4 * initial_window_bytes),
             windows: Vec::new(),
         }
     }

@@ -1,6 +1,6 @@
 //! How long a blob is kept: references, pins and the sweep.
 
-use super::{Content, ContentId, FileState, Urgency};
+use super::{Content, ContentId, Event, FileState, Urgency};
 use crate::action::Action;
 use crate::context::Context;
 use crate::ids::Digest;
@@ -33,7 +33,31 @@ impl Content {
         entry.reference_count = entry.reference_count.saturating_sub(1);
         if entry.reference_count == 0 {
             entry.load_priority = None;
+            self.events.push_back(Event::Released(digest));
             self.fetcher.remove_blob(context, digest);
+        }
+    }
+
+    /// Returns whether the blob has a reference.
+    pub fn is_referenced(&self, digest: Digest) -> bool {
+        (self.entries.get(&digest)).is_some_and(|entry| entry.reference_count > 0)
+    }
+
+    /// Repairs a missing blob before those with a greater `rank` or with none.
+    pub fn prioritize_repair(&mut self, digest: Digest, rank: u64) {
+        self.fetcher.raise_urgency(digest, Urgency::Repair(rank));
+    }
+
+    /// Keeps a blob that no peer has until [`Self::release_private_blob`].
+    pub fn retain_private_blob(&mut self, digest: Digest) {
+        self.entries.entry(digest).or_default().is_private = true;
+    }
+
+    /// Reverts [`Self::retain_private_blob`], and pins the blob until `now`.
+    pub fn release_private_blob(&mut self, now: Timestamp, digest: Digest) {
+        self.pin_blob(digest, now);
+        if let Some(entry) = self.entries.get_mut(&digest) {
+            entry.is_private = false;
         }
     }
 
@@ -64,6 +88,7 @@ impl Content {
     pub fn sweep_blobs(&mut self, context: &mut Context, horizon: Timestamp) {
         self.entries.retain(|digest, entry| {
             let is_kept = entry.reference_count > 0
+                || entry.is_private
                 || entry.pinned_until >= horizon
                 || entry.unwritten_data.is_some()
                 || entry.is_reading;

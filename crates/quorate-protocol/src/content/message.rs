@@ -27,6 +27,12 @@ impl Urgency {
     /// The urgency of a blob that no unended job references.
     pub(crate) const LOWEST: Self = Self::Repair(u64::MAX);
 
+    /// Returns 1 for repair and otherwise 0. Repair has request windows of its own, because its
+    /// small share of a busy link would shrink the others.
+    pub(crate) fn get_lane_index(self) -> usize {
+        usize::from(matches!(self, Self::Repair(_)))
+    }
+
     /// Returns the priority of the tasks and messages for a blob.
     pub(crate) fn to_priority(self) -> u64 {
         match self {

@@ -29,6 +29,7 @@ use self::fetcher::Fetcher;
 use self::message::PeerRequest;
 pub(crate) use self::message::cancel_chunks;
 pub use self::message::{Message, Urgency};
+pub(crate) use self::sources::LOSS_ROUND_COUNT;
 pub(crate) use self::window::{RequestStart, RequestWindow};
 use crate::action::{self, Action};
 use crate::context::Context;
@@ -78,6 +79,8 @@ pub enum Event {
     Loaded(Digest, Bytes),
     /// A write of the blob has ended.
     Stored(Digest, Result<(), WriteError>),
+    /// The last reference to the blob was removed.
+    Released(Digest),
 }
 
 /// What the party knows about the file of a blob.
@@ -96,6 +99,8 @@ struct Entry {
     reference_count: usize,
     /// An unreferenced blob is kept until the sweep horizon passes this time.
     pinned_until: Timestamp,
+    /// Whether the blob is kept without being fetched, because no peer has it.
+    is_private: bool,
     file: FileState,
     unwritten_data: Option<Bytes>,
     is_reading: bool,
@@ -175,11 +180,15 @@ impl Content {
         self.unwritten_bytes
     }
 
-    /// Returns the number of referenced blobs that are being fetched.
+    /// Returns the number of referenced blobs that are neither durable nor lost.
     pub fn get_missing_count(&self) -> usize {
-        self.fetcher
-            .get_missing_count()
-            .saturating_sub(self.volatile_fetches.len())
+        let written = self
+            .writes
+            .values()
+            .filter_map(|digest| self.entries.get(digest));
+        let unwritten = written.filter(|entry| entry.reference_count > 0 && !entry.is_durable());
+        (self.fetcher.get_missing_count()).saturating_sub(self.volatile_fetches.len())
+            + unwritten.count()
     }
 
     /// Returns whether this party has no file of a referenced blob, and every other party has
@@ -198,6 +207,11 @@ impl Content {
     /// blobs that a job or a client waits for.
     pub fn reserve_link_until(&mut self, time: Timestamp) {
         self.link_reserved_until = time;
+    }
+
+    /// Returns whether the link has room for a peer's request of this `urgency`.
+    pub(crate) fn may_serve(&self, now: Timestamp, urgency: Urgency) -> bool {
+        now >= self.link_reserved_until || matches!(urgency, Urgency::Needed(_))
     }
 
     /// Returns the highest urgency whose transfers are paused.
@@ -341,18 +355,8 @@ impl Content {
         self.events.push_back(Event::Stored(digest, result.clone()));
     }
 
-    /// Handles a read; `data` is `None` for a missing or corrupted blob.
-    pub fn handle_read(&mut self, context: &mut Context, digest: Digest, data: Option<Bytes>) {
-        self.handle_read_result(context, digest, data.ok_or(ReadError::Missing));
-    }
-
     /// Handles the result of a read. The party repeats a read that failed.
-    pub fn handle_read_result(
-        &mut self,
-        context: &mut Context,
-        digest: Digest,
-        result: ReadResult,
-    ) {
+    pub fn handle_read(&mut self, context: &mut Context, digest: Digest, result: ReadResult) {
         let Some(entry) = self.entries.get_mut(&digest) else {
             return;
         };
@@ -423,13 +427,12 @@ impl Content {
     }
 
     fn serve_blob(&mut self, context: &mut Context, digest: Digest, request: PeerRequest) {
+        let has_link = self.may_serve(context.now, request.urgency);
         let entry = self.entries.get_mut(&digest);
         let data = (self.volatile_blobs.get(&digest).cloned())
             .or_else(|| entry.as_ref()?.unwritten_data.clone())
             .or_else(|| self.cache.get_blob(context.now, digest));
         let entry = entry.filter(|entry| entry.file != FileState::Absent);
-        let has_link = context.now >= self.link_reserved_until
-            || matches!(request.urgency, Urgency::Needed(_));
         match (data, entry) {
             (None, None) => {
                 (context.outbox).send_control(request.peer, Message::Missing(digest).into())

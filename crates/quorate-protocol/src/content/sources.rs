@@ -9,7 +9,7 @@ use crate::ids::{PartyId, PartySet};
 const BASE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_BACKOFF_EXPONENT: u8 = 4;
 /// One round is no proof of a loss: a copy may move to a peer that has already answered.
-const LOSS_ROUND_COUNT: u8 = 3;
+pub(crate) const LOSS_ROUND_COUNT: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct Sources {
@@ -47,7 +47,7 @@ impl Sources {
 
     /// Returns whether every other party has repeatedly answered that it has no copy.
     pub(super) fn is_lost(&self) -> bool {
-        self.lacking_round_count >= LOSS_ROUND_COUNT
+        self.holders.is_none() && self.lacking_round_count >= LOSS_ROUND_COUNT
     }
 
     pub(super) fn record_request(&mut self, peer: PartyId) {

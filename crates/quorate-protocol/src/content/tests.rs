@@ -312,16 +312,14 @@ fn an_unreadable_blob_is_kept_and_is_not_reported_as_missing_to_peers() {
     let build_fetch = |chunks| Message::Fetch(id.digest, chunks, Urgency::LOWEST);
     harness.deliver_message(PartyId(1), build_fetch(0..1));
     let failure = Err(ReadError::Failed("input/output error".into()));
-    harness.run_event(|content, context| content.handle_read_result(context, id.digest, failure));
+    harness.run_event(|content, context| content.handle_read(context, id.digest, failure));
     assert!(matches!(
         harness.messages[..],
         [(_, Message::Unavailable(_))]
     ));
     assert_eq!(harness.take_request().1, id.digest);
 
-    harness.run_event(|content, context| {
-        content.handle_read_result(context, id.digest, Ok(data.clone()))
-    });
+    harness.run_event(|content, context| content.handle_read(context, id.digest, Ok(data.clone())));
     assert!(harness.content.is_durable(id.digest));
     assert_eq!(
         (harness.content.get_missing_count(), harness.deletion_count),
@@ -330,7 +328,7 @@ fn an_unreadable_blob_is_kept_and_is_not_reported_as_missing_to_peers() {
 
     // One further read serves both requests.
     harness.deliver_message(PartyId(1), build_fetch(0..1));
-    harness.run_event(|content, context| content.handle_read_result(context, id.digest, Ok(data)));
+    harness.run_event(|content, context| content.handle_read(context, id.digest, Ok(data)));
     harness.deliver_message(PartyId(1), build_fetch(1..2));
     assert!(matches!(
         harness.messages.last(),

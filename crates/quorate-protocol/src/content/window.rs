@@ -28,6 +28,7 @@ pub(crate) struct RequestStart {
 #[derive(Clone)]
 pub(crate) struct RequestWindow {
     initial_bytes: u64,
+    max_bytes: u64,
     size_bytes: u64,
     requested_bytes: u64,
     delivered_bytes: u64,
@@ -37,11 +38,11 @@ pub(crate) struct RequestWindow {
 }
 
 impl RequestWindow {
-    /// Creates a window that can grow to 4 times `initial_bytes`.
-    pub(crate) fn new(initial_bytes: u64) -> Self {
+    pub(crate) fn new(initial_bytes: u64, max_bytes: u64) -> Self {
         Self {
             initial_bytes,
-            size_bytes: initial_bytes,
+            max_bytes,
+            size_bytes: initial_bytes.max(CHUNK_BYTES),
             requested_bytes: 0,
             delivered_bytes: 0,
             round_trip_time: None,
@@ -72,7 +73,7 @@ impl RequestWindow {
     /// Restores the initial size of a window that has not been used for a long time.
     pub(crate) fn expire_measurements(&mut self, now: Timestamp) {
         if self.is_idle() && now - self.used_at > MEASUREMENT_LIFETIME {
-            *self = Self::new(self.initial_bytes);
+            *self = Self::new(self.initial_bytes, self.max_bytes);
         }
     }
 
@@ -102,7 +103,7 @@ impl RequestWindow {
             if delay < round_trip_time + TARGET_QUEUE_DELAY
                 && 2 * self.requested_bytes >= self.size_bytes
             {
-                self.size_bytes = (self.size_bytes + size_bytes).min(4 * self.initial_bytes);
+                self.size_bytes = (self.size_bytes + size_bytes).min(self.max_bytes);
             }
         }
         self.delivered_bytes += size_bytes;
@@ -143,7 +144,7 @@ mod tests {
 
     #[test]
     fn a_timeout_shrinks_the_window_to_the_measured_rate_until_it_expires() {
-        let mut window = RequestWindow::new(100 * CHUNK_BYTES);
+        let mut window = RequestWindow::new(100 * CHUNK_BYTES, u64::MAX);
         let mut start = window.start_request(START, 40 * CHUNK_BYTES);
         window.record_delivery(START, start, 8 * CHUNK_BYTES);
         assert!(!window.check_timeout(START + MAX_QUEUE_DELAY / 2, &mut start));
@@ -156,7 +157,7 @@ mod tests {
 
     #[test]
     fn a_request_that_is_nearly_complete_is_extended_while_it_makes_progress() {
-        let mut window = RequestWindow::new(100 * CHUNK_BYTES);
+        let mut window = RequestWindow::new(100 * CHUNK_BYTES, u64::MAX);
         let mut start = window.start_request(START, 40 * CHUNK_BYTES);
         window.record_delivery(START, start, 20 * CHUNK_BYTES);
         assert!(!window.check_timeout(START + MAX_QUEUE_DELAY, &mut start));
@@ -165,7 +166,7 @@ mod tests {
 
     #[test]
     fn the_timeout_doubles_while_not_even_one_chunk_arrives() {
-        let (mut window, mut now) = (RequestWindow::new(100 * CHUNK_BYTES), START);
+        let (mut window, mut now) = (RequestWindow::new(100 * CHUNK_BYTES, u64::MAX), START);
         for factor in [1, 1, 2, 4] {
             let mut start = window.start_request(now, CHUNK_BYTES);
             assert_eq!(start.timeout, factor * MAX_QUEUE_DELAY);

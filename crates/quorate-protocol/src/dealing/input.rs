@@ -6,6 +6,8 @@
 //! The client deals with a key that it then discards. With the bank's identity in its place, the
 //! bank's own party could derive t shares besides its own, and so the input.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use quorate_circuit::machine::{Buffer, WireVector};
 use quorate_circuit::{InputKind, InputPart};
@@ -225,19 +227,30 @@ impl DealtPart {
     /// Returns this party's share. `correction` is the content of [`Self::correction`].
     pub fn decrypt_share(&self, keys: &PairwiseKeys, correction: Option<&[u8]>) -> WireVector {
         let (field, size_bytes) = (self.get_field(), self.get_size_bytes());
-        let mut share = Buffer::new(size_bytes);
-        self.derive_keystream(keys)
-            .write_share(self.stream, 0, correction, &mut share);
-        if correction.is_none() && field == Field::Prime {
-            // Reduces each element to its canonical form.
-            field.add_scalar(&mut share, 0);
-        }
+        let share = self.decrypt_range(keys, correction, 0..size_bytes);
         WireVector {
             field,
             is_packed: false,
             length: size_bytes / field.get_element_size_bytes(),
             data: Bytes::from_owner(share),
         }
+    }
+
+    /// Returns the bytes of [`Self::decrypt_share`] in `range`, which must consist of whole elements.
+    pub fn decrypt_range(
+        &self,
+        keys: &PairwiseKeys,
+        correction: Option<&[u8]>,
+        range: Range<usize>,
+    ) -> Buffer {
+        let mut share = Buffer::new(range.len());
+        self.derive_keystream(keys)
+            .write_share(self.stream, range.start, correction, &mut share);
+        if correction.is_none() && self.get_field() == Field::Prime {
+            // Reduces each element to its canonical form.
+            Field::Prime.add_scalar(&mut share, 0);
+        }
+        share
     }
 
     /// Returns the correction that decrypts to `share`, if it is the one that the bank signed.

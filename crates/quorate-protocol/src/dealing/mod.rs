@@ -9,6 +9,6 @@ mod segment;
 
 pub use input::{DealtBundle, DealtHeader, DealtPart};
 pub use keys::PairwiseKeys;
-pub use recovery::{RecoveryRequests, ShareRecovery};
+pub use recovery::{HelperOrder, RecoveryRequests, ShareRecovery};
 pub use section::{Section, ShareParts};
 pub use segment::{Demand, Segment, SegmentId};

@@ -104,6 +104,46 @@ impl ShareRecovery {
     }
 }
 
+/// Which holders of a share a party prefers as helpers.
+pub struct HelperOrder {
+    helper_count: usize,
+    /// When each party last failed a request.
+    failed_at: Vec<Timestamp>,
+}
+
+impl HelperOrder {
+    /// Creates the order before any failure.
+    pub fn new(parameters: SharingParameters) -> Self {
+        Self {
+            helper_count: parameters.threshold + 1,
+            failed_at: vec![Timestamp::default(); parameters.party_count],
+        }
+    }
+
+    /// Returns t+1.
+    pub fn get_helper_count(&self) -> usize {
+        self.helper_count
+    }
+
+    /// Returns t+1 responsive `holders`, if there are as many. Each receiver prefers the parties
+    /// after it, which spreads the load.
+    pub fn choose_helpers(&self, context: &Context, holders: PartySet) -> Option<PartySet> {
+        let mut holders: Vec<_> = (holders & context.responsive_peers).iter().collect();
+        holders.sort_by_key(|&party| (self.failed_at[party.to_index()], party < context.party));
+        Some(holders.get(..self.helper_count)?.iter().copied().collect())
+    }
+
+    /// Makes later requests avoid `helpers`. The times differ, so that those of them that are still
+    /// needed vary.
+    pub fn demote_helpers(&mut self, now: Timestamp, helpers: PartySet) {
+        for helper in helpers.iter() {
+            let jitter =
+                Digest::from_value("quorate helper order", &(now, helper)).to_prefix() % 1000;
+            self.failed_at[helper.to_index()] = now + Duration::from_micros(jitter);
+        }
+    }
+}
+
 struct Request {
     helpers: PartySet,
     size_bytes: usize,
@@ -123,8 +163,7 @@ pub struct RecoveryRequests<Item> {
     window_bytes: usize,
     requests: BTreeMap<Item, Request>,
     timeout: Duration,
-    /// When each party last failed a request.
-    failed_at: Vec<Timestamp>,
+    helper_order: HelperOrder,
 }
 
 impl<Item: Ord> RecoveryRequests<Item> {
@@ -135,7 +174,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
             window_bytes,
             requests: BTreeMap::new(),
             timeout: MIN_TIMEOUT,
-            failed_at: vec![Timestamp::default(); parameters.party_count],
+            helper_order: HelperOrder::new(parameters),
         }
     }
 
@@ -154,8 +193,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
     }
 
     /// Registers a request and returns the helpers to ask, unless `item` is already requested, the
-    /// window is full, or fewer than t+1 `holders` are responsive. Each receiver prefers the
-    /// parties after it, which spreads the load.
+    /// window is full, or fewer than t+1 `holders` are responsive.
     pub fn start_request(
         &mut self,
         context: &Context,
@@ -163,13 +201,10 @@ impl<Item: Ord> RecoveryRequests<Item> {
         size_bytes: usize,
         holders: PartySet,
     ) -> Option<PartySet> {
-        let holders = holders & context.responsive_peers;
-        if holders.len() < self.helper_count || self.is_requested(&item) || !self.has_capacity() {
+        if self.is_requested(&item) || !self.has_capacity() {
             return None;
         }
-        let mut holders: Vec<_> = holders.iter().collect();
-        holders.sort_by_key(|&party| (self.failed_at[party.to_index()], party < context.party));
-        let helpers = holders.into_iter().take(self.helper_count).collect();
+        let helpers = self.helper_order.choose_helpers(context, holders)?;
         let request = Request {
             helpers,
             size_bytes,
@@ -213,14 +248,9 @@ impl<Item: Ord> RecoveryRequests<Item> {
             .map(|request| request.pieces)
     }
 
-    /// Makes later requests avoid `helpers`, one of which sent a wrong piece. The times differ, so
-    /// that those of them that are still needed vary.
+    /// Makes later requests avoid `helpers`, one of which sent a wrong piece.
     pub fn demote_helpers(&mut self, now: Timestamp, helpers: PartySet) {
-        for helper in helpers.iter() {
-            let jitter =
-                Digest::from_value("quorate helper order", &(now, helper)).to_prefix() % 1000;
-            self.failed_at[helper.to_index()] = now + Duration::from_micros(jitter);
-        }
+        self.helper_order.demote_helpers(now, helpers);
     }
 
     /// Forgets the requests for which `is_obsolete`.
@@ -237,7 +267,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
             if is_expired {
                 has_timed_out = true;
                 for helper in silent_helpers.iter() {
-                    self.failed_at[helper.to_index()] = context.now;
+                    self.helper_order.failed_at[helper.to_index()] = context.now;
                 }
             }
             !is_expired && (silent_helpers - context.responsive_peers).is_empty()

@@ -3,29 +3,21 @@
 //! A slot names only the header of such an input, which is replicated like any blob. The header
 //! names this party's corrections, which no other party has; `share_repair` restores them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_circuit::stage::InputId;
 use serde::{Deserialize, Serialize};
 
-use super::Directory;
-use super::share_repair::{ShareRepair, compute_piece};
+use super::dealt_headers::DealtHeaders;
+use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
 use super::task::{Computed, spawn_task};
-use crate::content::Content;
+use crate::content::{BlobCache, CHUNK_BYTES, Content, Urgency, cancel_chunks};
 use crate::context::Context;
-use crate::dealing::{DealtHeader, DealtPart, PairwiseKeys};
+use crate::dealing::{DealtPart, PairwiseKeys};
 use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId, PartySet};
-use crate::time::Timestamp;
-
-const SCAN_INTERVAL: Duration = Duration::from_millis(500);
-/// Each scan keeps the corrections of all referenced headers for this long.
-pub(super) const PIN_DURATION: Duration = Duration::from_secs(5);
-/// The priority of work that no running job waits for.
-pub(super) const BACKGROUND_PRIORITY: u64 = u64::MAX;
+use crate::ids::{Digest, PartyId};
 
 /// Names one sharing: a part of the input with this header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,50 +31,75 @@ pub struct PartId {
 pub(super) enum Reader {
     /// The engine, for this plan.
     Engine(Digest, InputId),
-    /// A peer that repairs its own share from these helpers.
-    Peer(PartyId, PartySet),
+    /// A peer that repairs this chunk of its own share.
+    Peer(PartyId, ChunkId, Urgency),
 }
 
 pub(super) struct DealtInputs {
     pub(super) keys: Arc<PairwiseKeys>,
-    /// The parts of each referenced header, or `None` while it loads.
-    headers: BTreeMap<Digest, Option<Vec<DealtPart>>>,
+    headers: DealtHeaders,
     /// The readers of each part, with their priorities.
     readers: BTreeMap<PartId, BTreeMap<Reader, u64>>,
-    next_scan_at: Timestamp,
-    pub(super) repair: ShareRepair,
+    /// The corrections that peers' repairs read chunk by chunk.
+    cache: BlobCache,
+    repair: ShareRepair,
 }
 
 impl DealtInputs {
     pub(super) fn new(keys: PairwiseKeys) -> Self {
+        let keys = Arc::new(keys);
         Self {
-            repair: ShareRepair::new(keys.parameters),
-            keys: Arc::new(keys),
-            headers: BTreeMap::new(),
+            repair: ShareRepair::new(keys.clone()),
+            keys,
+            headers: DealtHeaders::default(),
             readers: BTreeMap::new(),
-            next_scan_at: Timestamp::default(),
+            cache: BlobCache::default(),
         }
     }
 
-    pub(super) fn get_part(&self, id: PartId) -> Option<DealtPart> {
-        self.headers
-            .get(&id.header)?
-            .as_ref()?
-            .get(id.index)
-            .copied()
-    }
-
-    pub(super) fn has_share(&self, content: &Content, id: PartId) -> bool {
-        let part = self.get_part(id);
-        part.is_some_and(|part| {
-            part.correction
-                .is_none_or(|digest| content.is_durable(digest))
-        })
-    }
-
-    /// Returns whether a stored header has not been read yet, so that its corrections are unpinned.
+    /// Returns whether a stored blob may be a correction that nothing retains yet.
     pub(super) fn is_loading(&self, content: &Content) -> bool {
-        (self.headers.iter()).any(|(digest, parts)| parts.is_none() && content.is_durable(*digest))
+        self.headers.is_loading(content)
+    }
+
+    /// Returns whether at most t parties hold a share of some part of the input with this `header`.
+    pub(super) fn is_lost(&self, content: &Content, header: Digest) -> bool {
+        (self.iter_corrections(header))
+            .any(|(id, _, digest)| self.repair.is_lost(id) && content.is_absent(digest))
+    }
+
+    /// Returns the number of corrections of `headers` that are neither durable nor lost. A stored
+    /// header that is not decoded yet counts as one.
+    pub(super) fn count_missing_shares(
+        &self,
+        content: &Content,
+        headers: impl Iterator<Item = Digest>,
+    ) -> usize {
+        let count_shares = |header| match self.headers.get_parts(header) {
+            None => usize::from(content.is_durable(header)),
+            Some(_) => (self.iter_corrections(header))
+                .filter(|&(id, _, digest)| !content.is_durable(digest) && !self.repair.is_lost(id))
+                .count(),
+        };
+        headers.map(count_shares).sum()
+    }
+
+    /// Retains the corrections of these referenced headers.
+    pub(super) fn add_headers(&mut self, headers: impl Iterator<Item = Digest>) {
+        headers.for_each(|header| self.headers.add_header(header));
+    }
+
+    /// Handles that a blob, which may be a header, has lost its last reference.
+    pub(super) fn handle_released(
+        &mut self,
+        context: &Context,
+        content: &mut Content,
+        digest: Digest,
+    ) {
+        if !content.is_referenced(digest) {
+            self.headers.remove_header(context, content, digest);
+            self.readers.retain(|id, _| id.header != digest);
+        }
     }
 
     /// Passes the share of a part to `reader` as soon as this party has it.
@@ -95,19 +112,15 @@ impl DealtInputs {
         priority: u64,
     ) {
         self.readers.entry(id).or_default().insert(reader, priority);
-        if self.get_part(id).is_none() {
-            self.headers.entry(id.header).or_default();
+        if self.get_part(id).is_none() && content.is_referenced(id.header) {
+            self.headers.add_header(id.header);
             content.load_blob(context, id.header, priority);
         }
         self.start_read(context, content, id);
     }
 
     pub(super) fn remove_readers(&mut self, plan: Digest) {
-        self.readers.retain(|_, readers| {
-            readers
-                .retain(|reader, _| !matches!(reader, Reader::Engine(other, _) if *other == plan));
-            !readers.is_empty()
-        });
+        self.retain_readers(|reader| !matches!(reader, Reader::Engine(other, _) if *other == plan));
     }
 
     /// Handles a loaded blob, which may be a header or a correction.
@@ -118,37 +131,161 @@ impl DealtInputs {
         digest: Digest,
         data: &Bytes,
     ) {
-        let mut ids: Vec<_> = self.readers.keys().copied().collect();
-        // The parts are cached, so a corrupted read is left for the next scan to repeat.
-        if let Some(parts @ None) = self.headers.get_mut(&digest)
-            && Digest::from_bytes(data) == digest
-        {
-            let decoded = DealtHeader::decode_parts(data, self.keys.parameters, context.party);
-            *parts = Some(decoded.unwrap_or_else(|error| {
-                tracing::error!(%digest, %error, "an input header does not decode");
-                Vec::new()
-            }));
-            for id in ids.extract_if(.., |id| id.header == digest) {
+        let is_header =
+            (self.headers).decode_header(context, content, self.keys.parameters, (digest, data));
+        for id in Vec::from_iter(self.readers.keys().copied()) {
+            if is_header && id.header == digest {
                 self.start_read(context, content, id);
-            }
-        }
-        for id in ids {
-            if let Some(part) = self
-                .get_part(id)
-                .filter(|part| part.correction == Some(digest))
+            } else if !is_header
+                && let Some(part) = self.get_part(id)
+                && part.correction == Some(digest)
             {
+                let is_peer = |reader: &Reader| matches!(reader, Reader::Peer(..));
+                if data.len() as u64 > CHUNK_BYTES && self.readers[&id].keys().any(is_peer) {
+                    self.cache.insert_blob(context.now, digest, data.clone());
+                }
                 self.serve_readers(context, id, part, Some(data.clone()));
             }
         }
+    }
+
+    /// Repairs the shares that the engine waits for, and then those of the headers in `ranks`.
+    pub(super) fn find_missing_shares(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        ranks: &BTreeMap<Digest, u64>,
+    ) {
+        let mut missing_parts = BTreeMap::new();
+        for (&header, &rank) in ranks {
+            if self.headers.get_parts(header).is_none() {
+                content.load_blob(context, header, Urgency::Ahead(rank).to_priority());
+            }
+            for (id, part, digest) in self.iter_corrections(header) {
+                if !content.is_stored(digest) {
+                    let readers = self.readers.get(&id).into_iter().flatten();
+                    let jobs = readers.filter(|(reader, _)| matches!(reader, Reader::Engine(..)));
+                    let urgency = jobs.map(|(_, &priority)| Urgency::Needed(priority)).min();
+                    missing_parts.insert(id, (part, urgency.unwrap_or(Urgency::Repair(rank))));
+                }
+            }
+        }
+        self.repair.set_missing_parts(context, missing_parts);
+    }
+
+    pub(super) fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        is_synced: bool,
+    ) {
+        self.cache.expire_blobs(context.now);
+        self.headers.handle_tick(context, content, is_synced);
+        self.repair
+            .handle_tick(context, content.get_paused_urgency(context.now));
+    }
+
+    pub(super) fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
+        self.repair.handle_peer_returned(context, peer);
+    }
+
+    pub(super) fn handle_computed(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        output: RepairOutput,
+    ) {
+        if let Some((digest, correction)) = self.repair.handle_computed(context, output) {
+            content.store_blob(context, digest, correction, context.get_wall_time());
+        }
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        peer: PartyId,
+        message: RepairMessage,
+    ) {
+        match message {
+            RepairMessage::Query(mut ids) => {
+                let held = ids
+                    .extract_if(.., |id| self.has_share(content, *id))
+                    .collect();
+                let get_correction = |id| self.get_part(id)?.correction;
+                ids.retain(|&id| {
+                    get_correction(id).is_some_and(|digest| content.is_absent(digest))
+                });
+                (context.outbox)
+                    .send_control(peer, RepairMessage::Answer { held, lacking: ids }.into());
+            }
+            RepairMessage::Answer { held, lacking } => {
+                for id in held {
+                    self.repair.handle_offer(peer, id);
+                }
+                for id in lacking {
+                    self.repair.handle_refusal(context, peer, id, true);
+                }
+            }
+            RepairMessage::Request(id, urgency)
+                if self.has_share(content, id.part) && content.may_serve(context.now, urgency) =>
+            {
+                let reader = Reader::Peer(peer, id, urgency);
+                self.read_share(context, content, id.part, reader, urgency.to_priority());
+            }
+            RepairMessage::Request(id, _) => {
+                (context.outbox).send_control(peer, RepairMessage::Refusal(id.part).into());
+            }
+            RepairMessage::Cancel(id) => {
+                self.retain_readers(|reader| !matches!(*reader, Reader::Peer(party, chunk, _) if (party, chunk) == (peer, id)));
+                cancel_chunks(
+                    context,
+                    peer,
+                    id.compute_tag_group(),
+                    id.index..id.index.saturating_add(1),
+                );
+            }
+            RepairMessage::Refusal(id) => self.repair.handle_refusal(context, peer, id, false),
+            RepairMessage::Piece(id, piece) => self.repair.handle_piece(context, peer, id, piece),
+        }
+    }
+
+    fn get_part(&self, id: PartId) -> Option<DealtPart> {
+        self.headers.get_parts(id.header)?.get(id.index).copied()
+    }
+
+    fn iter_corrections(
+        &self,
+        header: Digest,
+    ) -> impl Iterator<Item = (PartId, DealtPart, Digest)> {
+        let parts = self.headers.get_parts(header).unwrap_or_default();
+        (parts.iter().enumerate()).filter_map(move |(index, part)| {
+            Some((PartId { header, index }, *part, part.correction?))
+        })
+    }
+
+    fn has_share(&self, content: &Content, id: PartId) -> bool {
+        (self.get_part(id)).is_some_and(|part| {
+            part.correction
+                .is_none_or(|digest| content.is_durable(digest))
+        })
+    }
+
+    fn retain_readers(&mut self, is_kept: impl Fn(&Reader) -> bool) {
+        self.readers.retain(|_, readers| {
+            readers.retain(|reader, _| is_kept(reader));
+            !readers.is_empty()
+        });
     }
 
     fn start_read(&mut self, context: &mut Context, content: &mut Content, id: PartId) {
         let Some(part) = self.get_part(id) else {
             return;
         };
-        match part.correction {
-            Some(digest) => content.load_private_blob(context, digest),
-            None => self.serve_readers(context, id, part, None),
+        let cached = (part.correction).and_then(|digest| self.cache.get_blob(context.now, digest));
+        match (part.correction, cached) {
+            (Some(digest), None) => content.load_private_blob(context, digest),
+            (_, correction) => self.serve_readers(context, id, part, correction),
         }
     }
 
@@ -161,82 +298,16 @@ impl DealtInputs {
     ) {
         for (reader, priority) in self.readers.remove(&id).unwrap_or_default() {
             let (keys, correction) = (self.keys.clone(), correction.clone());
-            spawn_task(context, priority, move || {
-                let share = part.decrypt_share(&keys, correction.as_deref());
-                match reader {
-                    Reader::Engine(plan, input) => {
-                        Computed::Input(plan, input, Ok(InputShares::from_explicit(share)))
-                    }
-                    Reader::Peer(receiver, helpers) => {
-                        compute_piece(&keys, id, &share, receiver, helpers)
-                    }
+            spawn_task(context, priority, move || match reader {
+                Reader::Engine(plan, input) => {
+                    let share = part.decrypt_share(&keys, correction.as_deref());
+                    Computed::Input(plan, input, InputShares::from_explicit(share))
+                }
+                Reader::Peer(receiver, chunk, urgency) => {
+                    let piece = chunk.compute_piece(&keys, part, correction.as_deref(), receiver);
+                    Computed::ShareRepair(RepairOutput::Piece(receiver, chunk, urgency, piece))
                 }
             });
         }
-    }
-}
-
-impl Directory {
-    /// Follows the headers that the jobs reference, pins their corrections, and repairs those that
-    /// a job may still read.
-    pub(super) fn advance_dealt_inputs(&mut self, context: &mut Context) {
-        if self
-            .dealt_inputs
-            .as_ref()
-            .is_some_and(|inputs| context.now >= inputs.next_scan_at)
-        {
-            self.scan_headers(context);
-        }
-        if let Some(inputs) = &mut self.dealt_inputs {
-            inputs.repair.handle_tick(context);
-        }
-    }
-
-    fn scan_headers(&mut self, context: &mut Context) {
-        let (mut referenced, mut needed) = (BTreeSet::new(), BTreeSet::new());
-        for (id, job) in &self.jobs {
-            referenced.extend(job.iter_input_blobs());
-            // The next occurrence of a series may carry the inputs forward.
-            let successor = id.get_successor().and_then(|id| self.jobs.get(&id));
-            if [Some(job), successor]
-                .into_iter()
-                .flatten()
-                .any(|job| job.ended_at.is_none())
-            {
-                needed.extend(job.iter_input_blobs());
-            }
-        }
-        let Some(inputs) = &mut self.dealt_inputs else {
-            return;
-        };
-        inputs.next_scan_at = context.now + SCAN_INTERVAL;
-        inputs
-            .headers
-            .retain(|digest, _| referenced.contains(digest));
-        inputs
-            .readers
-            .retain(|id, _| referenced.contains(&id.header));
-        let mut missing_parts = BTreeMap::new();
-        for header in referenced {
-            let Some(parts) = inputs.headers.entry(header).or_default() else {
-                self.content.load_blob(context, header, BACKGROUND_PRIORITY);
-                continue;
-            };
-            for (index, part) in parts.iter().enumerate() {
-                let (Some(digest), id) = (part.correction, PartId { header, index }) else {
-                    continue;
-                };
-                self.content
-                    .pin_blob(digest, context.get_wall_time() + PIN_DURATION);
-                let readers = inputs.readers.get(&id).into_iter().flatten();
-                let priority = readers.map(|(_, &priority)| priority).min();
-                if !self.content.is_stored(digest)
-                    && (priority.is_some() || needed.contains(&header))
-                {
-                    missing_parts.insert(id, (*part, priority.unwrap_or(BACKGROUND_PRIORITY)));
-                }
-            }
-        }
-        inputs.repair.set_missing_parts(context, missing_parts);
     }
 }

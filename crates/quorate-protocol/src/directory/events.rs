@@ -22,6 +22,7 @@ impl Directory {
                 for id in std::mem::take(&mut self.changed_jobs) {
                     let was_closing = self.is_plan_pending(&id);
                     self.advance_job(context, engine, &id);
+                    self.track_repair(&id);
                     if was_closing {
                         self.endorse_plan(&id);
                     }
@@ -42,6 +43,11 @@ impl Directory {
                 self.send_content(context, digest, &data);
                 if let Some(inputs) = &mut self.dealt_inputs {
                     inputs.handle_blob(context, &mut self.content, digest, &data);
+                }
+            }
+            content::Event::Released(digest) => {
+                if let Some(inputs) = &mut self.dealt_inputs {
+                    inputs.handle_released(context, &mut self.content, digest);
                 }
             }
             content::Event::Stored(digest, result) => {

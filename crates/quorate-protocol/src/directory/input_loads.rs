@@ -14,6 +14,7 @@ use super::opener::BundleOpener;
 use super::plan::InputRecord;
 use super::slot::Certainty;
 use super::task::{Computed, spawn_task};
+use crate::bundle::BundleError;
 use crate::context::Context;
 use crate::engine::Engine;
 use crate::evaluation::InputShares;
@@ -65,7 +66,7 @@ impl Directory {
         }
         if let Some(shares) = self.take_expanded_shares(plan, input) {
             return spawn_task(context, priority, move || {
-                Computed::Input(plan, input, Ok(shares))
+                Computed::Input(plan, input, shares)
             });
         }
         let Some(load) = self.build_input_load(context.party, request) else {
@@ -83,17 +84,15 @@ impl Directory {
             for blob in load.blobs.iter_mut().filter(|blob| blob.0 == digest) {
                 blob.1 = Some(data.clone());
             }
-            let [(header_digest, Some(header)), (_, Some(part))] = &load.blobs else {
+            let [(_, Some(header)), (_, Some(part))] = &load.blobs else {
                 return true;
             };
             let (opener, header, part) = (load.opener.clone(), header.clone(), part.clone());
-            let (header_digest, request) = (*header_digest, load.request);
+            let request = load.request;
             spawn_task(context, request.priority, move || {
                 match opener.open_part(&header, input.part, part) {
-                    Err(_) if Digest::from_bytes(&header) != header_digest => {
-                        Computed::CorruptedHeader(request)
-                    }
-                    outcome => Computed::Input(plan, input, outcome),
+                    Ok(shares) => Computed::Input(plan, input, shares),
+                    Err(error) => Computed::UnopenedInput(request, error),
                 }
             });
             false
@@ -101,9 +100,14 @@ impl Directory {
     }
 
     /// Repeats `request` with exponential backoff, because faulty memory may corrupt every read.
-    pub(super) fn schedule_input_retry(&mut self, context: &Context, mut request: InputRequest) {
+    pub(super) fn schedule_input_retry(
+        &mut self,
+        context: &Context,
+        mut request: InputRequest,
+        error: &BundleError,
+    ) {
         let InputRequest { plan, input, .. } = request;
-        tracing::warn!(%plan, ?input, "the header of an input was corrupted in memory");
+        tracing::warn!(%plan, ?input, %error, "an input part does not open, and is loaded again");
         request.retry_delay = (2 * request.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         (self.input_retries).push((context.now + request.retry_delay, request));
     }

@@ -5,6 +5,7 @@
 
 mod client_frame;
 mod continuity;
+mod dealt_headers;
 mod dealt_inputs;
 mod events;
 mod execution;
@@ -24,6 +25,7 @@ mod proposals;
 mod refusal;
 mod relay;
 mod release;
+mod repair;
 mod request;
 mod retention;
 mod serving;
@@ -43,7 +45,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,7 @@ pub use self::plan::{BundleId, Closing, InputRecord, JobFailure, Participation, 
 pub use self::refusal::Refusal;
 use self::relay::RelayedOrigins;
 pub use self::relay::{RelayMessage, RelayedRequest};
+use self::repair::RepairOrder;
 pub use self::request::{
     InputProposal, JobState, JobView, LinkStatus, PartyStatus, Request, RequestBody, Response,
     ResponseBody, ResultShare, SlotStatus,
@@ -86,7 +88,7 @@ use crate::key_setup;
 use crate::preparation::Preparations;
 use crate::register::{self, Registers};
 use crate::roster::Roster;
-use crate::storage::{StoredState, WriteError, WriteId};
+use crate::storage::{ReadResult, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
 use crate::transfer;
 
@@ -105,6 +107,8 @@ pub enum Message {
     Transfer(transfer::Message),
     /// Recovery of explicit input shares.
     Repair(RepairMessage),
+    /// The sender has found that the inputs of these banks to a due job are lost.
+    LostInputs(JobId, PartySet),
     /// Who holds which dealers' bundles.
     Preparation(crate::preparation::Message),
 }
@@ -163,8 +167,10 @@ pub struct Directory {
     transfers: transfer::Receiver,
     uploads: Uploads,
     retention: Retention,
+    repair_order: RepairOrder,
     /// Only reported to clients.
     pub(crate) links: LinkStatus,
+    pub(crate) disk_error: Option<WriteError>,
 }
 
 impl Directory {
@@ -208,8 +214,10 @@ impl Directory {
             relayed_origins: RelayedOrigins::new(),
             transfers: transfer::Receiver::new(context.party, roster.get_parameters()),
             uploads: Uploads::default(),
+            repair_order: RepairOrder::default(),
             retention: Retention::new(stored),
             links: LinkStatus::default(),
+            disk_error: None,
             config,
             roster,
             identity,
@@ -257,7 +265,12 @@ impl Directory {
                 self.verify_bundles(context);
             }
             Message::Relay(message) => self.handle_relay_message(context, peer, message),
-            Message::Repair(message) => self.handle_repair_message(context, peer, message),
+            Message::Repair(message) => {
+                if let Some(inputs) = &mut self.dealt_inputs {
+                    inputs.handle_message(context, &mut self.content, peer, message);
+                }
+            }
+            Message::LostInputs(id, banks) => self.repair_order.record_lost_inputs(&id, banks),
             Message::Expired(groups) => {
                 self.retention
                     .record_announcement(context.now, peer, groups)
@@ -314,7 +327,7 @@ impl Directory {
         self.retry_inputs(context);
         (self.expanded_inputs)
             .retain_jobs(|id| self.jobs.get(id).is_some_and(|job| job.ended_at.is_none()));
-        self.advance_dealt_inputs(context);
+        self.advance_repair(context, engine);
         if self.registers.is_synced() && self.dealt_inputs.is_none() {
             self.keys
                 .handle_tick(context, self.config.key_rotation_period);
@@ -336,6 +349,9 @@ impl Directory {
         self.registers.handle_peer_returned(context, peer);
         self.content.handle_peer_returned(context, peer);
         self.transfers.handle_peer_returned(peer);
+        if let Some(inputs) = &self.dealt_inputs {
+            inputs.handle_peer_returned(context, peer);
+        }
         self.preparations.handle_peer_returned(context, peer);
         self.process_events(context, engine);
     }
@@ -360,9 +376,9 @@ impl Directory {
         context: &mut Context,
         engine: &mut Engine,
         digest: Digest,
-        data: Option<Bytes>,
+        result: ReadResult,
     ) {
-        self.content.handle_read(context, digest, data);
+        self.content.handle_read(context, digest, result);
         self.process_events(context, engine);
     }
 
@@ -381,26 +397,24 @@ impl Directory {
                     .handle_computed(context, &mut self.content, output)
             }
             Computed::Program(id, program) => self.install_program(id, program),
-            Computed::Input(plan, input, Ok(shares)) => {
+            Computed::Input(plan, input, shares) => {
                 engine.provide_input(context, plan, input, Arc::new(shares));
-            }
-            Computed::Input(plan, input, Err(error)) => {
-                tracing::error!(%plan, ?input, %error, "an input part does not open");
             }
             Computed::ExpandedInput(expansion, Some(shares)) => {
                 self.expanded_inputs.store_shares(&expansion, shares)
             }
             Computed::ExpandedInput(_, None) => {}
-            Computed::CorruptedHeader(request) => self.schedule_input_retry(context, request),
+            Computed::UnopenedInput(request, error) => {
+                self.schedule_input_retry(context, request, &error)
+            }
             Computed::RelayedRequest(requester, body) => {
                 self.renew_relayed_origin(context.now, requester.origin);
                 self.accept_request(context, engine, requester, body);
             }
-            Computed::RepairPiece(receiver, message) => {
-                share_repair::send_message(context, PartySet::from_iter([receiver]), message);
-            }
-            Computed::Correction(helpers, correction) => {
-                self.store_correction(context, helpers, correction)
+            Computed::ShareRepair(output) => {
+                if let Some(inputs) = &mut self.dealt_inputs {
+                    inputs.handle_computed(context, &mut self.content, output);
+                }
             }
             Computed::Response(requester, body) => requester.send_response(context, body),
         }

@@ -16,7 +16,10 @@ impl Directory {
             return;
         };
         let key = RegisterKey::new(&id.to_group(), OUTCOME_INDEX);
-        let value = encode_value(outcome).into();
+        let value = match (outcome, self.describe_lost_inputs(id)) {
+            (Outcome::Failed(_), Some(cause)) => encode_value(&Outcome::Failed(cause)).into(),
+            _ => encode_value(outcome).into(),
+        };
         let result = match outcome {
             Outcome::Finished => self.registers.propose_value(key, value),
             Outcome::Failed(_) => self.registers.propose_default(key, value),

@@ -20,6 +20,7 @@ use crate::identity::Signature;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::sealing::Sealed;
 use crate::signed::Signed;
+use crate::storage::WriteError;
 use crate::time::Timestamp;
 use crate::transfer::{TransferRange, TransferStatus};
 
@@ -279,8 +280,10 @@ pub struct PartyStatus {
     pub key_epoch: Option<u64>,
     /// The number of jobs that are collecting inputs or running.
     pub active_job_count: usize,
-    /// The number of blobs that it still has to fetch.
+    /// The number of blobs, input shares and results that it still has to fetch.
     pub missing_blob_count: usize,
+    /// The error that a write would get now.
+    pub disk_error: Option<WriteError>,
     /// Its direct links.
     pub links: LinkStatus,
 }

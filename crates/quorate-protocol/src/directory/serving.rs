@@ -60,7 +60,7 @@ impl Directory {
                 return requester.send_response(context, jobs);
             }
             RequestBody::GetPartyStatus => {
-                return requester.send_response(context, self.get_party_status(context));
+                return requester.send_response(context, self.get_party_status(context, engine));
             }
             _ if !self.requests.has_capacity(requester.origin) => {
                 return requester.send_response(context, ResponseBody::Busy);

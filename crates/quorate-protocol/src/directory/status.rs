@@ -76,13 +76,14 @@ impl Directory {
         )
     }
 
-    pub(super) fn get_party_status(&self, context: &Context) -> ResponseBody {
+    pub(super) fn get_party_status(&self, context: &Context, engine: &Engine) -> ResponseBody {
         ResponseBody::PartyStatus(Box::new(PartyStatus {
             is_ready: self.is_ready(),
             responsive_peers: context.responsive_peers,
             key_epoch: self.keys.get_latest_epoch(),
             active_job_count: self.count_active_jobs(),
-            missing_blob_count: self.content.get_missing_count(),
+            missing_blob_count: self.count_missing_blobs(context, engine),
+            disk_error: self.disk_error.clone(),
             links: self.links.clone(),
         }))
     }

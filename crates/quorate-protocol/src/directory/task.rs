@@ -1,6 +1,5 @@
 //! The directory's work outside the event loop.
 
-use bytes::Bytes;
 use quorate_circuit::Program;
 use quorate_circuit::stage::InputId;
 
@@ -9,13 +8,13 @@ use super::input_loads::InputRequest;
 use super::job_id::JobId;
 use super::pending::Requester;
 use super::request::{RequestBody, ResponseBody};
-use super::share_repair::RepairMessage;
+use super::share_repair::RepairOutput;
 use super::specification::SpecificationError;
 use super::upload::VerifiedUpload;
 use crate::bundle::BundleError;
 use crate::context::Context;
 use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::Digest;
 use crate::{action, content};
 
 /// The priority of short tasks that a client waits for.
@@ -29,12 +28,11 @@ pub(super) enum Computed {
     Preparation(crate::preparation::TaskOutput),
     Upload(VerifiedUpload),
     Program(JobId, Result<Program, SpecificationError>),
-    Input(Digest, InputId, Result<InputShares, BundleError>),
+    Input(Digest, InputId, InputShares),
     ExpandedInput(Expansion, Option<InputShares>),
-    /// The header of an input was corrupted in memory, so it is loaded again.
-    CorruptedHeader(InputRequest),
-    RepairPiece(PartyId, RepairMessage),
-    Correction(PartySet, Option<(Digest, Bytes)>),
+    /// An input may have been corrupted in memory, so it is loaded again.
+    UnopenedInput(InputRequest, BundleError),
+    ShareRepair(RepairOutput),
     Response(Requester, ResponseBody),
     RelayedRequest(Requester, RequestBody),
 }

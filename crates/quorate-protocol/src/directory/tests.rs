@@ -1,5 +1,7 @@
 //! Job IDs, and snapshots of the formats that are stored in registers or signed.
 
+use bytes::Bytes;
+
 use super::job_id::JobRegister;
 use super::plan::SlotValue;
 use super::retention::Tombstone;

@@ -27,6 +27,9 @@ pub enum AttemptError {
     /// Fewer than 2t+1 responsive parties can get the dealt randomness of the attempt.
     #[error("too few parties have the dealt randomness")]
     RandomnessLost,
+    /// Too few parties hold an input that the job still needs.
+    #[error("an input is lost")]
+    InputLost,
     /// Enough peers have started a later attempt.
     #[error("another party detected corrupted shares")]
     StoppedByPeer,

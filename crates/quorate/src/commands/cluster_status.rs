@@ -79,7 +79,7 @@ impl StatusCommand {
         ensure!(
             status.slack >= 0,
             NoQuorumError {
-                ready_count: status.ready_count,
+                available_count: count_available_parties(status),
                 quorum_size: status.quorum_size
             }
         );
@@ -101,6 +101,11 @@ impl StatusCommand {
     }
 }
 
+/// Below quorum, this includes the parties that only lack a quorum to become ready.
+fn count_available_parties(status: &ClusterStatus) -> usize {
+    status.quorum_size.saturating_add_signed(status.slack)
+}
+
 fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
     let header = [
         "party",
@@ -113,9 +118,14 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         "safe to stop",
     ];
     let mut text = format_table(header, status.parties.iter().map(format_party));
+    let (prefix, state) = if status.slack < 0 {
+        ("Jobs are paused: ", "available")
+    } else {
+        ("", "ready")
+    };
     text += &format!(
-        "\n{} of {} parties are ready; the quorum is {} and the slack is {}.\n",
-        status.ready_count,
+        "\n{prefix}{} of {} parties are {state}; the quorum is {} and the slack is {}.\n",
+        count_available_parties(status),
         status.parties.len(),
         status.quorum_size,
         status.slack
@@ -124,6 +134,9 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         if let Some(seconds) = party.clock_error_seconds.filter(|&seconds| seconds != 0) {
             let name = &party.name;
             text += &format!("The clock of {name} differs from the others by {seconds:+} s.\n");
+        }
+        if let Some(error) = &party.disk_error {
+            text += &format!("{}: {}.\n", party.name, error.escape_debug());
         }
     }
     if let Some(party) = party_index.map(|index| &status.parties[index]) {
@@ -147,6 +160,7 @@ fn format_party(party: &PartyHealth) -> [String; 8] {
     }
     let state = match (party.is_responsive, party.is_ready) {
         (_, true) => "ready",
+        _ if party.disk_error.is_some() => "cannot write",
         (true, false) => "not ready",
         (false, false) => "unresponsive",
     };

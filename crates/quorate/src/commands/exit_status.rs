@@ -26,10 +26,10 @@ impl UsageError {
 
 /// Too few parties are ready.
 #[derive(Debug, thiserror::Error)]
-#[error("no quorum: {ready_count} parties are ready, and jobs need {quorum_size}")]
+#[error("no quorum: {available_count} parties are available, and jobs need {quorum_size}")]
 pub struct NoQuorumError {
-    /// The number of ready parties.
-    pub ready_count: usize,
+    /// The number of parties that are ready or only lack a quorum.
+    pub available_count: usize,
     /// 2t+1.
     pub quorum_size: usize,
 }

@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 use quorate_node::NodeConfig;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 use crate::command::{get_executable, wait_until};
 use crate::harness::{RISK_DESK, TestCluster, to_party};
@@ -31,6 +32,10 @@ fn restart_party(cluster: &TestCluster, bank: usize, file_count: usize, stderr: 
     });
     (cluster.run_as(RISK_DESK, "cluster status --wait --min-slack 1")).expect_success();
     party
+}
+
+fn fetch_status(cluster: &TestCluster) -> Value {
+    serde_json::from_str(&cluster.run_as(RISK_DESK, "cluster status --json").stdout).unwrap()
 }
 
 #[test]
@@ -67,4 +72,41 @@ fn idle_connections_leave_file_descriptors_for_jobs_and_for_a_scraper() {
     job.submit_inputs([1]).verify_complete_result();
     assert_eq!(cluster.get_metric(1, "failed_writes_total"), 0.0);
     party.wait().unwrap();
+}
+
+#[test]
+fn parties_with_full_disks_are_neither_ready_nor_safe_to_stop() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.kill_banks(1..=4);
+    for party in cluster.get_parties().iter() {
+        let fill_disk = |config: &mut NodeConfig| config.storage.reserve_bytes = 1 << 62;
+        cluster.change_party_config(party, fill_disk).unwrap();
+    }
+    cluster.start_banks(1..=4);
+    (1..=4).for_each(|bank| cluster.wait_until_recovered(bank));
+    let status = fetch_status(&cluster);
+    assert_eq!(status["ready_count"], 0);
+    for party in status["parties"].as_array().unwrap() {
+        assert_eq!(party["is_safe_to_stop"], false);
+    }
+    let outcome = cluster.run_as("bank-01", "cluster status --safe-to-stop");
+    assert_eq!(outcome.exit_status, Some(3));
+    assert!(outcome.stdout.contains("the disk is full"), "{outcome:?}");
+}
+
+#[test]
+fn the_slack_below_quorum_is_the_number_of_parties_that_must_return() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    // Restarted parties cannot sync without a quorum.
+    for restarted_banks in [vec![], vec![1, 2]] {
+        cluster.kill_banks([3, 4].into_iter().chain(restarted_banks.clone()));
+        cluster.start_banks(restarted_banks);
+        wait_until("the status counts the running parties", || {
+            let summary = "2 of 4 parties are available; the quorum is 3 and the slack is -1";
+            cluster
+                .run_as(RISK_DESK, "cluster status")
+                .stdout
+                .contains(summary)
+        });
+    }
 }
