@@ -211,7 +211,7 @@ impl Directory {
             return Err(Refusal::BankAsCreator);
         }
         check_size(&blobs, 2, MAX_PROGRAM_BYTES + MAX_COUNTERPARTY_LIST_BYTES)?;
-        let pinned_until = context.now + CREATION_PIN_DURATION;
+        let pinned_until = context.get_wall_time() + CREATION_PIN_DURATION;
         let uploader = Uploader::Client(requester);
         self.spawn_verification(context, uploader, blobs, pinned_until, |_, _| Ok(None));
         Ok(None)
