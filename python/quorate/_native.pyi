@@ -55,7 +55,7 @@ class Client:
         selector: tuple[str, str | None],
         input: tuple[ExposureTable, str],
         is_replacement: bool,
-        timeout: str,
+        timeout: tuple[str, bool],
     ) -> str: ...
     def submit_arrays(
         self,
@@ -63,7 +63,7 @@ class Client:
         program: tuple[Program, bool],
         input: tuple[File | dict[str, bytes], str],
         is_replacement: bool,
-        timeout: str,
+        timeout: tuple[str, bool],
     ) -> str: ...
     def get_report(
         self, id: str, should_wait: bool, timeout: str

@@ -42,8 +42,13 @@ class Client:
     idempotent. After `ClusterTimeoutError` or Ctrl-C its outcome is unknown, so repeat it.
     """
 
-    def __init__(self, config_path: str | os.PathLike[str], *, timeout: Duration = 60) -> None:
-        """Starts to connect as `client.toml` describes. `timeout` is the default of all calls."""
+    def __init__(
+        self, config_path: str | os.PathLike[str], *, timeout: Duration | None = None
+    ) -> None:
+        """Starts to connect as `client.toml` describes. `timeout` is the default of all calls.
+
+        Without it, a call ends after 60 s, and a submission after 60 s without progress.
+        """
         self._timeout = timeout
         self._client: _native.Client | None = _native.Client(config_path)
 
@@ -116,7 +121,7 @@ class Client:
             (job_id, _format_time("as_of", as_of)),
             (convert_exposures(exposures, "column" in options), _encode_options(options)),
             replace,
-            self._format_timeout(timeout),
+            self._format_submission_timeout(timeout),
         )
         return cast("AuditDocument", json.loads(receipt))
 
@@ -154,7 +159,7 @@ class Client:
             (program._program, approved_program is not None),
             (table, _encode_options(options)),
             replace,
-            self._format_timeout(timeout),
+            self._format_submission_timeout(timeout),
         )
         return cast("AuditDocument", json.loads(receipt))
 
@@ -207,7 +212,11 @@ class Client:
         return self._client
 
     def _format_timeout(self, timeout: Duration | None) -> str:
-        return _format_duration(self._timeout if timeout is None else timeout)
+        timeout = self._timeout if timeout is None else timeout
+        return _format_duration(60 if timeout is None else timeout)
+
+    def _format_submission_timeout(self, timeout: Duration | None) -> tuple[str, bool]:
+        return self._format_timeout(timeout), timeout is None and self._timeout is None
 
 
 def _format_duration(duration: Duration) -> str:

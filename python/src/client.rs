@@ -22,6 +22,8 @@ use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
 type ReportRow = (usize, String, String, Option<String>);
 /// The job ID, and the time that the amounts refer to.
 type JobSelector = (String, Option<String>);
+/// A timeout, and whether it is the default, which progress extends.
+type SubmissionTimeout = (String, bool);
 
 /// One organization's connections. Dropping it closes them.
 #[pyclass(frozen, module = "quorate._native")]
@@ -136,7 +138,7 @@ impl Client {
         selector: JobSelector,
         input: (ExposureTable, String),
         is_replacement: bool,
-        timeout: &str,
+        timeout: SubmissionTimeout,
     ) -> PyResult<String> {
         let (table, options) = (input.0, decode_options(&input.1)?);
         let parse_table = || table.parse_exposures(options);
@@ -163,7 +165,7 @@ impl Client {
         program: (PyRef<'_, Program>, bool),
         input: (ArrayTable, String),
         is_replacement: bool,
-        timeout: &str,
+        timeout: SubmissionTimeout,
     ) -> PyResult<String> {
         let (table, options) = (input.0, decode_options(&input.1)?);
         let (client, is_approved, program) = (self.client.clone(), program.1, program.0.0.clone());
@@ -274,24 +276,29 @@ impl Client {
         python: Python<'_>,
         (id, as_of): JobSelector,
         is_replacement: bool,
-        timeout: &str,
+        (timeout, is_default): SubmissionTimeout,
         parse_table: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
         compute_values: impl FnOnce(T, Job) -> PyResult<(Vec<i64>, Job)> + Send + 'static,
     ) -> PyResult<String> {
         let id = parse_job_id(&id)?;
-        let receipt = self.run_operation(python, timeout, async move |client, deadline| {
-            let (table, job) = tokio::try_join!(
-                run_blocking(parse_table),
-                client.get_job_as_of(&id, as_of.as_deref(), deadline)
-            )?;
-            match run_blocking(move || compute_values(table, job)).await {
-                Ok((values, job)) => client
-                    .submit_input(&job, values, is_replacement, deadline)
-                    .await
-                    .map(Ok),
-                Err(error) => Ok(Err(error)),
-            }
-        })??;
+        let receipt =
+            self.run_operation(python, &timeout, async move |mut client, deadline| {
+                if is_default {
+                    let timeout = deadline - client.compute_deadline(Default::default());
+                    client = client.with_progress_timeout(timeout);
+                }
+                let (table, job) = tokio::try_join!(
+                    run_blocking(parse_table),
+                    client.get_job_as_of(&id, as_of.as_deref(), deadline)
+                )?;
+                match run_blocking(move || compute_values(table, job)).await {
+                    Ok((values, job)) => client
+                        .submit_input(&job, values, is_replacement, deadline)
+                        .await
+                        .map(Ok),
+                    Err(error) => Ok(Err(error)),
+                }
+            })??;
         encode_json(&AuditDocument::from_receipt(
             self.client.get_roster(),
             &receipt,

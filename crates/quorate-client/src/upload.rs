@@ -134,6 +134,7 @@ impl<'a, E: Environment> Upload<'a, E> {
                 _ => self.advance_upload().await,
             }
         }
+        self.client.progress.report_fraction(1.0);
         let receipts = self.receipts.clone().into_iter();
         Ok(Signatures(receipts.take(quorum_size).collect()))
     }
@@ -332,6 +333,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             progress.record_activity(now);
         }
         progress.report_fraction(match self.delegation {
+            _ if self.receipts.len() >= self.client.get_quorum_size() => 1.0,
             Some((_, size_bytes)) => status.forwarded_bytes as f64 / size_bytes as f64,
             None => self.sender.get_progress(&self.id).unwrap_or(1.0),
         });

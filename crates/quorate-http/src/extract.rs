@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
-use quorate_client::JobId;
+use quorate_client::{JobId, NetworkClient};
 use quorate_files::InputOptions;
 use quorate_protocol::time::Timestamp;
 use serde::Deserialize;
@@ -40,7 +40,8 @@ impl FromRequestParts<ApiState> for JobPath {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct TimeoutQuery {
-    /// The time after which the server answers 504, at most `1h`.
+    /// The time after which the server answers 504, at most `1h`. Without it, an upload of an input
+    /// continues while it makes progress.
     #[serde(default, with = "humantime_serde")]
     #[param(value_type = Option<String>, default = "60s")]
     timeout: Option<Duration>,
@@ -56,6 +57,8 @@ pub(crate) struct Parameters<T = EmptyQuery> {
     pub query: T,
     pub deadline: Timestamp,
     pub timeout: Duration,
+    /// The client for this operation. Its progress extends a default timeout.
+    pub client: NetworkClient,
 }
 
 impl<T: DeserializeOwned> FromRequestParts<ApiState> for Parameters<T> {
@@ -101,6 +104,10 @@ impl<T: DeserializeOwned> Parameters<T> {
         let (timeout_pairs, other_pairs): (Vec<_>, Vec<_>) =
             pairs.partition(|pair| pair.starts_with("timeout="));
         let timeout = parse_query::<TimeoutQuery>(&timeout_pairs)?.timeout;
+        let client = match timeout {
+            Some(_) => state.client.clone(),
+            None => (state.client.clone()).with_progress_timeout(DEFAULT_TIMEOUT),
+        };
         let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
         if timeout > MAX_TIMEOUT {
             let message = format!("timeout {timeout:?} exceeds the limit of {MAX_TIMEOUT:?}");
@@ -110,6 +117,7 @@ impl<T: DeserializeOwned> Parameters<T> {
             query: parse_query(&other_pairs)?,
             deadline: state.client.compute_deadline(timeout),
             timeout,
+            client,
         })
     }
 }

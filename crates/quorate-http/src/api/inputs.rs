@@ -93,9 +93,12 @@ async fn submit_input(
     let as_of = parameters.query.as_of.as_deref();
     let input = read_input(&state, &id, as_of, &parameters, options, request).await?;
     let Parameters {
-        query, deadline, ..
+        query,
+        deadline,
+        client,
+        ..
     } = parameters;
-    let receipt = (state.client).submit_input(&input.job, input.values, query.replace, deadline);
+    let receipt = client.submit_input(&input.job, input.values, query.replace, deadline);
     Ok(Json(SavedInput {
         receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt.await?),
         job_id: input.job.get_id().to_string(),
@@ -144,7 +147,7 @@ async fn read_input<T>(
             .await
     };
     let read_job = async {
-        Ok(state
+        Ok(parameters
             .client
             .get_job_as_of(id, as_of, parameters.deadline)
             .await?)

@@ -61,6 +61,7 @@ pub(super) async fn create_job(
         query,
         deadline,
         timeout,
+        ..
     }: Parameters<JobOptions>,
     request: Request,
     build_parameters: impl FnOnce(JobOptions, &Upload) -> Result<JobParameters, ApiError>

@@ -92,8 +92,8 @@ async fn submit_arrays(
         query,
         deadline,
         timeout,
+        client,
     } = parameters;
-    let client = &state.client;
     let as_of = query.as_of.as_deref();
     let read_job = async { Ok(client.get_job_as_of(&id, as_of, deadline).await?) };
     let (upload, job) = tokio::try_join!(state.uploads.read_upload(request, timeout), read_job)?;

@@ -1,11 +1,15 @@
 //! What all commands that talk to the cluster share.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_client::NetworkClient;
+use quorate_client::{ClientError, NetworkClient};
 use quorate_protocol::time::Timestamp;
 
+use super::progress_line::ProgressLine;
+
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the wait for blocking tasks, such as a name lookup.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -26,20 +30,63 @@ impl ConnectionOptions {
         &self,
         operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        // Without worker threads, none can be in a handshake at exit; see `stop_runtime`.
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        let result = runtime.block_on(async {
-            let client = NetworkClient::connect_from_file(&self.config)?;
-            let result = operation(&client, client.compute_deadline(self.timeout)).await;
-            client.close().await;
-            result
-        });
-        // A name lookup that is still running must not delay the exit.
-        runtime.shutdown_background();
+        let connect = || NetworkClient::connect_from_file(&self.config);
+        run_with_client(connect, self.timeout, operation)
+    }
+}
+
+/// Like [`ConnectionOptions`], for a bank's commands that move an input or its counterparty list.
+#[derive(clap::Args)]
+pub struct SubmissionOptions {
+    /// The organization's client.toml
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Exit with status 3 after this time [default: after 60s without progress]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub timeout: Option<Duration>,
+}
+
+impl SubmissionOptions {
+    /// Runs `operation` with a client and the deadline, then closes the client.
+    pub fn run_with_client<T>(
+        &self,
+        operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let line = ProgressLine::new().map(Arc::new);
+        let connect = || {
+            let mut client = NetworkClient::connect_for_submission(&self.config)?;
+            if self.timeout.is_none() {
+                client = client.with_progress_timeout(PROGRESS_TIMEOUT);
+            }
+            if let Some(line) = line.clone() {
+                client = client.with_upload_observer(move |fraction| line.show_fraction(fraction));
+            }
+            Ok(client)
+        };
+        let result = run_with_client(connect, self.timeout.unwrap_or(PROGRESS_TIMEOUT), operation);
+        line.inspect(|line| line.erase_line());
         result
     }
+}
+
+fn run_with_client<T>(
+    connect: impl FnOnce() -> Result<NetworkClient, ClientError>,
+    timeout: Duration,
+    operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    // Without worker threads, none can be in a handshake at exit; see `stop_runtime`.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        let client = connect()?;
+        let result = operation(&client, client.compute_deadline(timeout)).await;
+        client.close().await;
+        result
+    });
+    // A name lookup that is still running must not delay the exit.
+    runtime.shutdown_background();
+    result
 }
 
 /// Joins the worker threads of `runtime`. The TLS library destroys its random generator at exit, and

@@ -15,7 +15,7 @@ use serde::Serialize;
 use tokio::task::spawn_blocking;
 
 use super::audit::AuditFile;
-use super::connection::ConnectionOptions;
+use super::connection::SubmissionOptions;
 use super::file_options::InputArguments;
 use super::output::{print_progress, print_result};
 use super::table::format_record;
@@ -49,7 +49,7 @@ pub struct SubmitCommand {
     #[command(flatten)]
     approval: ApprovalOption,
     #[command(flatten)]
-    connection: ConnectionOptions,
+    connection: SubmissionOptions,
     #[command(flatten)]
     input: InputArguments,
 }
@@ -76,9 +76,9 @@ pub struct CheckCommand {
     /// The organization's client.toml, to read the job ID
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Exit with status 3 after this time
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    /// Exit with status 3 after this time [default: after 60s without progress]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
     #[command(flatten)]
     input: InputArguments,
 }
@@ -161,7 +161,7 @@ impl CheckCommand {
     fn run_command(self) -> anyhow::Result<()> {
         let summary = if let Some((id, config)) = self.id.zip(self.config) {
             let timeout = self.timeout;
-            let connection = ConnectionOptions { config, timeout };
+            let connection = SubmissionOptions { config, timeout };
             run_with_input(
                 &connection,
                 (&id, self.as_of.as_deref()),
@@ -206,7 +206,7 @@ impl ApprovalOption {
 /// Runs `operation` with the job `id` and the file at `path`, which is parsed while the job is
 /// downloaded. An invalid file is reported at once, and takes precedence over the job's errors.
 fn run_with_input<T>(
-    connection: &ConnectionOptions,
+    connection: &SubmissionOptions,
     (id, as_of): (&JobId, Option<&str>),
     (path, options): (&Path, InputOptions),
     operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,

@@ -16,6 +16,7 @@ mod log_queue;
 mod output;
 mod party;
 mod program;
+mod progress_line;
 mod roster;
 mod serve;
 mod table;
