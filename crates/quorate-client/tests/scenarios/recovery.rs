@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_client::JobState;
-use quorate_protocol::directory::{DirectoryConfig, Refusal};
+use quorate_protocol::directory::{DirectoryConfig, Refusal, RequestBody, ResponseBody};
 use quorate_protocol::storage::BlobName;
 
 use crate::cluster::{
@@ -269,4 +269,52 @@ async fn a_corrupted_header_is_read_again_with_backoff() {
     assert!((1..50).contains(&read_count), "read_count is {read_count}");
     cluster.lock_world().nodes[0].blobs.extend(input_blobs);
     assert_eq!(cluster.wait_for_total(&job).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_party_fetches_retained_results_in_a_window_and_counts_none_as_active() {
+    const JOB_COUNT: u64 = 300;
+    let cluster = std::sync::Arc::new(Cluster::start_default().await);
+    let mut runs = tokio::task::JoinSet::new();
+    for index in 0..JOB_COUNT {
+        let (cluster, parameters) = (cluster.clone(), build_parameters(&format!("job-{index}")));
+        runs.spawn(async move {
+            let job = cluster.create_job(&parameters).await.unwrap();
+            cluster.submit_inputs(&job, 0..4, 1).await;
+            cluster.wait_for_total(&job).await;
+            job
+        });
+    }
+    let jobs = runs.join_all().await;
+    sleep_seconds(20).await;
+    cluster.create_job(&build_parameters("open")).await.unwrap();
+    cluster.lock_world().wipe_disk(0);
+    cluster.start_parties([0]);
+    let deadline = cluster.get_deadline();
+    loop {
+        let response = cluster.send_request(0, RequestBody::GetPartyStatus).await;
+        let ResponseBody::PartyStatus(status) = response else {
+            panic!("expected a status, got {response:?}");
+        };
+        assert!(
+            !status.is_ready || status.active_job_count == 1,
+            "{status:?}"
+        );
+        let world = cluster.lock_world();
+        let statistics = world.nodes[0]
+            .party
+            .as_ref()
+            .unwrap()
+            .get_statistics()
+            .engine;
+        assert!(statistics.running_job_count <= 256, "{statistics:?}");
+        assert!(world.now < deadline, "{statistics:?}");
+        if statistics.finished_job_count == JOB_COUNT {
+            break;
+        }
+    }
+    cluster.stop_parties([1]);
+    for job in jobs.iter().step_by(50) {
+        assert_eq!(cluster.wait_for_total(job).await, 4);
+    }
 }

@@ -99,8 +99,7 @@ impl Directory {
     }
 
     fn mark_all_changed(&mut self) {
-        let unended = self.jobs.iter().filter(|(_, job)| job.ended_at.is_none());
-        self.changed_jobs.extend(unended.map(|(id, _)| id.clone()));
+        self.changed_jobs.extend(self.active_jobs.iter().cloned());
         self.changed_jobs
             .extend(self.requests.iter_job_names().cloned());
     }

@@ -1,5 +1,6 @@
 //! Hands plans to the engine, and records their outcomes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use super::specification::SpecificationError;
 use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
 use crate::context::Context;
 use crate::engine::{Assignment, Engine, RandomnessSource, RunState};
-use crate::ids::Digest;
+use crate::ids::{Digest, encode_value};
 use crate::preparation::PreparedProgram;
 
 impl Directory {
@@ -166,32 +167,41 @@ impl Directory {
         self.cancel_input_loads(plan);
     }
 
+    /// Decodes a program once for all waiting jobs that validate it against the same fields.
     pub(super) fn decode_programs(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        let mut groups = BTreeMap::new();
         for id in self.program_loads.remove(&digest).unwrap_or_default() {
-            let Some(job) = self.jobs.get(&id) else {
-                continue;
-            };
-            let specification = job.instance.get_specification().clone();
-            let (roster, data) = (self.roster.clone(), data.clone());
+            if let Some(job) = self.jobs.get(&id) {
+                let specification = job.instance.get_specification();
+                let key = encode_value(&(&specification.recipients, specification.suppliers));
+                let (_, ids) = groups.entry(key).or_insert((specification, Vec::new()));
+                ids.push(id);
+            }
+        }
+        for (specification, ids) in groups.into_values() {
+            let (specification, roster, data) =
+                (specification.clone(), self.roster.clone(), data.clone());
             spawn_task(context, CLIENT_PRIORITY, move || {
-                Computed::Program(id, specification.decode_program(&roster, &data))
+                Computed::Program(ids, specification.decode_program(&roster, &data))
             });
         }
     }
 
     pub(super) fn install_program(
         &mut self,
-        id: JobId,
+        ids: Vec<JobId>,
         program: Result<Program, SpecificationError>,
     ) {
-        if let Some(job) = self.jobs.get_mut(&id) {
-            match program {
-                Ok(program) => {
-                    let program = Arc::new(program);
-                    job.prepared_program =
-                        PreparedProgram::new(&program, self.roster.get_parameters());
-                    job.program = Some(program);
-                }
+        let program = program.map(Arc::new);
+        let prepared_program = (program.as_ref().ok())
+            .and_then(|program| PreparedProgram::new(program, self.roster.get_parameters()));
+        for id in ids {
+            let Some(job) = self.jobs.get_mut(&id) else {
+                continue;
+            };
+            job.prepared_program = prepared_program.clone();
+            match &program {
+                Ok(program) => job.program = Some(program.clone()),
                 Err(error) => job.failure = Some(JobFailure::Execution(error.to_string())),
             }
             self.changed_jobs.insert(id);

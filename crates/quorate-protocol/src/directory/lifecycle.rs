@@ -95,21 +95,20 @@ impl Directory {
                 tracing::info!(job = %id, "the plan is decided");
                 job.fix_plan(context, &mut self.content, plan);
                 self.open_jobs.remove(id);
+                self.defer_old_job(context, engine, id);
             } else if job.is_closing {
                 self.propose_closing(context, id);
             }
         }
 
-        self.open_stock(context, engine, id);
-        self.load_early_inputs(context, engine, id);
-        self.start_run(context, engine, id);
-        self.grant_preparation(context, engine, id);
+        self.activate_job(context, engine, id);
     }
 
     /// Removes a job whose registers were deleted.
     pub(super) fn remove_job(&mut self, context: &mut Context, engine: &mut Engine, id: JobId) {
         self.stop_run(context, engine, &id);
         self.discard_stock(context, engine, &id);
+        self.deactivate_job(&id);
 
         if let Some(job) = self.jobs.remove(&id) {
             tracing::info!(job = %id, "the job is deleted");

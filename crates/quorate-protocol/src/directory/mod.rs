@@ -3,6 +3,8 @@
 //! All durable state is in write-once registers and content blobs. Everything else is derived
 //! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
+mod activation;
+mod backlog;
 mod client_frame;
 mod continuity;
 mod dealt_headers;
@@ -48,6 +50,7 @@ use std::time::Duration;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use self::backlog::Backlog;
 pub(crate) use self::client_frame::deserialize_blob;
 use self::dealt_inputs::DealtInputs;
 use self::expanded_inputs::ExpandedInputs;
@@ -147,6 +150,9 @@ pub struct Directory {
     jobs: BTreeMap<JobId, Job>,
     /// The jobs without a decided plan.
     open_jobs: BTreeSet<JobId>,
+    /// The jobs that have not ended and that `backlog` does not defer.
+    active_jobs: BTreeSet<JobId>,
+    backlog: Backlog,
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
     /// The job of each plan that the engine has.
@@ -195,6 +201,8 @@ impl Directory {
             ),
             jobs: BTreeMap::new(),
             open_jobs: BTreeSet::new(),
+            active_jobs: BTreeSet::new(),
+            backlog: Backlog::new(roster.get_parties().len()),
             changed_jobs: BTreeSet::new(),
             started_plans: BTreeMap::new(),
             preparations: Preparations::new(
@@ -335,6 +343,7 @@ impl Directory {
         self.detect_deadlines(context.get_confirmed_time());
         self.expire_relayed_origins(context.now);
         self.apply_retention(context, engine);
+        self.advance_backlog(context, engine);
         self.advance_preparations(context, engine);
         self.process_events(context, engine);
     }
@@ -396,7 +405,7 @@ impl Directory {
                 self.preparations
                     .handle_computed(context, &mut self.content, output)
             }
-            Computed::Program(id, program) => self.install_program(id, program),
+            Computed::Program(ids, program) => self.install_program(ids, program),
             Computed::Input(plan, input, shares) => {
                 engine.provide_input(context, plan, input, Arc::new(shares));
             }

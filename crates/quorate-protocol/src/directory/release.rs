@@ -38,6 +38,9 @@ impl Directory {
         if let Some(failure) = &job.failure {
             return Ok(Some(ResponseBody::Failed(failure.clone())));
         }
+        if let Some(plan) = &job.plan {
+            self.backlog.prioritize_job(plan.digest);
+        }
         if let Some(plan) = job.plan.as_ref().filter(|_| job.is_started_final)
             && !has_share
             && job.requested_views.insert(view)

@@ -7,8 +7,6 @@
 //! nor a proposal of an earlier submission that timed out can then take that register, and the
 //! earlier submission cannot have proposed for a later one.
 
-use std::collections::BTreeMap;
-
 use super::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use super::plan::{InputRecord, SlotValue};
 use super::request::SlotStatus;
@@ -67,18 +65,23 @@ pub(super) enum ProposalState<'a> {
 
 #[derive(Clone, Default)]
 pub(super) struct Slot {
-    values: BTreeMap<u32, Candidate<SlotValue>>,
+    /// By position. Every retained job holds one per bank, so it has no spare capacity.
+    values: Vec<Option<Candidate<SlotValue>>>,
 }
 
 impl Slot {
     pub(super) fn record_value(&mut self, position: u32, candidate: Candidate<SlotValue>) {
-        if self.get_value(position, Certainty::Decided).is_none() {
-            self.values.insert(position, candidate);
+        if position < MAX_SUBMISSION_COUNT && self.get_value(position, Certainty::Decided).is_none()
+        {
+            let length = self.values.len().max(position as usize + 1);
+            self.values.reserve_exact(length - self.values.len());
+            self.values.resize(length, None);
+            self.values[position as usize] = Some(candidate);
         }
     }
 
     fn get_value(&self, position: u32, certainty: Certainty) -> Option<&SlotValue> {
-        let candidate = self.values.get(&position)?;
+        let candidate = self.values.get(position as usize)?.as_ref()?;
         (candidate.is_decided || certainty == Certainty::Probable).then_some(&candidate.value)
     }
 
@@ -132,7 +135,8 @@ impl Slot {
     /// Returns the decided state, unless an input may be about to change it.
     pub(super) fn get_settled_status(&self) -> Option<SlotStatus> {
         let end = self.find_end(Certainty::Decided);
-        let is_settled = end.is_closed || !self.values.contains_key(&end.position);
+        let is_settled =
+            end.is_closed || self.get_value(end.position, Certainty::Probable).is_none();
         is_settled.then(|| SlotStatus {
             position: end.position,
             revision_count: end.fresh_count,

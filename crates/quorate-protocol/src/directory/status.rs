@@ -88,13 +88,6 @@ impl Directory {
         }))
     }
 
-    pub(super) fn count_active_jobs(&self) -> usize {
-        self.jobs
-            .values()
-            .filter(|job| job.ended_at.is_none())
-            .count()
-    }
-
     fn build_view(&self, context: &Context, engine: &Engine, job: &Job) -> JobView {
         let run =
             (job.started_plan.as_ref()).and_then(|plan| engine.get_status(context, plan.digest));

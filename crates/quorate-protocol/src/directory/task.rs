@@ -27,7 +27,7 @@ pub(super) enum Computed {
     Content(content::TaskOutput),
     Preparation(crate::preparation::TaskOutput),
     Upload(VerifiedUpload),
-    Program(JobId, Result<Program, SpecificationError>),
+    Program(Vec<JobId>, Result<Program, SpecificationError>),
     Input(Digest, InputId, InputShares),
     ExpandedInput(Expansion, Option<InputShares>),
     /// An input may have been corrupted in memory, so it is loaded again.

@@ -1,6 +1,6 @@
 //! Messages that arrive before this party has learned their job's plan.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::message::Message;
@@ -13,7 +13,6 @@ const MAX_SIZE_BYTES: usize = 128 << 20;
 const OVERHEAD_BYTES: usize = 4096;
 
 struct Entry {
-    plan: Digest,
     sender: PartyId,
     message: Message,
     size_bytes: usize,
@@ -24,7 +23,8 @@ struct Entry {
 /// again.
 #[derive(Default)]
 pub struct EarlyMessages {
-    entries: VecDeque<Entry>,
+    /// By plan, oldest first.
+    entries: BTreeMap<Digest, VecDeque<Entry>>,
     size_bytes: usize,
 }
 
@@ -36,8 +36,7 @@ impl EarlyMessages {
         };
         if self.size_bytes + size_bytes <= MAX_SIZE_BYTES {
             self.size_bytes += size_bytes;
-            self.entries.push_back(Entry {
-                plan,
+            self.entries.entry(plan).or_default().push_back(Entry {
                 sender,
                 message,
                 size_bytes,
@@ -46,10 +45,17 @@ impl EarlyMessages {
         }
     }
 
+    pub fn iter_plans(&self) -> impl Iterator<Item = Digest> {
+        self.entries.keys().copied()
+    }
+
+    pub fn iter_messages(&self, plan: Digest) -> impl Iterator<Item = (PartyId, &Message)> {
+        let entries = self.entries.get(&plan).into_iter().flatten();
+        entries.map(|entry| (entry.sender, &entry.message))
+    }
+
     pub fn take_messages(&mut self, plan: Digest) -> Vec<(PartyId, Message)> {
-        let (taken, kept): (VecDeque<_>, _) =
-            self.entries.drain(..).partition(|entry| entry.plan == plan);
-        self.entries = kept;
+        let taken = self.entries.remove(&plan).unwrap_or_default();
         self.size_bytes -= taken.iter().map(|entry| entry.size_bytes).sum::<usize>();
         taken
             .into_iter()
@@ -58,11 +64,12 @@ impl EarlyMessages {
     }
 
     pub fn expire_messages(&mut self, now: Timestamp) {
-        while let Some(entry) = self
-            .entries
-            .pop_front_if(|entry| now - entry.received_at > MAX_AGE)
-        {
-            self.size_bytes -= entry.size_bytes;
-        }
+        self.entries.retain(|_, entries| {
+            while let Some(entry) = entries.pop_front_if(|entry| now - entry.received_at > MAX_AGE)
+            {
+                self.size_bytes -= entry.size_bytes;
+            }
+            !entries.is_empty()
+        });
     }
 }

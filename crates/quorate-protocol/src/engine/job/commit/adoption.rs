@@ -196,7 +196,14 @@ impl Job {
             }
         }
         self.commit.cache = Some(Arc::new(certified));
-        self.commit.last_used_at = context.now;
+        // A quorum already serves a committed result, so a fetched copy leaves memory once it is stored.
+        let is_committed_copy = matches!(source, SnapshotSource::Peer(_))
+            && !self
+                .find_peers(context.peers, |peer| peer.is_result_committed)
+                .is_empty();
+        if !is_committed_copy {
+            self.commit.last_used_at = context.now;
+        }
     }
 
     /// Runs the job again, from the peers' copies if there are any, after its result was lost.
