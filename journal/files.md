@@ -30,3 +30,31 @@ Reading and netting 40,000 rows (`print_net_amounts`) took 33 to 53 ms with the 
 load average of 27 on 32 vCPUs. SipHash and cache misses in the map led the profile. With `IndexMap` and
 foldhash, and the quote check skipped for records without a quote, it took 19 to 36 ms at a load average
 above 100. The changes were not timed separately.
+
+A later profile showed a vector per row, the general amount parser and the CSV state machine. Lines without a quote are
+now split with `memchr` and not copied, and plain decimals and trimming have fast paths. The changes were not timed
+separately. These are medians and ranges in ms of 41 alternating runs, each a new release process, with 40,000 rows of
+20-character IDs at a load average of 60:
+
+| step | 0.1.0 | now |
+| --- | --- | --- |
+| parse a clean input | 19.1 (11.9-25.1) | 9.9 (5.7-13.9) |
+| parse an input with five columns and quotes, with the checks below | 22.3 (14.1-30.5) | 21.1 (14.8-30.4) |
+| parse the list | 14.6 (8.4-17.7) | 8.6 (5.4-12.5) |
+| decode the downloaded list | 6.2 (3.8-10.1) | 5.7 (3.9-7.1) |
+| look up all IDs | 5.2 (3.0-8.8) | 5.0 (2.9-8.0) |
+
+## Misreads without an error
+
+Version 0.1.0 read nine sample exports wrongly with exit status 0, and refused seven ordinary ones.
+
+| subject | rejected | chosen |
+| --- | --- | --- |
+| workbook reader | Keeping calamine. Its cell values lack the number format, and it refused a cell extension and the Japanese General format. | The XML through quick-xml, with borrowed shared strings. A 20 kB workbook whose 1,000 cells share a 12 MB string takes 41 MB. |
+| formulas | Refusing all in a workbook that asks for recalculation: libraries set that flag even when the caller supplies values. Evaluating them: a second spreadsheet engine. | Refusing the placeholders, zero and nothing. An outdated non-zero value in a template that a library has edited is not detected. |
+| data outside the table | Refusing any text beside a number: it refuses `Report date,20270106` and a sheet of exchange rates. | A known ID beside a number, checked once the list is there. |
+| subtotals as plain values | Comparing sums: a subtotal can precede its rows. The label alone: Total is a company. | An ID with both labelled and unlabelled rows. |
+| short CSV rows | Refusing all: typed files omit an empty last comment. | Refusing those in which a number could have moved into the amount's column. |
+| labels of pandas in a program's input | Sorting by label: a program has no labels to align with. | Refusing them. |
+
+172 variants of two inputs and a list then gave no wrong total.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::amount::{AmountError, format_amount};
+use crate::amount::AmountError;
 
 /// The number of characters of a cell that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 64;
@@ -99,9 +99,9 @@ pub enum FileErrorKind {
         /// The name of the column.
         column: &'static str,
         /// The value in this row.
-        text: String,
+        text: Box<str>,
         /// The first value in the column.
-        first_text: String,
+        first_text: Box<str>,
         /// The line of the first value.
         first_line: usize,
     },
@@ -129,12 +129,12 @@ pub enum FileErrorKind {
         expected: usize,
     },
     /// The sum of the rows is not the expected one.
-    #[error("the total is {}, but --expect-total is {}", format_amount(*.actual), format_amount(*.expected))]
+    #[error("the total is {actual}, but --expect-total is {expected}")]
     UnexpectedTotal {
-        /// The sum in the file, in hundredths.
-        actual: i128,
-        /// The value of the option, in hundredths.
-        expected: i128,
+        /// The sum in the file.
+        actual: String,
+        /// The value of the option.
+        expected: String,
     },
     /// An input to a series is all zero.
     #[error(

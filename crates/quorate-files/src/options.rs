@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use crate::amount::parse_total;
+use crate::amount::{format_amount, parse_total};
 use crate::error::{FileErrorKind, truncate_cell};
 use crate::table::{Column, matches_column};
 
@@ -84,8 +84,8 @@ impl InputOptions {
             )),
             Some(Ok(expected)) if expected != total_hundredths => {
                 Err(FileErrorKind::UnexpectedTotal {
-                    actual: total_hundredths,
-                    expected,
+                    actual: format_amount(total_hundredths),
+                    expected: format_amount(expected),
                 })
             }
             _ => Ok(()),

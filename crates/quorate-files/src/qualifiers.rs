@@ -133,8 +133,8 @@ fn merge_value(
     }
     Err(FileErrorKind::MixedValues {
         column: column.name,
-        text: truncate_cell(text),
-        first_text: truncate_cell(first_text),
+        text: truncate_cell(text).into(),
+        first_text: truncate_cell(first_text).into(),
         first_line: *first_line,
     })
 }

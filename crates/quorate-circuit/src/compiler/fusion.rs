@@ -129,3 +129,33 @@ fn expand_terms(graph: &Graph, terms: &[Term], is_merged: &[bool]) -> Vec<Term> 
     }
     graph.simplify_terms(expanded)
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::Field;
+
+    use super::*;
+
+    #[test]
+    fn a_chain_of_sums_keeps_each_term_once() {
+        const SUM_COUNT: usize = 1000;
+        let mut graph = Graph {
+            field: Field::Prime,
+            vertices: Vec::new(),
+        };
+        let mut push_expression =
+            |expression| graph.push_vertex(graph.analyze_expression(expression, 1));
+        let mut sum = push_expression(Expression::RandomBits);
+        for _ in 0..SUM_COUNT {
+            let terms =
+                [sum, push_expression(Expression::RandomBits)].map(|id| Term::Scaled(1, id));
+            sum = push_expression(Expression::Operation(Operation::Sum(terms.into())));
+        }
+        fuse_sums(&mut graph, &[sum]);
+        let terms = graph
+            .vertices
+            .iter()
+            .filter_map(|vertex| vertex.expression.get_terms());
+        assert!((SUM_COUNT..2 * SUM_COUNT).contains(&terms.flatten().count()));
+    }
+}

@@ -113,14 +113,18 @@ impl<'a> Package<'a> {
             .find(|root| root.kind == "officeDocument")
             .ok_or_else(|| build_workbook_error("the archive has no workbook"))?;
         let relationships = self.read_relationships(&root.path)?;
-        let find_part = |kind| relationships.iter().find(|part| part.kind == kind);
-        let mut workbook = Workbook::default();
-        if let Some(part) = find_part("sharedStrings") {
-            workbook.strings = SharedStrings::parse_part(&self.read_optional_part(&part.path)?)?;
-        }
-        if let Some(part) = find_part("styles") {
-            workbook.styles = Styles::parse_part(&self.read_optional_part(&part.path)?)?;
-        }
+        // Some writers use the usual path of a part without declaring it.
+        let find_path = |kind| match relationships.iter().find(|part| part.kind == kind) {
+            Some(part) => part.path.clone(),
+            None => resolve_path(&root.path, &format!("../{kind}.xml")),
+        };
+        let mut workbook = Workbook {
+            strings: SharedStrings::parse_part(
+                &self.read_optional_part(&find_path("sharedStrings"))?,
+            )?,
+            styles: Styles::parse_part(&self.read_optional_part(&find_path("styles"))?)?,
+            ..Workbook::default()
+        };
         let text = self.read_part(&root.path)?;
         let mut reader = XmlReader::new(&text);
         let mut sheet_count = 0;
