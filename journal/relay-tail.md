@@ -42,7 +42,11 @@ faults, such a program runs while its last input is committed, and the result ar
 | release it | 1 | A result of an undecided plan could be a second result. |
 
 Votes before the decision would leave 3 hops and two synced writes, among the slower links of a bare quorum. That
-is still over 3 times one hop of the best quorum, so **no protocol with these quorums meets the limit**. The same jobs take
+is still over 3 times one hop of the best quorum, so **the limit is out of reach while shares are released only after the
+decision**. The same jobs take
 0.37 to 0.47 s with the bank absent and no fault at all, against 0.42 to 0.52 s with the fault
 ([measurements](final-check.md#the-final-commit)). An eighth seed, at 0.32 s against 0.31 s, has the same one-hop baseline
 but no missed deadline, and this argument does not cover it. The checker is unchanged and still reports such seeds.
+
+With ring inputs, a 4-row report is such a job too. At 10 simulated parties with PRSS it takes 0.08 to 0.17 s with every bank,
+0.38 to 0.45 s with one bank absent and no fault, and 0.44 to 0.52 s if that bank's party is dead as well.

@@ -42,6 +42,8 @@ pub struct PartyHealth {
     pub is_ready: bool,
     /// Why it cannot write to its disk.
     pub disk_error: Option<String>,
+    /// Whether t+1 parties exclude it, because it has sent corrupted shares.
+    pub is_faulty: bool,
     /// Whether 2t+1 other parties are ready, hold every input and reach each other without it.
     pub is_safe_to_stop: bool,
     /// The number of such other parties minus 2t+1.
@@ -125,11 +127,15 @@ impl<E: Environment> Client<E> {
             let peers = status
                 .map(|status| status.responsive_peers)
                 .unwrap_or_default();
+            let fault_reports = answers
+                .iter()
+                .filter(|(_, (status, _))| status.faulty_parties.contains(party));
             PartyHealth {
                 name: get_member_name(&self.roster, party.into()),
                 is_responsive: status.is_some(),
                 is_ready: ready_parties.contains(party),
                 disk_error: status.and_then(|status| Some(status.disk_error.as_ref()?.to_string())),
+                is_faulty: fault_reports.count() > self.roster.get_parameters().threshold,
                 is_safe_to_stop: slack_after_stop >= 0,
                 slack_after_stop,
                 response_time_milliseconds: response_time.map(|time| time.as_millis() as u64),

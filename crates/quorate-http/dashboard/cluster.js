@@ -48,7 +48,9 @@ function createSummary(status, organization) {
 
 function createPartyRow(party, index, organization) {
   const [tone, state] = party.is_ready
-    ? ["good", "ready"]
+    ? party.is_faulty
+      ? ["bad", "sends corrupted shares"]
+      : ["good", "ready"]
     : party.is_responsive
       ? ["warning", party.disk_error ?? "not ready"]
       : ["bad", "unresponsive"];

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::party::Party;
+use quorate_protocol::roster::Roster;
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use quorate_transport::{PartyEndpoint, create_ticker};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -24,6 +25,7 @@ const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The party and everything that performs its actions.
 pub(crate) struct EventLoop {
+    pub roster: Arc<Roster>,
     pub party: Party,
     pub clock: Clock,
     pub endpoint: PartyEndpoint,
@@ -165,8 +167,12 @@ impl EventLoop {
     }
 
     fn take_snapshot(&self) -> Snapshot {
+        let party = self.party.get_statistics();
+        let faulty_members =
+            (party.faulty_parties.iter()).filter_map(|party| self.roster.get_member(party.into()));
         Snapshot {
-            party: self.party.get_statistics(),
+            faulty_banks: faulty_members.map(|member| member.name.clone()).collect(),
+            party,
             traffic: self.endpoint.get_traffic(),
             storage: self.storage.get_statistics(),
             queued_event_count: self.receiver.len(),

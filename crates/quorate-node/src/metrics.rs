@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use quorate_protocol::party::PartyStatistics;
 use quorate_transport::Traffic;
@@ -16,6 +17,7 @@ use crate::storage::StorageStatistics;
 /// The state of a party at one moment. It holds counts only, never job data.
 pub(crate) struct Snapshot {
     pub party: PartyStatistics,
+    pub faulty_banks: Vec<String>,
     pub traffic: Traffic,
     pub storage: Arc<StorageStatistics>,
     pub queued_event_count: usize,
@@ -103,6 +105,17 @@ impl Snapshot {
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
+        let faulty_parties = Family::<[(&str, String); 1], Gauge>::default();
+        for bank in &self.faulty_banks {
+            faulty_parties
+                .get_or_create(&[("bank", bank.clone())])
+                .set(1);
+        }
+        registry.register(
+            "faulty_party",
+            "1 for each party that has sent corrupted shares",
+            faulty_parties,
+        );
         let party_fields = serde_json::to_value(&self.party).map_err(|_| fmt::Error)?;
         for (name, value) in party_fields.as_object().into_iter().flatten() {
             if let Some(value) = value.as_f64().or(value.as_bool().map(f64::from)) {
@@ -112,5 +125,28 @@ impl Snapshot {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)?;
         Ok(text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faulty_party_is_named_in_a_label() {
+        let snapshot = Snapshot {
+            party: PartyStatistics::default(),
+            faulty_banks: vec!["bank-02".to_owned()],
+            traffic: Traffic::default(),
+            storage: Arc::default(),
+            queued_event_count: 0,
+            event_loop_time: Duration::ZERO,
+            compute_time: Duration::ZERO,
+        };
+        let text = snapshot.encode_metrics().unwrap();
+        assert!(
+            text.contains("quorate_faulty_party{bank=\"bank-02\"} 1\n"),
+            "{text}"
+        );
     }
 }

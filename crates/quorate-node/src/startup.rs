@@ -99,6 +99,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         directory: config.directory,
     };
     let mut event_loop = EventLoop {
+        roster: party_config.roster.clone(),
         party: Party::new(party_config, stored, clock.read_time(), Entropy::System),
         clock,
         endpoint,

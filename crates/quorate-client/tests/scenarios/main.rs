@@ -4,6 +4,7 @@
 
 mod cluster;
 mod creation;
+mod faulty_party;
 mod limits;
 mod recovery;
 mod repair;

@@ -284,6 +284,8 @@ pub struct PartyStatus {
     pub missing_blob_count: usize,
     /// The error that a write would get now.
     pub disk_error: Option<WriteError>,
+    /// The parties whose shares t+1 parties have found wrong.
+    pub faulty_parties: PartySet,
     /// Its direct links.
     pub links: LinkStatus,
 }

@@ -84,6 +84,7 @@ impl Directory {
             active_job_count: self.count_active_jobs(),
             missing_blob_count: self.count_missing_blobs(context, engine),
             disk_error: self.disk_error.clone(),
+            faulty_parties: engine.get_faulty_parties(),
             links: self.links.clone(),
         }))
     }

@@ -135,6 +135,12 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
             let name = &party.name;
             text += &format!("The clock of {name} differs from the others by {seconds:+} s.\n");
         }
+        if party.is_faulty {
+            text += &format!(
+                "{} has sent corrupted shares. Test its memory.\n",
+                party.name
+            );
+        }
         if let Some(error) = &party.disk_error {
             text += &format!("{}: {}.\n", party.name, error.escape_debug());
         }
@@ -159,6 +165,7 @@ fn format_party(party: &PartyHealth) -> [String; 8] {
         value.map_or("-".to_owned(), |value| value.to_string())
     }
     let state = match (party.is_responsive, party.is_ready) {
+        (_, true) if party.is_faulty => "faulty",
         (_, true) => "ready",
         _ if party.disk_error.is_some() => "cannot write",
         (true, false) => "not ready",

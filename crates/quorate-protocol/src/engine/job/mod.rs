@@ -15,6 +15,7 @@ mod recovery;
 mod senders;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_math::SharingParameters;
@@ -42,9 +43,13 @@ use crate::action::{self, Delivery};
 use crate::context::Context;
 use crate::evaluation::PreparedMasks;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::time::Timestamp;
 
 /// In the job order, a stage of this size counts as much as one layer.
 const RANK_BYTES_PER_LAYER: u64 = 1 << 20;
+
+/// A peer drops a preparation without notice, so its progress in one is valid only for this long.
+const PREPARATION_PROGRESS_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The state of one job.
 pub struct Job {
@@ -71,6 +76,7 @@ pub struct Job {
     committee: Committee,
     /// The last progress of each peer.
     peers: Vec<Option<Progress>>,
+    reported_at: Vec<Timestamp>,
     /// For each peer, the earlier of the attempts in its last two reports.
     repeated_attempts: Vec<u32>,
     /// The responsive peers that were not healthy at the last tick.
@@ -114,6 +120,7 @@ impl Job {
             commit: Commit::new(dealt.is_some()),
             committee: Committee::new(context, shared, &assignment),
             peers: vec![None; shared.parameters.party_count],
+            reported_at: vec![context.now; shared.parameters.party_count],
             repeated_attempts: vec![0; shared.parameters.party_count],
             unhealthy_peers: PartySet::default(),
             dealt,
@@ -207,6 +214,7 @@ impl Job {
         progress: Progress,
     ) -> bool {
         let previous = self.peers[sender.to_index()].replace(progress);
+        self.reported_at[sender.to_index()] = context.now;
         self.committee
             .record_progress(context.now, sender, &progress);
         let attempt = self.get_reported_attempt(&progress);
@@ -339,6 +347,11 @@ impl Job {
     ) {
         if self.outcome.get_failure().is_some() {
             return;
+        }
+        if self.assignment.is_preparation() {
+            for (progress, &time) in self.peers.iter_mut().zip(&self.reported_at) {
+                progress.take_if(|_| context.now - time > PREPARATION_PROGRESS_LIFETIME);
+            }
         }
         self.unhealthy_peers = context.responsive_peers - healthy_parties;
         self.follow_peers(context, shared);
