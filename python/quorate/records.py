@@ -71,6 +71,7 @@ class JobStatus(TypedDict):
     handoff_count: int
     submitted_banks: list[str]
     stale_banks: list[str]
+    lost_banks: list[str]
     plan_digest: str | None
     opened_at: str
     deadline_at: str

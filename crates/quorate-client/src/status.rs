@@ -47,6 +47,8 @@ pub struct JobStatus {
     pub submitted_banks: Vec<String>,
     /// The banks whose earlier input was carried forward.
     pub stale_banks: Vec<String>,
+    /// The banks whose saved inputs are lost. The job fails unless they replace them in time.
+    pub lost_banks: Vec<String>,
     /// The digest of the decided plan, in hexadecimal.
     pub plan_digest: Option<String>,
     /// When the job opened.
@@ -247,6 +249,12 @@ impl<E: Environment> Client<E> {
             };
             get_bank_names(&self.roster, banks.clone().filter(has_kind))
         };
+        let is_lost = |&bank: &usize| {
+            let reports = views
+                .iter()
+                .filter(|view| view.lost_banks.contains(PartyId(bank as u8)));
+            reports.count() > self.roster.get_parameters().threshold
+        };
         let count_handoffs = |party| {
             views
                 .iter()
@@ -263,6 +271,7 @@ impl<E: Environment> Client<E> {
             handoff_count: banks.clone().filter_map(count_handoffs).sum(),
             submitted_banks: find_banks(Participation::Fresh),
             stale_banks: find_banks(Participation::Stale),
+            lost_banks: get_bank_names(&self.roster, banks.clone().filter(is_lost)),
             plan_digest: views
                 .iter()
                 .find_map(|view| view.plan)
@@ -291,6 +300,7 @@ mod tests {
 
     fn build_view(layer: u32, member_count: u8) -> JobView {
         JobView {
+            lost_banks: PartySet::default(),
             id: "job".parse().unwrap(),
             state: JobState::Running,
             failure: None,

@@ -113,6 +113,28 @@ async fn a_job_whose_input_is_lost_fails_and_names_the_bank() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_open_job_reports_a_lost_input_until_the_bank_replaces_it() {
+    for is_dealt in [false, true] {
+        let cluster = start_cluster(is_dealt).await;
+        let job = create_job(&cluster, "daily").await;
+        let list_lost_banks = async || {
+            sleep_seconds(60).await;
+            let status = cluster
+                .desk
+                .get_status(&job.get_id(), cluster.get_deadline())
+                .await;
+            status.unwrap().lost_banks
+        };
+        submit_and_lose_input(&cluster, &job, 0..PARTY_COUNT).await;
+        assert_eq!(list_lost_banks().await, ["bank-01"]);
+        cluster.replace_input(&job, 0, 1).await.unwrap();
+        assert!(list_lost_banks().await.is_empty());
+        cluster.submit_inputs(&job, 1..PARTY_COUNT, 1).await;
+        assert_eq!(cluster.wait_for_total(&job).await, PARTY_COUNT as i128);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_waits_for_the_only_holder_of_an_input() {
     for is_dealt in [false, true] {
         let (cluster, holder) = (start_cluster(is_dealt).await, PARTY_COUNT - 1);

@@ -255,7 +255,11 @@ impl Directory {
 
     /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input to an
     /// occurrence that was not cancelled, or else absence. Returns `None` until that is decided.
-    fn find_carried_value(&self, instance: &JobInstance, bank: usize) -> Option<SlotValue> {
+    pub(super) fn find_carried_value(
+        &self,
+        instance: &JobInstance,
+        bank: usize,
+    ) -> Option<SlotValue> {
         let id = instance.get_id();
         let predecessors = std::iter::successors(id.get_predecessor(), JobId::get_predecessor);
         for predecessor in predecessors.map_while(|id| self.jobs.get(&id)) {

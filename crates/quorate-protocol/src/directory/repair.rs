@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::job::Job;
-use super::plan::{InputRecord, JobFailure};
+use super::plan::{InputRecord, JobFailure, SlotValue};
 use super::slot::Certainty;
 use super::{Directory, JobId, Message};
 use crate::action::Delivery;
@@ -183,17 +183,33 @@ impl Directory {
     fn rank_input_blobs(&self) -> BTreeMap<Digest, u64> {
         let mut ranks = BTreeMap::new();
         for (rank, id) in (0..).zip(self.repair_order.iter_scanned_jobs()) {
-            // An occurrence of a series may carry the inputs of its predecessor forward.
-            let predecessor = id.get_predecessor().filter(|_| self.open_jobs.contains(id));
-            let jobs = predecessor
-                .iter()
-                .chain([id])
-                .filter_map(|id| self.jobs.get(id));
-            for digest in jobs.flat_map(Job::iter_input_blobs) {
+            let Some(job) = self.jobs.get(id) else {
+                continue;
+            };
+            // Such a job only waits for its result.
+            if (job.plan.as_ref()).is_some_and(|plan| self.backlog.contains_job(plan.digest)) {
+                continue;
+            }
+            for digest in job.iter_input_blobs().chain(self.list_carried_blobs(job)) {
                 ranks.entry(digest).or_insert(rank);
             }
         }
         ranks
+    }
+
+    /// Returns the blobs of the inputs that an open occurrence of a series may carry forward.
+    fn list_carried_blobs(&self, job: &Job) -> Vec<Digest> {
+        let mut digests = Vec::new();
+        if job.plan.is_none() && job.instance.occurrence.is_some() {
+            for bank in 0..job.slots.len() {
+                if let Some(SlotValue::Carried(record)) =
+                    self.find_carried_value(&job.instance, bank)
+                {
+                    digests.extend(record.bundle.iter_content().map(|id| id.digest));
+                }
+            }
+        }
+        digests
     }
 
     fn prioritize_blobs(&mut self, context: &mut Context) {

@@ -259,6 +259,8 @@ pub struct JobView {
     pub handoff_counts: Vec<u32>,
     /// Per bank, its decided input so far.
     pub participation: Vec<Participation>,
+    /// The banks whose saved inputs the party has found lost, until the job ends.
+    pub lost_banks: PartySet,
     /// When the job opened.
     pub opened_at: Timestamp,
     /// Its deadline.

@@ -124,6 +124,7 @@ impl Directory {
                 .as_ref()
                 .map_or(PartySet::default(), |run| run.committee),
             participation,
+            lost_banks: self.find_lost_banks(job),
             opened_at: job.instance.get_opening_time(),
             deadline_at,
             due_at: is_due.then_some(due_at),

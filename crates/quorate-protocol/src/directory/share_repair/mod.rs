@@ -211,7 +211,9 @@ impl ShareRepair {
             RepairOutput::Piece(receiver, id, urgency, piece) => context.outbox.send_message(
                 PartySet::from_iter([receiver]),
                 RepairMessage::Piece(id, piece).into(),
-                urgency.to_delivery(id.compute_tag_group(), id.index),
+                // The share of the repair class would leave the link to the dealing of open jobs.
+                (urgency.min(Urgency::Ahead(u64::MAX)))
+                    .to_delivery(id.compute_tag_group(), id.index),
             ),
             RepairOutput::Chunk(id, chunk) => {
                 let missing = self.missing_parts.get_mut(&id.part)?;
