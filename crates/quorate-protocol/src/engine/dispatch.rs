@@ -105,6 +105,14 @@ impl Engine {
                 payload,
                 ..
             } => self.handle_stock_message(context, (job, sender), body, payload),
+            // The sender has missed that this party dropped a preparation.
+            Message::Job {
+                plan,
+                body: Body::RequestSnapshot { .. } | Body::RequestValue(_),
+                ..
+            } if !self.jobs.contains_key(&plan) => {
+                self.send_progress(context, PartySet::from_iter([sender]), &[plan]);
+            }
             Message::Job { plan, .. } if !self.jobs.contains_key(&plan) => {
                 self.early_messages
                     .add_message(context.now, plan, sender, message);

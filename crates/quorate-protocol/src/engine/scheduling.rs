@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Engine;
+use super::job::Job;
 use super::message::Message;
 use super::progress::Progress;
 use crate::action::Delivery;
@@ -113,7 +114,15 @@ impl Engine {
         for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
             let jobs = plans
                 .iter()
-                .filter_map(|plan| Some((*plan, self.jobs.get(plan)?.get_progress())))
+                .map(|plan| {
+                    (
+                        *plan,
+                        self.jobs
+                            .get(plan)
+                            .map(Job::get_progress)
+                            .unwrap_or_default(),
+                    )
+                })
                 .collect();
             let message = crate::message::Message::Engine(Message::Progress { suspects, jobs });
             context

@@ -265,7 +265,11 @@ impl Preparations {
     ) -> Preparation {
         let binding = claim.generation.compute_digest();
         let mut generation = self.take_generation(pass, demand, binding);
-        let (holdings, priority) = (&self.holdings, demand.priority);
+        let holdings = &self.holdings;
+        let priority = match demand.state.is_restoring {
+            true => Priority::SPARE,
+            false => demand.priority,
+        };
         generation.complete_claim(
             pass.context,
             pass.content,

@@ -65,7 +65,7 @@ impl Committee {
             handoff_counts: vec![0; party_count],
             is_handoff_counted: false,
             serving_members: PartySet::default(),
-            receivers: if size == party_count {
+            receivers: if size == party_count && !assignment.is_preparation() {
                 let healthy_parties = shared.health.get_healthy_parties(context);
                 context.peers - shared.health.get_standbys(healthy_parties)
             } else {
@@ -214,8 +214,14 @@ impl Job {
                 responsive_members
             };
         let recruits = recruits - shared.health.get_standbys(healthy_parties);
+        // A party on a slow link may never get the bundles of a preparation.
+        let expected_members = if self.is_background() {
+            members
+        } else {
+            members | recruits
+        };
         let new_receivers =
-            (members | recruits).without_party(context.party) - self.committee.receivers;
+            expected_members.without_party(context.party) - self.committee.receivers;
         if !new_receivers.is_empty() {
             self.committee.receivers = self.committee.receivers | new_receivers;
             self.resend_pieces(
