@@ -19,6 +19,9 @@ use crate::history::{DealingFault, Event, EventKind};
 use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
 
+/// A plan, an attempt, and the preparation that it uses.
+type AttemptKey = (Digest, u32, Option<Digest>);
+
 #[derive(Default)]
 pub struct Observer {
     /// After this, a party may send wrong shares under a valid label, which P5 excludes.
@@ -32,7 +35,7 @@ pub struct Observer {
     /// Each preparation with each plan that has used it.
     used_preparations: BTreeSet<(Digest, Digest)>,
     /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
-    first_shares: BTreeMap<(Digest, u32), BTreeMap<usize, [u8; 16]>>,
+    first_shares: BTreeMap<AttemptKey, BTreeMap<usize, [u8; 16]>>,
     /// Each uploaded header and its job, until a party reports the input as saved.
     unsaved_headers: BTreeMap<Digest, (String, Bytes)>,
     /// The ranges that clients have sent, by first receiver, header and size.
@@ -112,7 +115,7 @@ impl Simulation {
         self.observe_consumed_segment(sender, *plan);
         let preparation = self.observe_used_preparation(sender, *plan);
         if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
-            self.observe_first_layer((*plan, *attempt), header.field, sender, prefix);
+            self.observe_first_layer((*plan, *attempt, preparation), header.field, sender, prefix);
         }
         if self.observer.has_lost_decisions {
             // The randomness still determines the transcript.
@@ -326,7 +329,7 @@ impl Simulation {
     /// Opens the first layer, whose cleartext is the same in all plans and attempts with equal inputs.
     fn observe_first_layer(
         &mut self,
-        key: (Digest, u32),
+        key: AttemptKey,
         field: Field,
         sender: PartyId,
         prefix: [u8; 16],
@@ -340,10 +343,14 @@ impl Simulation {
                 .collect();
             let value =
                 reconstruct_vector(field, quorum_size - 1, &shares).expect("there are 2t+1 shares");
-            self.observe_masked_value(
-                format!("the first opened value of plan and attempt {key:?}"),
-                &value,
-            );
+            // The epochs of one plan share a preparation, whose mask covers the plan's totals.
+            let label = match key {
+                (plan, _, Some(preparation)) => {
+                    format!("plan {plan:?} with preparation {preparation:?}")
+                }
+                (plan, attempt, None) => format!("attempt {attempt} of plan {plan:?}"),
+            };
+            self.observe_masked_value(format!("the first opened value of {label}"), &value);
         }
     }
 

@@ -268,7 +268,7 @@ impl Content {
     /// Emits [`Event::Loaded`] with a blob that no peer has, as soon as it is stored here.
     pub fn load_private_blob(&mut self, context: &mut Context, digest: Digest) {
         let entry = self.entries.entry(digest).or_default();
-        entry.pinned_until = entry.pinned_until.max(context.now);
+        entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
         if let Some(data) = &entry.unwritten_data {
             return self.events.push_back(Event::Loaded(digest, data.clone()));
         }
