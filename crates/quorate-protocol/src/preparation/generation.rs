@@ -120,6 +120,16 @@ impl Generation {
         Some(offers)
     }
 
+    /// Restarts the timer of the spare dealers, if an open job's bundles are only queued behind others.
+    pub fn postpone_spare_dealers(&mut self, now: Timestamp) {
+        let mut other_bundles =
+            (self.bundles.iter()).filter(|(dealer, _)| **dealer != self.codec.party);
+        let is_queued = other_bundles.all(|(_, (_, state))| matches!(state, BundleState::Fetching));
+        if is_queued && !self.priority.is_due() {
+            self.started_at = now;
+        }
+    }
+
     /// Fetches the claimed `offers`, and drops all other bundles.
     pub fn complete_claim(
         &mut self,
@@ -168,8 +178,8 @@ impl Generation {
         }
     }
 
-    /// Opens the blob `digest`, if a bundle waits for it.
-    pub fn open_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+    /// Opens the blob `digest` if a bundle waits for it, and returns whether one did.
+    pub fn open_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) -> bool {
         let is_awaited = |offer: &Offer, state: &BundleState| {
             matches!(state, BundleState::Fetching)
                 && offer.get_blob(context.party).map(|blob| blob.digest) == Some(digest)
@@ -182,7 +192,9 @@ impl Generation {
                 let parts = codec.open_bundle(offer.dealer, data)?;
                 Ok(Computed::Opened(offer, parts))
             });
+            return true;
         }
+        false
     }
 
     pub fn handle_computed(

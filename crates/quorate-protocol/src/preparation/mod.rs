@@ -148,8 +148,11 @@ impl Preparations {
 
     /// Applies a blob that the content store has loaded.
     pub fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
-        for generation in self.generations.values_mut() {
-            generation.open_blob(context, digest, data);
+        let mut generations = self.generations.values_mut();
+        if generations.any(|generation| generation.open_blob(context, digest, data)) {
+            for generation in self.generations.values_mut() {
+                generation.postpone_spare_dealers(context.now);
+            }
         }
     }
 
