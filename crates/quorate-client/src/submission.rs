@@ -235,8 +235,9 @@ impl<E: Environment> Client<E> {
         let mut latest = SlotStatus::default();
         for _ in 0..self.get_quorum_size() {
             if let (_, ResponseBody::Slot(status)) = exchange.receive_answer().await? {
-                latest =
-                    std::cmp::max_by_key(latest, status, |slot| (slot.position, slot.is_closed));
+                latest = std::cmp::max_by_key(latest, status, |slot| {
+                    (slot.position, slot.is_closed, slot.amounts_tag.is_none())
+                });
             }
             if is_optimistic && latest == SlotStatus::default() {
                 break;

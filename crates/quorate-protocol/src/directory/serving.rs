@@ -244,7 +244,14 @@ impl Directory {
     fn read_slot(&self, now: Timestamp, member: MemberId, id: &JobId) -> Outcome {
         let bank = self.get_bank(member)?;
         let job = self.find_opened_job(now, id)?;
-        let status = job.and_then(|job| job.slots.get(bank.to_index())?.get_settled_status());
+        let status = job.and_then(|job| {
+            let mut status = job.slots.get(bank.to_index())?.get_settled_status()?;
+            // The client must upload equal amounts again, instead of confirming the lost input.
+            if !status.is_closed && self.find_lost_banks(job).contains(bank) {
+                status.amounts_tag = None;
+            }
+            Some(status)
+        });
         Ok(status.map(ResponseBody::Slot))
     }
 }
