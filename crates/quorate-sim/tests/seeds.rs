@@ -55,6 +55,12 @@ fn a_program_of_one_stage_waits_for_no_handoff() {
     }
 }
 
+/// In the seed, a party with a small catch-up window returns after its peers dropped a preparation.
+#[test]
+fn requests_for_a_dropped_preparation_do_not_block_a_result() {
+    run_seed(245);
+}
+
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {

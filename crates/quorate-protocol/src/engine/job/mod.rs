@@ -235,11 +235,11 @@ impl Job {
             self.mark_snapshots_changed();
             self.update_committed_layer(context, shared);
         }
-        let is_unsettled = !progress.is_result_committed
-            && !progress.has_failed
-            && !(self.assignment.is_preparation() && progress.get_result().is_some());
+        let is_settled = progress.is_result_committed
+            || progress.has_failed
+            || (self.assignment.is_preparation() && progress.get_result().is_some());
         let is_behind = progress.certified < self.commit.get_certified() && self.failure.is_none();
-        self.is_idle(context) && (is_unsettled || is_behind)
+        self.is_idle(context) && (!is_settled || is_behind)
     }
 
     /// Applies a message about this job.
