@@ -21,6 +21,18 @@ Three faults were reproduced on release 0.1.0.
 | What does a lost input do? | The parties abandon the job, and the outcome register decides its failure. | A `paused` state: the job would keep its memory and never expire. |
 | Who writes the log? | A thread with a bounded queue, which also takes the final error message. | `tracing-appender`: the final error message would still block on standard error. |
 
+## Measurements
+
+A wiped party of 16, on 20 Mbit/s, lacks 3.9 MB of one open job. Each row is one run of the dev profile on a busy machine.
+
+| traffic class of the pieces | stored after 30 s | after 60 s |
+| --- | --- | --- |
+| repair | 0.4 MB | 2.0 MB |
+| catch-up, at the lowest priority (chosen) | 2.0 MB | 3.9 MB |
+
+The party received 176 MB in all, of which the pieces account for about 21 MB. The rest is presumably the job's dealt
+randomness, which travels as live traffic.
+
 ## Limits
 
 - The failure of a job with a lost program is local to each party, like that of an invalid program. A backup that

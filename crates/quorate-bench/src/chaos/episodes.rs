@@ -36,17 +36,15 @@ const MAX_DEALER_EPISODE_COUNT: usize = 8;
 const DEALER_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(10);
 
-const OUTAGE_KINDS: &[FaultKind] = &[
-    Kill,
-    Kill,
-    Freeze,
-    Freeze,
-    Partition,
-    OneWayCut,
+const OUTAGE_KINDS: &[FaultKind] = &[Kill, Kill, Freeze, Freeze, Partition, OneWayCut];
+const DEGRADATION_KINDS: &[FaultKind] = &[
+    LinkCut,
+    SlowLink,
+    SlowLink,
+    FullDisk,
     #[cfg(target_os = "linux")]
     DiskErrors,
 ];
-const DEGRADATION_KINDS: &[FaultKind] = &[LinkCut, SlowLink, SlowLink, FullDisk];
 const DAMAGE_KINDS: &[FaultKind] = &[LostDisk, RestoredDisk, CorruptedDisk];
 
 #[derive(Clone, Copy, Debug)]
