@@ -30,6 +30,8 @@ pub struct ClusterConfig {
     pub max_evaluation_time: Duration,
     /// Whether every frame and disk write is searched for [`crate::planted`] amounts.
     pub has_cleartext_search: bool,
+    /// Receives every action of every party.
+    pub action_digest: Option<crate::ActionDigest>,
     /// A defect that the checkers are expected to report.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -48,6 +50,7 @@ impl ClusterConfig {
             max_clock_skew: Duration::from_millis(10),
             max_evaluation_time: Duration::from_millis(4),
             has_cleartext_search: false,
+            action_digest: None,
             planted_bug: None,
         }
     }

@@ -4,6 +4,7 @@
 //! disk. A [`Scenario`] derives a whole run from one seed. [`history`], [`checker`] and [`oracle`]
 //! do not depend on the simulator, and also serve tests with real processes.
 
+mod action_digest;
 pub mod checker;
 mod client_runtime;
 mod config;
@@ -27,6 +28,7 @@ mod script;
 mod simulation;
 mod workload;
 
+pub use action_digest::ActionDigest;
 pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
 pub use rollback::Rollback;

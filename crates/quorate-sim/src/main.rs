@@ -5,10 +5,10 @@ use std::panic::catch_unwind;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::{Parser, Subcommand};
-use quorate_sim::Scenario;
+use clap::{Args, Parser, Subcommand};
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::history::{DealingFault, EventKind, History, SubmitOutcome};
+use quorate_sim::{ActionDigest, Scenario};
 use rayon::prelude::*;
 
 const FAILED_SEEDS: &str = "FAILED seeds";
@@ -23,17 +23,28 @@ struct Arguments {
     command: Command,
 }
 
+#[derive(Args)]
+struct SeedRange {
+    /// The first seed. Those from 1000000000 on use dealt randomness.
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// The number of seeds.
+    #[arg(long, default_value_t = 1000)]
+    seed_count: u64,
+}
+
+impl SeedRange {
+    fn list_seeds(&self) -> impl ParallelIterator<Item = u64> {
+        (self.first_seed..self.first_seed.saturating_add(self.seed_count)).par_bridge()
+    }
+}
+
 #[derive(Subcommand)]
 enum Command {
     /// Runs consecutive seeds in parallel, and prints those that fail.
-    Run {
-        /// The first seed. Those from 1000000000 on use dealt randomness.
-        #[arg(long, default_value_t = 0)]
-        first_seed: u64,
-        /// The number of seeds.
-        #[arg(long, default_value_t = 1000)]
-        seed_count: u64,
-    },
+    Run(SeedRange),
+    /// Prints for each seed a digest of every action of every party.
+    Digest(SeedRange),
     /// Runs one seed, and prints its scenario and its events.
     Replay {
         /// The seed.
@@ -46,15 +57,24 @@ enum Command {
 
 fn main() -> ExitCode {
     let totals = match Arguments::parse().command {
-        Command::Run {
-            first_seed,
-            seed_count,
-        } => {
+        Command::Run(range) => {
             let started_at = Instant::now();
-            let seeds = (first_seed..first_seed.saturating_add(seed_count)).par_bridge();
-            let totals = seeds.map(run_seed).reduce(Totals::new, add_totals);
-            println!("{seed_count} seeds in {:.1?}", started_at.elapsed());
+            let totals = range
+                .list_seeds()
+                .map(run_seed)
+                .reduce(Totals::new, add_totals);
+            println!("{} seeds in {:.1?}", range.seed_count, started_at.elapsed());
             totals
+        }
+        Command::Digest(range) => {
+            let lines: BTreeMap<_, _> = range
+                .list_seeds()
+                .map(|seed| (seed, digest_seed(seed)))
+                .collect();
+            lines
+                .iter()
+                .for_each(|(seed, line)| println!("{seed} {line}"));
+            Totals::new()
         }
         Command::Replay { seed, level } => {
             tracing_subscriber::fmt()
@@ -93,6 +113,22 @@ fn run_seed(seed: u64) -> Totals {
         Err(_) => println!("seed {seed}: panic"),
     }
     Totals::from([(FAILED_SEEDS, 1)])
+}
+
+/// Returns the digest of the actions of `seed`, and whether the seed passes.
+fn digest_seed(seed: u64) -> String {
+    let digest = ActionDigest::default();
+    let outcome = catch_unwind(|| {
+        let mut scenario = Scenario::from_seed(seed);
+        scenario.config.action_digest = Some(digest.clone());
+        scenario.run_simulation()
+    });
+    let verdict = if matches!(outcome, Ok(Ok(_))) {
+        "passed"
+    } else {
+        "FAILED"
+    };
+    format!("{} {verdict}", digest.get_digest())
 }
 
 fn count_events(history: &History) -> Totals {

@@ -181,6 +181,9 @@ impl Simulation {
     }
 
     fn perform_action(&mut self, party: PartyId, action: Action) {
+        if let Some(digest) = &self.config.action_digest {
+            digest.append_action(self.get_time(), party, &action);
+        }
         let sender = Endpoint::Party(party);
         let is_corrupting = self.machines[party.to_index()].corruption_count > 0;
         match action {
