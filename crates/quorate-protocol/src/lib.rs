@@ -5,6 +5,7 @@ pub mod bundle;
 pub mod content;
 pub mod context;
 pub mod dealing;
+pub mod decided_plan;
 pub mod directory;
 pub mod engine;
 pub mod entropy;

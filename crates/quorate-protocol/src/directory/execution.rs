@@ -27,7 +27,7 @@ impl Directory {
         if !job.is_closing || job.is_started_final || job.ended_at.is_some() {
             return;
         }
-        let is_final = job.plan.is_some();
+        let is_final = job.get_decided_plan().is_some();
         let plan = job.plan.clone();
         let Some(plan) = plan.or_else(|| job.build_plan(Certainty::Probable).map(HashedPlan::from))
         else {

@@ -13,6 +13,7 @@ use super::specification::JobInstance;
 use super::upload_quota::UploadQuota;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
+use crate::decided_plan::DecidedPlan;
 use crate::ids::{Digest, PartyId};
 use crate::preparation::{Claim, PreparedProgram};
 use crate::time::Timestamp;
@@ -130,6 +131,10 @@ impl Job {
             _ => {}
         }
         Ok(())
+    }
+
+    pub(super) fn get_decided_plan(&self) -> Option<DecidedPlan> {
+        Some(DecidedPlan::from_decided_digest(self.plan.as_ref()?.digest))
     }
 
     pub(super) fn get_decided_closing(&self) -> Option<Closing> {
