@@ -1,8 +1,8 @@
 //! Runs one report in cleartext and prints what each stage opens.
 //!
 //! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
-//! default), rounding unit, 1 for a ranks view, 1 for the radix select, 1 for a preparation, and the
-//! number of bit inputs.
+//! default), rounding unit, 1 for a ranks view, 1 for the radix select or 2 for the tournament, 1 for a
+//! preparation, and the number of bit inputs.
 
 use std::time::Instant;
 
@@ -11,6 +11,7 @@ use quorate_circuit::machine::BitShares;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::{InputSource, Step};
 use quorate_circuit::{CostEstimate, Phase, Program, ProgramContext};
+use quorate_math::SharingParameters;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -27,7 +28,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         stage_count,
         unit,
         ranks,
-        radix_select,
+        algorithm,
         preparation,
         bit_input_count,
     ] = arguments;
@@ -35,15 +36,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         shuffle_stage_count: (stage_count > 0).then_some(stage_count as u8),
         rounding_unit_hundredths: unit as u64,
         has_ranks_view: ranks == 1,
-        algorithm: if radix_select == 1 {
-            TopKAlgorithm::RadixSelect
-        } else {
-            TopKAlgorithm::Shuffle
+        algorithm: match algorithm {
+            0 => TopKAlgorithm::Shuffle,
+            1 => TopKAlgorithm::RadixSelect,
+            _ => TopKAlgorithm::Tournament,
         },
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());
     let mut context = ProgramContext::with_banks(threshold, 0..bank_count);
+    if parameters.algorithm == TopKAlgorithm::Tournament {
+        let cluster = SharingParameters::new(bank_count, threshold)?;
+        context = program.create_context(cluster.with_dealt_randomness()?);
+    }
     let (mut rng, mut evaluator) = (ChaCha8Rng::seed_from_u64(1), CleartextEvaluator::default());
     for bank in 0..bank_count {
         let amounts: Vec<i64> = (0..row_count)
@@ -64,7 +69,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     context.bit_input_banks.extend(0..bit_input_count);
     for &dealer in &context.dealers {
         let start = Instant::now();
-        let parts = parameters.draw_dealer_parts(&mut rng);
+        let parts = parameters.draw_dealer_parts(threshold, &mut rng);
         if dealer == 0 {
             let size_bytes: usize = parts.iter().map(|part| part.len()).sum();
             println!(
@@ -74,7 +79,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         evaluator.set_bundle(
             InputSource::Dealer(dealer),
-            &parameters.get_dealer_layout(),
+            &parameters.get_dealer_layout(threshold),
             &parts,
         );
     }

@@ -47,9 +47,12 @@ pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
         evaluator.set_bundle(InputSource::Bank(bank), &layout, parts);
     }
     if let Program::Report(parameters) = program {
-        let (layout, mut rng) = (parameters.get_dealer_layout(), StdRng::seed_from_u64(0));
+        let (layout, mut rng) = (
+            parameters.get_dealer_layout(context.threshold),
+            StdRng::seed_from_u64(0),
+        );
         for &dealer in &context.dealers {
-            let parts = parameters.draw_dealer_parts(&mut rng);
+            let parts = parameters.draw_dealer_parts(context.threshold, &mut rng);
             evaluator.set_bundle(InputSource::Dealer(dealer), &layout, &parts);
         }
     }
@@ -67,6 +70,7 @@ pub struct CleartextEvaluator {
     inputs: BTreeMap<InputId, WireVector>,
     variables: BTreeMap<VariableId, Variable>,
     revealed: Vec<Bytes>,
+    mask_seed: u32,
 }
 
 struct Variable {
@@ -92,6 +96,11 @@ impl CleartextEvaluator {
         for (part, (layout, data)) in layout.iter().zip(parts).enumerate() {
             self.set_input(InputId { source, part }, layout.kind, data.as_ref());
         }
+    }
+
+    /// Selects other masks, and so other results of [`crate::Builder::sample_bits`].
+    pub fn set_mask_seed(&mut self, seed: u32) {
+        self.mask_seed = seed;
     }
 
     /// Returns the public output of each stage that has run.
@@ -204,7 +213,8 @@ impl SecretSource for CleartextBackend<'_> {
         };
         let (field, opening) = (self.stage.field, &self.stage.openings[id.0 as usize]);
         let stage_index = self.evaluator.revealed.len() as u64;
-        let mut rng = StdRng::seed_from_u64(stage_index << 32 | u64::from(id.0));
+        let seed = u64::from(self.evaluator.mask_seed).reverse_bits();
+        let mut rng = StdRng::seed_from_u64(seed ^ (stage_index << 32 | u64::from(id.0)));
         let mask = WireVector {
             field,
             is_packed: opening.encoding != Encoding::Elements,

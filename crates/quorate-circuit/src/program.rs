@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::custom::CustomProgram;
+use crate::report::tournament::{self, Tournament};
 use crate::report::{self, ReportParameters};
 use crate::stage::{Release, Stage, Step, VariableId};
 
@@ -97,6 +98,18 @@ impl ProgramContext {
         self.party_count <= MAX_PARTY_COUNT
             && parties.is_sorted_by(|left, right| left < right)
             && parties.iter().all(|&party| party < self.party_count)
+    }
+
+    /// Checks the number and the order of the dealers.
+    pub(crate) fn validate_dealers(&self, dealer_count: usize) -> Result<(), ProgramError> {
+        let (dealers, party_count) = (&self.dealers, self.party_count);
+        if dealers.len() != dealer_count || !self.has_parties(dealers) {
+            return Err(ProgramError::InvalidContext(format!(
+                "dealers is {dealers:?}, expected {dealer_count} parties below party_count \
+                 {party_count}, in ascending order"
+            )));
+        }
+        Ok(())
     }
 
     /// Checks the number and the order of the banks.
@@ -221,6 +234,24 @@ impl Program {
         }
     }
 
+    /// Checks that `cluster` can run the program.
+    pub fn validate_cluster(&self, cluster: SharingParameters) -> Result<(), ProgramError> {
+        match self.get_tournament_report() {
+            Some(_) if !cluster.is_dealt => Err(ProgramError::InvalidParameters(
+                "algorithm is Tournament, which needs a cluster with dealt randomness".into(),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`ProgramContext::from_cluster`], with as many dealers as this program needs.
+    pub fn create_context(&self, cluster: SharingParameters) -> ProgramContext {
+        ProgramContext {
+            dealers: (0..self.get_mixed_dealer_count(cluster)).collect(),
+            ..ProgramContext::from_cluster(cluster)
+        }
+    }
+
     /// Returns the parts of the input of `bank`. The program must have passed [`Self::validate_parameters`].
     pub fn get_input_layout(&self, bank: usize) -> Vec<InputPart> {
         match self {
@@ -238,7 +269,7 @@ impl Program {
     /// Returns the number of dealers that a plan needs, or zero if it needs none. A plan with inputs in
     /// both encodings needs [`Self::get_mixed_dealer_count`].
     pub fn get_dealer_count(&self, cluster: SharingParameters) -> usize {
-        match self.get_shuffle_report() {
+        match self.get_report() {
             Some(parameters) if parameters.has_comparisons() => {
                 self.get_mixed_dealer_count(cluster)
             }
@@ -249,40 +280,55 @@ impl Program {
     /// Returns the number of dealers of a plan in which some, but not all, of the included banks are
     /// [`ProgramContext::bit_input_banks`]. Only the dealers' mask converts between the encodings.
     pub fn get_mixed_dealer_count(&self, cluster: SharingParameters) -> usize {
+        if self.get_tournament_report().is_some() {
+            return tournament::count_dealers(cluster.threshold);
+        }
         (self.get_shuffle_report()).map_or(0, |_| {
             report::count_dealers(cluster.threshold, cluster.is_dealt)
         })
     }
 
     /// Returns the parts of a dealer's bundle.
-    pub fn get_dealer_layout(&self, _cluster: SharingParameters) -> Vec<InputPart> {
-        (self.get_shuffle_report()).map_or(Vec::new(), ReportParameters::get_dealer_layout)
+    pub fn get_dealer_layout(&self, cluster: SharingParameters) -> Vec<InputPart> {
+        (self.get_report()).map_or(Vec::new(), |parameters| {
+            parameters.get_dealer_layout(cluster.threshold)
+        })
     }
 
     /// Draws the packed cleartext of each part of [`Self::get_dealer_layout`].
     pub fn draw_dealer_parts(
         &self,
-        _cluster: SharingParameters,
+        cluster: SharingParameters,
         rng: &mut impl CryptoRng,
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        (self.get_shuffle_report())
-            .map_or(Vec::new(), |parameters| parameters.draw_dealer_parts(rng))
+        (self.get_report()).map_or(Vec::new(), |parameters| {
+            parameters.draw_dealer_parts(cluster.threshold, rng)
+        })
     }
 
     /// Returns whether a stage after those with the outputs `revealed` may read a dealer's part.
     pub fn needs_dealers(&self, context: &ProgramContext, revealed: &[Bytes]) -> bool {
+        if self.get_tournament_report().is_some() {
+            return revealed.len() < tournament::DEALER_STAGE_COUNT;
+        }
         (self.get_shuffle_report()).is_some_and(|parameters| {
             revealed.len() < report::count_dealer_stages(parameters, context)
         })
     }
 
-    fn get_shuffle_report(&self) -> Option<&ReportParameters> {
+    fn get_report(&self) -> Option<&ReportParameters> {
         match self {
-            Self::Report(parameters) if parameters.algorithm == report::TopKAlgorithm::Shuffle => {
-                Some(parameters)
-            }
-            Self::Report(_) | Self::Custom(_) => None,
+            Self::Report(parameters) => Some(parameters),
+            Self::Custom(_) => None,
         }
+    }
+
+    fn get_shuffle_report(&self) -> Option<&ReportParameters> {
+        (self.get_report()).filter(|report| report.algorithm == report::TopKAlgorithm::Shuffle)
+    }
+
+    fn get_tournament_report(&self) -> Option<&ReportParameters> {
+        self.get_report().filter(|report| report.has_tournament())
     }
 
     /// Returns about the size of the result of the preparation, if every plan of the program has one.
@@ -333,6 +379,11 @@ impl Program {
                 &get_variable_length,
             );
         }
+        if let Some(parameters) = self.get_tournament_report() {
+            self.validate_parameters()?;
+            return Tournament::new(parameters, context)?
+                .build_release(revealed, &get_variable_length);
+        }
         match self.build_step(context, revealed)? {
             Step::Release(release) => Ok(release),
             Step::Stage(_) => Err(ProgramError::Unfinished),
@@ -345,6 +396,17 @@ impl Program {
         (self.get_shuffle_report()).map_or(Vec::new(), |parameters| {
             report::estimate_reveals(parameters, context)
         })
+    }
+
+    /// Builds the stages that usually follow that of [`Self::build_step`], each at its largest size, if
+    /// the program bounds them. Otherwise [`Self::estimate_reveals`] gives their typical sizes.
+    pub fn predict_stages(
+        &self,
+        context: &ProgramContext,
+        revealed: &[Bytes],
+    ) -> Option<Vec<Stage>> {
+        let tournament = Tournament::new(self.get_tournament_report()?, context).ok()?;
+        tournament.predict_stages(revealed).ok()
     }
 
     /// Returns the typical cost of one run. It takes as long as building all stages of that run.

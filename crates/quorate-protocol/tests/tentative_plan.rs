@@ -154,9 +154,10 @@ impl Cluster {
                 report.get_input_layout(),
                 report.encode_input(&amounts).expect("valid amounts"),
             ),
-            InputSource::Dealer(_) => {
-                (report.get_dealer_layout(), report.draw_dealer_parts(random))
-            }
+            InputSource::Dealer(_) => (
+                report.get_dealer_layout(THRESHOLD),
+                report.draw_dealer_parts(THRESHOLD, random),
+            ),
         };
         for (part, (layout, data)) in layout.iter().zip(parts).enumerate() {
             let dealer = PrssDealer::generate_seeds(parameters, random).expect("a small cluster");

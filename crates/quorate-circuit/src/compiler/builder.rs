@@ -258,8 +258,8 @@ impl Builder {
         self.push_opening(value, Encoding::BytesToBits, false)
     }
 
-    /// Returns secret integers that are 0 or 1, uniformly and independently, in the prime field.
-    /// Each costs one opened element in the first round.
+    /// Returns secret elements that are 0 or 1, uniformly and independently. Each costs one opened
+    /// element, or one bit in the binary field, in the first round.
     pub fn sample_bits(&mut self, length: usize) -> NodeId {
         self.push_expression(Expression::RandomBits, length)
     }

@@ -11,6 +11,8 @@
 //! The first two terms are local. The third does not depend on round `r`, which therefore opens it
 //! too. The number of openings is the same as with one layer per round.
 
+use quorate_math::Field;
+
 use super::graph::{Expression, Graph, Vertex, get_expansion, visit_operation, visit_terms};
 use crate::stage::{Encoding, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term};
 
@@ -189,10 +191,16 @@ impl<'a> Lowering<'a> {
     /// Opens `r * r + r` for the opening's own mask `r`, which gives `(2r + 1)^2` and hides the sign
     /// of `2r + 1`. The bit is `(r + 1/2) / sqrt((2r + 1)^2) + 1/2`. If the square is zero, which
     /// has the probability 2^-61, the integrity check fails and the attempt is repeated.
+    ///
+    /// In the binary field the mask itself is the bit, which `r * r + r = 0` proves.
     fn lower_random_bits(&mut self, vertex: &Vertex) -> Forms {
         let (field, length) = (self.graph.field, vertex.length);
         let [mask, opened] =
             self.push_self_referring_opening(vertex, |mask| vec![Term::Product(mask, mask)]);
+        if field == Field::Binary {
+            self.zero_assertions.push(opened);
+            return Forms::from_node(mask);
+        }
         let one = self.push_node(Operation::Constant(1), length);
         let half = Term::Scaled(field.invert_element(2), one);
         let square = self.push_sum(vec![Term::Scaled(4, opened), Term::Scaled(1, one)], length);

@@ -116,7 +116,7 @@ fn compress_column(
 }
 
 /// A full adder. Returns the sum, which is linear, and the carry `(a + b)(a + c) + a`.
-pub(super) fn add_three_planes(builder: &mut Builder, [a, b, c]: [NodeId; 3]) -> (NodeId, NodeId) {
+pub fn add_three_planes(builder: &mut Builder, [a, b, c]: [NodeId; 3]) -> (NodeId, NodeId) {
     let (left, right) = (builder.add_values(&[a, b]), builder.add_values(&[a, c]));
     let carry = builder.multiply_and_add(left, right, a);
     (builder.add_values(&[left, c]), carry)

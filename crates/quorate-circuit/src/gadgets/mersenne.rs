@@ -32,9 +32,49 @@ pub fn compress_difference(
     }
     summands.push(masked);
     let pair = compress_summands(builder, summands);
-    let [left, right] = pair.each_ref().map(|planes| planes[TOP_BIT]);
-    let parity = builder.add_values(&[left, right]);
-    (pair, builder.multiply_and_add(left, right, parity))
+    let top_bits = pair.each_ref().map(|planes| planes[TOP_BIT]);
+    (pair, compute_end_around_carry(builder, top_bits))
+}
+
+/// Returns the `bit_count` low planes of `x`: the sum of `2^i` times each plane in the 61 `columns`,
+/// modulo `p`. Some bit of each element must be zero. The planes are for one opening each.
+pub fn sum_columns_modulo_prime(
+    builder: &mut Builder,
+    mut columns: Vec<Vec<NodeId>>,
+    bit_count: usize,
+) -> Vec<NodeId> {
+    let length = builder.get_length(columns[0][0]);
+    let mut layer = 0;
+    while columns.iter().any(|column| column.len() > 2) {
+        for bit in 0..PRIME_BIT_COUNT {
+            columns[bit].sort_by_key(|&plane| builder.get_layer(plane));
+            while let [a, b, c, ..] = columns[bit][..]
+                && builder.get_layer(c) <= layer
+            {
+                let (sum, carry) = add_three_planes(builder, [a, b, c]);
+                columns[bit].splice(..3, [sum]);
+                columns[(bit + 1) % PRIME_BIT_COUNT].push(carry);
+            }
+        }
+        layer += 1;
+    }
+    let zero = builder.create_constant(0, length);
+    columns.iter_mut().for_each(|column| column.resize(2, zero));
+    let carry = compute_end_around_carry(builder, [columns[TOP_BIT][0], columns[TOP_BIT][1]]);
+    columns.truncate(bit_count);
+    sum_columns_with_carry(
+        builder,
+        columns,
+        Some(carry),
+        length,
+        SumReader::PlaneOpenings,
+    )
+}
+
+/// Returns whether two integers with these `top_bits` add up to `x + p` and not to `x`.
+fn compute_end_around_carry(builder: &mut Builder, top_bits: [NodeId; 2]) -> NodeId {
+    let parity = builder.add_values(&top_bits);
+    builder.multiply_and_add(top_bits[0], top_bits[1], parity)
 }
 
 /// Reduces at least two `summands` to two with the same sum modulo `p`, by a carry-save tree.

@@ -9,9 +9,11 @@ mod mersenne;
 #[cfg(test)]
 mod tests;
 
-pub use adder::{SumReader, divide_by_constant, sum_columns, sum_columns_with_carry};
+pub use adder::{
+    SumReader, add_three_planes, divide_by_constant, sum_columns, sum_columns_with_carry,
+};
 pub use comparator::{combine_digit_orders, compare_greater, extend_comparison};
-pub use mersenne::{ReducedMask, compress_difference};
+pub use mersenne::{ReducedMask, compress_difference, sum_columns_modulo_prime};
 
 use crate::Builder;
 use crate::stage::{NodeId, Term};

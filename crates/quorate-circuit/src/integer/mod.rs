@@ -78,7 +78,7 @@ pub(crate) fn create_matrix(
 }
 
 /// Returns the product of two row-major matrices with the common dimension `inner_count`.
-fn multiply_matrix(
+pub(crate) fn multiply_matrix(
     builder: &mut Builder,
     left: NodeId,
     inner_count: usize,

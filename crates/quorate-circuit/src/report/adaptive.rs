@@ -7,15 +7,16 @@ use super::digits::DigitTable;
 use super::keys::{KeyTable, StoredKeys, compare_rows};
 use super::parameters::ReportParameters;
 use super::query::Query;
+use super::rounding::Rounding;
 use super::selection::Selection;
-use super::stages::{OrderedReport, Report};
-use super::variables::{DIGITS, KEY_BITS, ROUNDED_BITS, SAMPLE_BITS};
-use crate::gadgets::{compare_greater, count_bits, divide_by_constant};
+use super::stages::OrderedReport;
+use super::variables::{DIGITS, KEY_BITS, SAMPLE_BITS};
+use crate::gadgets::compare_greater;
 use crate::stage::Step;
 use crate::{Builder, ProgramError};
 
 /// A correct run exceeds this only with negligible probability.
-const MAX_COMPARISON_STAGE_COUNT: usize = 96;
+pub(super) const MAX_COMPARISON_STAGE_COUNT: usize = 96;
 
 /// Returns the state before any comparison of `row_count` shuffled rows.
 pub(super) fn start_selection(parameters: &ReportParameters, row_count: usize) -> Selection {
@@ -63,11 +64,10 @@ impl OrderedReport<'_> {
             return Ok(self.build_rounding_stage(selection.get_top_rows()));
         }
         let format = self.report.get_release_format();
-        let (rows, (_, rounded_bit_count)) = (selection.get_top_rows(), self.get_rounding());
         Ok(Step::Release(format.release_rows(
             self.tables,
-            rows,
-            rounded_bit_count,
+            selection.get_top_rows(),
+            self.get_rounding().quotient_bit_count,
         )))
     }
 
@@ -114,33 +114,16 @@ impl OrderedReport<'_> {
         Step::Stage(builder.compile_stage())
     }
 
-    /// Returns what is added to an offset total before its division by the rounding unit, and the
-    /// number of bits of the quotient.
-    fn get_rounding(&self) -> (u64, usize) {
-        let Report {
-            parameters,
-            layout,
-            context,
-            key_bit_count,
-            ..
-        } = self.report;
-        let unit = parameters.rounding_unit_hundredths;
-        let bank_count = context.included_banks.len();
-        let addend = layout.get_total_offset(bank_count, unit)
-            - layout.get_total_offset(bank_count, 1)
-            + unit / 2;
-        let max_total = (1 << (key_bit_count - layout.index_bit_count)) - 1;
-        (addend, count_bits(((max_total + addend) / unit).into()))
+    fn get_rounding(&self) -> Rounding {
+        let report = self.report;
+        Rounding::new(report.parameters, report.layout, report.context)
     }
 
     fn build_rounding_stage(&self, rows: &[u32]) -> Step {
         let (mut builder, keys) = self.start_step();
         let planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
         let totals = &planes[self.report.layout.index_bit_count..];
-        let unit = self.report.parameters.rounding_unit_hundredths;
-        let quotients = divide_by_constant(&mut builder, totals, self.get_rounding().0, unit);
-        let quotients = builder.concatenate_values(&quotients);
-        builder.store_variable(ROUNDED_BITS, quotients);
+        self.get_rounding().store_quotients(&mut builder, totals);
         Step::Stage(builder.compile_stage())
     }
 }

@@ -8,26 +8,38 @@ use zeroize::Zeroizing;
 use super::checksum::write_checksum;
 use super::layout::{Layout, MASK_BIT_PART, MASK_INTEGER_PART, SampleLayout, ShuffleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
+use super::tournament::get_bundle_layout;
 use crate::InputPart;
 use crate::machine::Buffer;
 
 const INTEGER_SIZE_BYTES: usize = size_of::<u64>();
 
 impl ReportParameters {
-    /// Returns the parts of a dealer's bundle. The parameters must have passed [`Self::validate_limits`].
-    pub fn get_dealer_layout(&self) -> Vec<InputPart> {
+    /// Returns the parts of a dealer's bundle in a cluster with `threshold`. The parameters must have
+    /// passed [`Self::validate_limits`].
+    pub fn get_dealer_layout(&self, threshold: usize) -> Vec<InputPart> {
+        (self.find_bundle_layout(threshold)).map_or(Vec::new(), |layout| layout.get_dealer_parts())
+    }
+
+    fn find_bundle_layout(&self, threshold: usize) -> Option<Layout> {
         match self.algorithm {
-            TopKAlgorithm::Shuffle => Layout::new(self).get_dealer_parts(),
-            TopKAlgorithm::RadixSelect => Vec::new(),
+            TopKAlgorithm::Shuffle => Some(Layout::new(self)),
+            TopKAlgorithm::RadixSelect => None,
+            TopKAlgorithm::Tournament => {
+                Some(get_bundle_layout(self.counterparty_count, threshold))
+            }
         }
     }
 
     /// Draws the packed cleartext of each part of [`Self::get_dealer_layout`].
-    pub fn draw_dealer_parts(&self, rng: &mut impl CryptoRng) -> Vec<Zeroizing<Vec<u8>>> {
-        if self.algorithm == TopKAlgorithm::RadixSelect {
+    pub fn draw_dealer_parts(
+        &self,
+        threshold: usize,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Zeroizing<Vec<u8>>> {
+        let Some(layout) = self.find_bundle_layout(threshold) else {
             return Vec::new();
-        }
-        let layout = Layout::new(self);
+        };
         let mut parts = Vec::from(draw_mask(&layout, rng));
         if let Some(shuffle) = &layout.shuffle {
             parts.push(draw_shuffle(shuffle, rng));

@@ -4,7 +4,7 @@ use quorate_math::SharingParameters;
 
 use super::clos::ClosNetwork;
 use super::parameters::{ReportParameters, TopKAlgorithm};
-use crate::{InputKind, Program, ProgramContext};
+use crate::{InputKind, Program};
 
 /// Bytes that a party sends per 100 opened bytes with dealt randomness. A mask of bits is dealt as
 /// one byte per bit.
@@ -61,15 +61,16 @@ impl ReportParameters {
     fn estimate_dealt_cost(&self, cluster: SharingParameters) -> Option<DealtCost> {
         let program = Program::Report(self.clone());
         let cost = program
-            .estimate_cost(&ProgramContext::from_cluster(cluster))
+            .estimate_cost(&program.create_context(cluster))
             .ok()?;
-        let share_sizes = (self.get_dealer_layout().into_iter()).map(|part| match part.kind {
-            InputKind::Bits => part.length,
-            InputKind::Integers => part.get_size_bytes(),
-        });
+        let share_sizes =
+            (self.get_dealer_layout(cluster.threshold).into_iter()).map(|part| match part.kind {
+                InputKind::Bits => part.length,
+                InputKind::Integers => part.get_size_bytes(),
+            });
         let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
-            TopKAlgorithm::Shuffle => BINARY_TRAFFIC_PERCENT,
+            TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => BINARY_TRAFFIC_PERCENT,
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
         let weighted_bytes =

@@ -27,13 +27,7 @@ pub(super) fn list_contributors(
     context: &ProgramContext,
 ) -> Result<Vec<Contributor>, ProgramError> {
     let (dealers, party_count) = (&context.dealers, context.party_count);
-    let dealer_count = count_dealers(context.threshold.max(1), context.is_dealt);
-    if dealers.len() != dealer_count || !context.has_parties(dealers) {
-        return Err(ProgramError::InvalidContext(format!(
-            "dealers is {dealers:?}, expected {dealer_count} parties below party_count \
-             {party_count}, in ascending order"
-        )));
-    }
+    context.validate_dealers(count_dealers(context.threshold.max(1), context.is_dealt))?;
     if !context.is_dealt && party_count > MAX_PRSS_PARTY_COUNT {
         return Err(ProgramError::InvalidContext(format!(
             "party_count is {party_count}, expected at most {MAX_PRSS_PARTY_COUNT} with PRSS"

@@ -6,6 +6,7 @@ use super::checksum::count_checksum_elements;
 use super::clos::ClosNetwork;
 use super::keys::KeyTable;
 use super::parameters::ReportParameters;
+use super::tournament::Shape;
 use super::tuning::{self, FilterPlan};
 use crate::gadgets::count_bits;
 use crate::stage::PRIME_BIT_COUNT;
@@ -45,7 +46,7 @@ pub(super) struct Layout {
     pub plane_stride_bits: usize,
     /// Bits of the complemented index, the low part of a key. No row's field is zero.
     pub index_bit_count: usize,
-    /// `None` if the parties compare nothing.
+    /// `None` if the parties compare nothing, or run a tournament.
     pub shuffle: Option<ShuffleLayout>,
 }
 
@@ -75,12 +76,14 @@ pub(super) struct SampleLayout {
 
 impl Layout {
     pub fn new(parameters: &ReportParameters) -> Self {
-        let shuffle = (parameters.has_comparisons()).then(|| ShuffleLayout::new(parameters));
-        let row_count = shuffle
-            .as_ref()
-            .map_or(parameters.counterparty_count, |shuffle| {
-                shuffle.network.get_row_count()
-            });
+        let shuffle = (parameters.has_comparisons() && !parameters.has_tournament())
+            .then(|| ShuffleLayout::new(parameters));
+        let shape = (parameters.has_tournament()).then(|| Shape::new(parameters));
+        let row_count = match (&shuffle, shape.flatten()) {
+            (Some(shuffle), _) => shuffle.network.get_row_count(),
+            (None, Some(shape)) => shape.get_row_count(),
+            (None, None) => parameters.counterparty_count,
+        };
         let is_signed = !parameters.is_floored;
         Self {
             counterparty_count: parameters.counterparty_count,

@@ -20,11 +20,13 @@ mod preparation;
 mod query;
 mod radix;
 mod release;
+mod rounding;
 mod sample;
 mod selection;
 mod shuffle;
 mod stages;
 mod totals;
+pub(crate) mod tournament;
 mod tuning;
 mod variables;
 
@@ -38,6 +40,7 @@ pub(crate) use cost::estimate_reveals;
 pub(crate) use release::build_stored_release;
 pub(crate) use stages::count_dealer_stages;
 
+use self::tournament::Tournament;
 use crate::stage::Step;
 use crate::{CostEstimate, ProgramContext, ProgramError};
 
@@ -48,7 +51,12 @@ pub(crate) fn build_step(
     revealed: &[bytes::Bytes],
 ) -> Result<Step, ProgramError> {
     match parameters.algorithm {
-        TopKAlgorithm::Shuffle => stages::build_step(parameters, context, revealed),
+        _ if parameters.has_tournament() => {
+            Tournament::new(parameters, context)?.build_step(revealed)
+        }
+        TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
+            stages::build_step(parameters, context, revealed)
+        }
         TopKAlgorithm::RadixSelect => {
             Ok(radix::plan_stages(parameters, context)?.build_step(context, revealed.len()))
         }
@@ -61,7 +69,10 @@ pub(crate) fn estimate_cost(
     context: &ProgramContext,
 ) -> Result<CostEstimate, ProgramError> {
     match parameters.algorithm {
-        TopKAlgorithm::Shuffle => cost::estimate_cost(parameters, context),
+        _ if parameters.has_tournament() => Tournament::new(parameters, context)?.estimate_cost(),
+        TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
+            cost::estimate_cost(parameters, context)
+        }
         TopKAlgorithm::RadixSelect => {
             Ok(radix::plan_stages(parameters, context)?.compute_cost(context))
         }

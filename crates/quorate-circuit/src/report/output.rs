@@ -1,6 +1,6 @@
 //! The recipient's side: a released view becomes rows.
 //!
-//! A view of the shuffle algorithm is one byte with the number of included banks, followed by one little-endian key per
+//! A view of a shuffle or a tournament is one byte with the number of included banks, followed by one little-endian key per
 //! row. The low field of a key is the complemented index. The high field is the offset total in
 //! rounding units, and the ranks view omits it. All exact totals of ring inputs are instead elements of
 //! the prime field: a zero, which is no number of banks, followed by the totals in list order.
@@ -32,7 +32,7 @@ impl ReportParameters {
     ) -> Result<Vec<ReportRow>, ProgramError> {
         self.validate_limits()?;
         let rows = match self.algorithm {
-            TopKAlgorithm::Shuffle => self.decode_rows(view, elements),
+            TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => self.decode_rows(view, elements),
             TopKAlgorithm::RadixSelect => radix::decode_rows(self, view, elements),
         };
         rows.ok_or(ProgramError::MalformedOutput)

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::clos::ClosNetwork;
+use super::tournament::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use crate::ProgramError;
 use crate::integer::MAX_RANKED_COUNT;
 
@@ -44,6 +45,9 @@ pub enum TopKAlgorithm {
     /// Integers: an oblivious radix select, whose cost does not depend on the threshold. With
     /// rounded totals or a ranks view, it releases at most 1,024 rows.
     RadixSelect,
+    /// Bits: the maxima of groups, then revealed comparisons of two short lists, which are shuffled
+    /// without dealers. It needs dealt randomness.
+    Tournament,
 }
 
 /// What one recipient gets.
@@ -96,6 +100,21 @@ impl ReportParameters {
         !self.has_all_rows() || self.is_sorted_by_parties()
     }
 
+    /// Returns whether the parties run a tournament. All exact totals need none.
+    pub(crate) fn has_tournament(&self) -> bool {
+        self.algorithm == TopKAlgorithm::Tournament && self.has_comparisons()
+    }
+
+    pub(super) fn get_tournament_shape(&self) -> Result<Shape, ProgramError> {
+        Shape::new(self).ok_or_else(|| {
+            ProgramError::InvalidParameters(format!(
+                "a tournament for top_count {} of {} counterparties would shuffle more than \
+                 {MAX_SHUFFLED_ROW_COUNT} rows",
+                self.top_count, self.counterparty_count
+            ))
+        })
+    }
+
     /// Checks the parameters against the limits.
     pub fn validate_limits(&self) -> Result<(), ProgramError> {
         let refuse = |cause: String| Err(ProgramError::InvalidParameters(cause));
@@ -123,6 +142,9 @@ impl ReportParameters {
                 "the result has {result_row_count} rows, expected at most {MAX_RANKED_COUNT} for \
                  a radix select with rounded totals or a ranks view"
             ));
+        }
+        if self.has_tournament() {
+            self.get_tournament_shape()?;
         }
         let Some(stage_count) = self.shuffle_stage_count else {
             return Ok(());

@@ -3,7 +3,7 @@
 //! Rows are positions after the shuffle. Their keys are distinct and in uniformly random order, so
 //! everything here has the same distribution for all inputs.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use super::query::{Partitions, Query};
 use super::tuning::{self, FilterPlan, count_pairs};
@@ -12,6 +12,8 @@ use super::tuning::{self, FilterPlan, count_pairs};
 #[derive(Clone, Debug)]
 pub(super) struct Selection {
     top_count: usize,
+    /// The number of selected rows, which include the `top_count` greatest.
+    selected_count: usize,
     is_sorted: bool,
     order: Vec<u32>,
     /// The unordered ranges of `order` that affect the result.
@@ -23,9 +25,19 @@ pub(super) struct Selection {
 impl Selection {
     /// Starts to find the `top_count` greatest rows, and with `is_sorted` their order too.
     pub fn new(row_count: usize, top_count: usize, is_sorted: bool) -> Self {
-        let order = (0..row_count as u32).collect();
+        Self::with_rows(
+            (0..row_count as u32).collect(),
+            top_count..=top_count,
+            is_sorted,
+        )
+    }
+
+    /// Starts to find `counts.end()` rows of `order` that include its `counts.start()` greatest.
+    pub fn with_rows(order: Vec<u32>, counts: RangeInclusive<usize>, is_sorted: bool) -> Self {
+        let (row_count, (top_count, selected_count)) = (order.len(), counts.into_inner());
         let mut selection = Self {
             top_count,
+            selected_count,
             is_sorted,
             order,
             buckets: Vec::new(),
@@ -78,13 +90,33 @@ impl Selection {
         }
         match self.filters.pop() {
             Some(_) => self.apply_filter(revealed),
-            None => self.apply_partitions(revealed),
+            None => self.apply_partitions(&self.choose_partitions(), revealed),
         }
     }
 
     /// Returns the selected rows of a finished selection.
     pub fn get_top_rows(&self) -> &[u32] {
-        &self.order[..self.top_count]
+        &self.order[..self.selected_count]
+    }
+
+    /// Returns all rows.
+    pub fn get_rows(&self) -> &[u32] {
+        &self.order
+    }
+
+    /// Returns the partitions with the most pivots per bucket, at least one, that take at most
+    /// `max_comparison_count` comparisons.
+    pub fn limit_partitions(&self, max_comparison_count: usize) -> Partitions {
+        let sizes = || self.buckets.iter().map(Range::len);
+        let mut comparison_count = 0;
+        let affordable = (1..=sizes().max().unwrap_or(0)).take_while(|&pivot_count| {
+            comparison_count += sizes()
+                .map(|size| size.saturating_sub(pivot_count))
+                .sum::<usize>();
+            comparison_count <= max_comparison_count
+        });
+        let pivot_count = affordable.count().max(1);
+        self.list_partitions(sizes().map(|size| size.min(pivot_count)).collect())
     }
 
     /// Splits the last bucket, which holds the rows that have passed no filter.
@@ -103,11 +135,12 @@ impl Selection {
         Some(())
     }
 
-    fn apply_partitions(&mut self, revealed: &[u8]) -> Option<()> {
-        let partitions = self.choose_partitions();
+    /// Applies the packed results of `partitions` of the current buckets. Returns `None` if `revealed`
+    /// has the wrong length.
+    pub fn apply_partitions(&mut self, partitions: &Partitions, revealed: &[u8]) -> Option<()> {
         let mut bits = read_bits(revealed, partitions.count_comparisons())?;
         let buckets = std::mem::take(&mut self.buckets);
-        for (bucket, (_, pivot_count)) in buckets.into_iter().zip(partitions.buckets) {
+        for (bucket, &(_, pivot_count)) in buckets.into_iter().zip(&partitions.buckets) {
             let ranks = rank_rows(bucket.len(), pivot_count, &mut bits);
             // A pivot follows the other rows that have as many greater pivots.
             let mut rows: Vec<(usize, bool, u32)> = (0..bucket.len())
@@ -136,7 +169,7 @@ impl Selection {
     fn add_bucket(&mut self, bucket: Range<usize>) -> bool {
         let is_relevant = bucket.len() > 1
             && bucket.start < self.top_count
-            && (self.is_sorted || bucket.end > self.top_count);
+            && (self.is_sorted || bucket.end > self.selected_count);
         if is_relevant {
             self.buckets.push(bucket);
         }
@@ -149,8 +182,12 @@ impl Selection {
             (bucket.len(), if self.is_sorted { top_row_count } else { 0 })
         };
         let sizes: Vec<_> = self.buckets.iter().map(measure_bucket).collect();
+        self.list_partitions(tuning::choose_pivot_counts(&sizes))
+    }
+
+    fn list_partitions(&self, pivot_counts: Vec<usize>) -> Partitions {
         let mut partitions = Partitions::default();
-        for (bucket, pivot_count) in self.buckets.iter().zip(tuning::choose_pivot_counts(&sizes)) {
+        for (bucket, pivot_count) in self.buckets.iter().zip(pivot_counts) {
             let start = partitions.rows.len();
             partitions
                 .rows
@@ -180,7 +217,8 @@ fn rank_rows(
     ranks
 }
 
-fn read_bits(packed: &[u8], bit_count: usize) -> Option<impl Iterator<Item = bool>> {
+/// Returns the bits of a revealed opening, or `None` if `packed` has the wrong length.
+pub(super) fn read_bits(packed: &[u8], bit_count: usize) -> Option<impl Iterator<Item = bool>> {
     let bits = (0..bit_count).map(|index| packed[index / 8] >> (index % 8) & 1 == 1);
     (packed.len() == bit_count.div_ceil(8)).then_some(bits)
 }

@@ -18,6 +18,15 @@ use crate::integer::combine_values;
 use crate::stage::{InputId, NodeId, PRIME_BIT_COUNT, RandomVector, VariableId};
 use crate::{Builder, Phase, ProgramContext};
 
+/// The dealers' integers in the prime field.
+pub(super) struct DealtIntegers {
+    /// One vector per dealer.
+    pub summands: Vec<NodeId>,
+    pub sum: NodeId,
+    /// One element, which is zero if the integers match their checksums.
+    pub residual: NodeId,
+}
+
 /// The circuits from the inputs of one plan to its totals.
 pub(super) struct Totals<'a> {
     layout: &'a Layout,
@@ -56,22 +65,30 @@ impl<'a> Totals<'a> {
     /// Publishes [`MASKED_SUM`], if the dealers' integers match their checksums.
     pub fn publish_masked_sum(&self, builder: &mut Builder) {
         let length = self.layout.counterparty_count;
-        let checksum_length = count_checksum_elements(Field::Prime);
-        let (mut masks, mut dealt_masks, mut differences) = (Vec::new(), Vec::new(), Vec::new());
+        let mut masks = Vec::new();
         for &contributor in self.contributors {
-            match contributor {
-                Contributor::Key(subset) => {
-                    masks.push(builder.read_subset_randomness(
-                        subset,
-                        RandomVector::Integers,
-                        length,
-                    ));
-                }
-                Contributor::Dealer(dealer) => {
-                    let id = InputId::from_dealer(dealer, MASK_INTEGER_PART);
-                    dealt_masks.push(builder.read_input(id, 0, length));
-                    differences.push((-1, builder.read_input(id, length, checksum_length)));
-                }
+            if let Contributor::Key(subset) = contributor {
+                masks.push(builder.read_subset_randomness(subset, RandomVector::Integers, length));
+            }
+        }
+        let dealt = self.read_dealt_integers(builder);
+        masks.push(dealt.sum);
+        let mask = builder.add_values(&masks);
+        let sum = self.sum_ring_inputs(builder, self.layout.amount_offset);
+        let published = builder.publish_if_zero(sum, mask, dealt.residual);
+        builder.store_published(MASKED_SUM, published);
+    }
+
+    /// Reads the dealers' integers, and compares them with their checksums.
+    pub fn read_dealt_integers(&self, builder: &mut Builder) -> DealtIntegers {
+        let length = self.layout.counterparty_count;
+        let checksum_length = count_checksum_elements(Field::Prime);
+        let (mut dealt_masks, mut differences) = (Vec::new(), Vec::new());
+        for &contributor in self.contributors {
+            if let Contributor::Dealer(dealer) = contributor {
+                let id = InputId::from_dealer(dealer, MASK_INTEGER_PART);
+                dealt_masks.push(builder.read_input(id, 0, length));
+                differences.push((-1, builder.read_input(id, length, checksum_length)));
             }
         }
         let dealt_mask = builder.add_values(&dealt_masks);
@@ -88,12 +105,11 @@ impl<'a> Totals<'a> {
             inner_count: checksum_length,
             column_count: 1,
         };
-        let residual = builder.multiply_matrices(weights, difference, shape);
-        masks.push(dealt_mask);
-        let mask = builder.add_values(&masks);
-        let sum = self.sum_ring_inputs(builder, self.layout.amount_offset);
-        let published = builder.publish_if_zero(sum, mask, residual);
-        builder.store_published(MASKED_SUM, published);
+        DealtIntegers {
+            summands: dealt_masks,
+            sum: dealt_mask,
+            residual: builder.multiply_matrices(weights, difference, shape),
+        }
     }
 
     /// Stores the reduced conversion mask.
@@ -157,7 +173,7 @@ impl<'a> Totals<'a> {
     }
 
     /// Returns the bit planes of each contributor's integers, and asserts the dealers' checksums.
-    fn read_mask_summands(&self, builder: &mut Builder) -> Vec<Vec<NodeId>> {
+    pub fn read_mask_summands(&self, builder: &mut Builder) -> Vec<Vec<NodeId>> {
         let length = self.layout.counterparty_count;
         let read_summand = |&contributor: &Contributor| match contributor {
             Contributor::Key(subset) => (0..PRIME_BIT_COUNT as u8)

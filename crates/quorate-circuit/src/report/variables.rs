@@ -36,6 +36,10 @@ pub(super) enum VariableArray {
     MergedMatrices,
     /// The public bit planes of the totals plus their prepared masks.
     MaskedTotals,
+    /// In a tournament: the bit planes of the totals.
+    TotalBits,
+    /// In a tournament: the one-hot digits of the cells that each shuffle has drawn.
+    CellDigits,
 }
 
 impl VariableArray {

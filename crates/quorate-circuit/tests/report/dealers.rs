@@ -121,7 +121,12 @@ fn a_flipped_bit_in_any_part_of_a_bundle_fails_the_check() -> TestResult {
     for dealers in DEALER_SETS {
         // With a multiple of 128 rows, the planes of the mask have no padding.
         let mut job = create_job(ReportParameters::new(20_480, 20), dealers)?;
-        for (part, layout) in job.parameters.get_dealer_layout().iter().enumerate() {
+        for (part, layout) in job
+            .parameters
+            .get_dealer_layout(job.context.threshold)
+            .iter()
+            .enumerate()
+        {
             let bit_count = 8 * layout.get_size_bytes();
             for index in [0, bit_count / 2, bit_count - 160] {
                 assert_flips_are_caught(&mut job, part, &[index])?;

@@ -68,7 +68,9 @@ impl Job {
     pub fn set_dealers(&mut self, dealers: Vec<usize>, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         for &dealer in &dealers {
-            let parts = self.parameters.draw_dealer_parts(&mut rng);
+            let parts = self
+                .parameters
+                .draw_dealer_parts(self.context.threshold, &mut rng);
             self.bundles
                 .insert(InputSource::Dealer(dealer), copy_parts(&parts));
         }
@@ -234,7 +236,7 @@ impl Job {
         let mut evaluator = CleartextEvaluator::default();
         for (&source, parts) in &self.bundles {
             let layout = match source {
-                InputSource::Dealer(_) => self.parameters.get_dealer_layout(),
+                InputSource::Dealer(_) => self.parameters.get_dealer_layout(self.context.threshold),
                 InputSource::Bank(bank) if self.context.bit_input_banks.contains(&bank) => {
                     self.parameters.get_bit_input_layout()
                 }

@@ -3,6 +3,7 @@
 mod dealers;
 mod job;
 mod radix;
+mod tournament;
 
 use std::collections::BTreeSet;
 

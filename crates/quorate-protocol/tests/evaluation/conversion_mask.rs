@@ -44,7 +44,9 @@ fn publish_sums(
         );
     }
     for dealer in DEALERS {
-        let mut part = parameters.draw_dealer_parts(rng).swap_remove(0);
+        let mut part = parameters
+            .draw_dealer_parts(sharing.threshold, rng)
+            .swap_remove(0);
         alter_integers(&mut part[..8 * ROW_COUNT]);
         cluster.share_part(
             InputId::from_dealer(dealer, 0),

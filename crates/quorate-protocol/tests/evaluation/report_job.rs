@@ -71,10 +71,10 @@ impl ReportJob {
             ));
         }
         for &dealer in &context.dealers {
-            let parts = parameters.draw_dealer_parts(&mut rng);
+            let parts = parameters.draw_dealer_parts(sharing.threshold, &mut rng);
             bundles.push((
                 InputSource::Dealer(dealer),
-                parameters.get_dealer_layout(),
+                parameters.get_dealer_layout(sharing.threshold),
                 parts,
             ));
         }
