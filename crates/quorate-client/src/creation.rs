@@ -153,6 +153,30 @@ impl JobParameters {
     }
 }
 
+/// Returns the program of `decided`, if `requested` with its `program` repeats it. A client of another
+/// version may have chosen another algorithm for the same report.
+fn find_repeated_program(
+    decided: &Specification,
+    requested: &Specification,
+    program: Program,
+) -> Option<Program> {
+    let alternatives = match &program {
+        Program::Report(report) => report
+            .iter_algorithm_choices()
+            .map(Program::Report)
+            .collect(),
+        _ => Vec::new(),
+    };
+    std::iter::once(program)
+        .chain(alternatives)
+        .find(|program| {
+            decided.is_repeated_by(&Specification {
+                program: ContentId::from_bytes(&encode_value(program)),
+                ..requested.clone()
+            })
+        })
+}
+
 impl<E: Environment> Client<E> {
     /// Creates a job or a series. Repeating the call with equal `parameters` is a success.
     pub async fn create_job(
@@ -192,21 +216,24 @@ impl<E: Environment> Client<E> {
                 _ => None,
             })
             .await?;
-        let instance = (answers.pop().map(|(_, decided)| decided))
-            .filter(|decided| {
-                decided.signer == creator
-                    && decided.value.specification.is_repeated_by(&specification)
-            })
-            .and_then(|decided| {
-                JobInstance::resolve_id(decided, &parameters.id, self.environment.get_time())
-            });
+        let created = answers.pop().and_then(|(_, decided)| {
+            let program =
+                find_repeated_program(&decided.value.specification, &specification, program)
+                    .filter(|_| decided.signer == creator)?;
+            let now = self.environment.get_time();
+            Some((
+                JobInstance::resolve_id(decided, &parameters.id, now)?,
+                program,
+            ))
+        });
         if let Some((content, list)) =
             (specification.counterparties).zip(parameters.counterparties.as_ref())
         {
             self.list_cache.replace_list(content, list);
         }
+        let (instance, program) = created.ok_or(Refusal::ConflictingJob(specification.id))?;
         Ok(Job {
-            instance: Arc::new(instance.ok_or(Refusal::ConflictingJob(specification.id))?),
+            instance: Arc::new(instance),
             program: Arc::new(program),
             counterparties: parameters.counterparties.clone(),
             approved_program: None,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_circuit::Program;
-use quorate_circuit::report::{ReportParameters, ReportView};
+use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_client::{
     Channel, Client, ClientError, Environment, JobId, JobParameters, JobResult, JobState, Policy,
     Series,
@@ -41,7 +41,7 @@ pub(crate) struct Workload {
 impl Workload {
     pub async fn run_job(self, script: JobScript) {
         self.runtime.sleep_for(script.delay).await;
-        let parameters = build_parameters(&script);
+        let parameters = build_parameters(&script, self.roster.get_parameters().is_dealt);
         if let Some(lifetime) = script.creator_lifetime {
             let client = self.start_risk_desk();
             let end = self.runtime.get_time() + lifetime;
@@ -276,7 +276,7 @@ impl Workload {
     }
 }
 
-fn build_parameters(script: &JobScript) -> JobParameters {
+fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
     let ReportShape {
         counterparty_count,
         top_count,
@@ -292,6 +292,9 @@ fn build_parameters(script: &JobScript) -> JobParameters {
         None => (
             Program::Report(ReportParameters {
                 algorithm: script.algorithm,
+                // Without a network, the client would replace the shuffle by a cheaper algorithm.
+                shuffle_stage_count: (is_dealt && script.algorithm == TopKAlgorithm::Shuffle)
+                    .then_some(if counterparty_count <= 300 { 1 } else { 3 }),
                 ..ReportParameters::new(counterparty_count, top_count)
             }),
             Some(Arc::new(list.expect("the counterparty IDs are distinct"))),

@@ -8,6 +8,7 @@
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Step;
 use quorate_circuit::{Phase, Program, ProgramContext};
+use quorate_math::SharingParameters;
 use quorate_protocol::ids::Digest;
 use quorate_sim::random_program::RandomProgram;
 use rand::{RngCore, SeedableRng};
@@ -94,6 +95,21 @@ fn the_stages_of_a_radix_select_match_their_snapshot() {
     assert_eq!(
         compute_steps_digest(iter_reports(TopKAlgorithm::RadixSelect)),
         "2f34f4ad7dbb303e4f9987e6375d125dac722722c63efc74a29f1c57fbeaf037"
+    );
+}
+
+#[test]
+fn the_stages_of_a_tournament_match_their_snapshot() {
+    let cluster = SharingParameters::with_default_threshold(31).expect("the size is allowed");
+    let digests = Vec::from_iter(iter_reports(TopKAlgorithm::Tournament).map(|program| {
+        let context = program.create_context(cluster);
+        let first = (program.build_step(&context, &[])).expect("the program is valid");
+        let later = (program.predict_stages(&context, &[])).expect("a tournament has bounds");
+        Digest::from_bytes(format!("{first:?} {later:?}").as_bytes())
+    }));
+    assert_eq!(
+        Digest::from_value("snapshot", &digests).to_string(),
+        "7a09b5850e756d551b490fc0fdea65cb879b3c67b4321555675060a1a5181d1d"
     );
 }
 

@@ -9,19 +9,22 @@ use crate::{InputKind, Program};
 /// Bytes that a party sends per 100 opened bytes with dealt randomness. A mask of bits is dealt as
 /// one byte per bit.
 const INTEGER_TRAFFIC_PERCENT: u64 = 550;
-const BINARY_TRAFFIC_PERCENT: u64 = 1100;
+const SHUFFLE_TRAFFIC_PERCENT: u64 = 1100;
+const TOURNAMENT_TRAFFIC_PERCENT: u64 = 1600;
 /// A byte of a dealer's bundle is sent once, before the job is due. It counts more because it is held
 /// until then, and because spare dealers send bundles too.
 const BUNDLE_WEIGHT_PERCENT: u64 = 150;
 /// What a round counts as. Overlapping jobs hide latency, so this is well below what a link
 /// carries in that time.
 const ROUND_BYTES: u64 = 2 << 20;
-/// The bundle shares per counterparty that all parties together should hold at most. With this
+/// The bundle shares of a shuffle per counterparty that all parties together should hold at most. With this
 /// limit, 30 jobs of 40,000 counterparties take under 35 GB.
 const MAX_STORED_BYTES_PER_ROW: usize = 28 << 10;
 /// A shorter list may store as much as one of this length. Padding dominates its shares, and the
 /// radix select would take several times its rounds.
 const MIN_LIMITED_ROW_COUNT: usize = 40_000;
+/// A tournament converts all rows in one stage, whose segment has up to 6 times its opened bytes.
+const MAX_TOURNAMENT_BYTES: u64 = 150 << 20;
 
 /// What a candidate costs with dealt randomness. The earlier field decides first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,20 +44,26 @@ impl ReportParameters {
         if is_chosen || !cluster.is_dealt {
             return;
         }
-        let shuffles = ClosNetwork::STAGE_COUNTS.map(|count| Self {
-            shuffle_stage_count: Some(count),
-            ..self.clone()
-        });
-        let radix_select = Self {
-            algorithm: TopKAlgorithm::RadixSelect,
-            ..self.clone()
-        };
-        let candidates = [self.clone(), radix_select].into_iter().chain(shuffles);
-        let costs = candidates
+        let costs = (self.iter_algorithm_choices())
             .filter_map(|candidate| Some((candidate.estimate_dealt_cost(cluster)?, candidate)));
         if let Some((_, cheapest)) = costs.min_by_key(|&(cost, _)| cost) {
             *self = cheapest;
         }
+    }
+
+    /// Yields the same report with each algorithm and each shuffle network, the default first.
+    pub fn iter_algorithm_choices(&self) -> impl Iterator<Item = Self> + use<> {
+        use TopKAlgorithm::{RadixSelect, Shuffle, Tournament};
+        let networks = ClosNetwork::STAGE_COUNTS.map(|count| (Shuffle, Some(count)));
+        let choices = [(Shuffle, None), (RadixSelect, None), (Tournament, None)]
+            .into_iter()
+            .chain(networks);
+        let report = self.clone();
+        choices.map(move |(algorithm, shuffle_stage_count)| Self {
+            algorithm,
+            shuffle_stage_count,
+            ..report
+        })
     }
 
     /// Returns `None` if the parameters are invalid.
@@ -70,14 +79,19 @@ impl ReportParameters {
             });
         let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
-            TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => BINARY_TRAFFIC_PERCENT,
+            TopKAlgorithm::Shuffle => SHUFFLE_TRAFFIC_PERCENT,
+            TopKAlgorithm::Tournament => TOURNAMENT_TRAFFIC_PERCENT,
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
         let weighted_bytes =
             bundle_bytes as u64 * BUNDLE_WEIGHT_PERCENT + cost.opened_bytes * traffic_percent;
+        let max_stored_bytes =
+            MAX_STORED_BYTES_PER_ROW * self.counterparty_count.max(MIN_LIMITED_ROW_COUNT);
         Some(DealtCost {
-            exceeds_storage_limit: bundle_bytes * cluster.party_count
-                > MAX_STORED_BYTES_PER_ROW * self.counterparty_count.max(MIN_LIMITED_ROW_COUNT),
+            exceeds_storage_limit: match self.algorithm {
+                TopKAlgorithm::Tournament => cost.opened_bytes > MAX_TOURNAMENT_BYTES,
+                _ => bundle_bytes * cluster.party_count > max_stored_bytes,
+            },
             weighted_bytes: weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES,
         })
     }
@@ -98,35 +112,37 @@ mod tests {
     }
 
     #[test]
-    fn main_job_uses_the_shuffle_in_small_clusters_and_the_radix_select_in_large_ones() {
-        use TopKAlgorithm::{RadixSelect, Shuffle};
-        for (party_counts, expected) in [
-            (&[11][..], (Shuffle, None)),
-            (&[14, 16], (Shuffle, Some(5))),
-            (&[17, 20], (Shuffle, Some(7))),
-            (&[21, 22, 31, 40, 64, 100], (RadixSelect, None)),
-        ] {
-            for &party_count in party_counts {
-                let choice = select_for(party_count, ReportParameters::new(40_000, 200));
-                assert_eq!(choice, expected, "{party_count} parties");
-            }
+    fn main_job_uses_the_shuffle_with_prss_and_the_tournament_with_dealt_randomness() {
+        for party_count in [4, 11, 13, 14, 16, 20, 31, 40, 64, 100] {
+            let expected = match party_count {
+                ..14 => TopKAlgorithm::Shuffle,
+                _ => TopKAlgorithm::Tournament,
+            };
+            let choice = select_for(party_count, ReportParameters::new(40_000, 200));
+            assert_eq!(choice, (expected, None), "{party_count} parties");
         }
     }
 
     #[test]
-    fn short_lists_keep_the_shuffle() {
-        for (party_count, row_count) in [(14, 9), (16, 100), (31, 24), (31, 300)] {
+    fn short_lists_avoid_the_radix_select() {
+        for (party_count, row_count) in [(14, 9), (16, 100), (31, 24), (31, 300), (100, 300)] {
             let (algorithm, _) = select_for(party_count, ReportParameters::new(row_count, 5));
-            assert_eq!(algorithm, TopKAlgorithm::Shuffle, "{party_count} parties");
+            assert_ne!(
+                algorithm,
+                TopKAlgorithm::RadixSelect,
+                "{party_count} parties"
+            );
         }
     }
 
     #[test]
-    fn options_that_the_radix_select_lacks_keep_the_shuffle() {
-        let parameters = ReportParameters {
+    fn reports_that_are_too_large_for_a_tournament_have_an_algorithm() {
+        let ranked = ReportParameters {
             has_ranks_view: true,
-            ..ReportParameters::new(4_000, 2_000)
+            ..ReportParameters::new(70_000, 60_000)
         };
-        assert_eq!(select_for(100, parameters).0, TopKAlgorithm::Shuffle);
+        assert_eq!(select_for(100, ranked).0, TopKAlgorithm::Shuffle);
+        let long = ReportParameters::new(1_000_000, 200);
+        assert_eq!(select_for(100, long).0, TopKAlgorithm::RadixSelect);
     }
 }

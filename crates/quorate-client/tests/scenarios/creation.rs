@@ -1,5 +1,7 @@
 //! Creating, listing and cancelling jobs.
 
+use quorate_circuit::Program;
+use quorate_circuit::report::TopKAlgorithm;
 use quorate_client::{ClientError, JobState};
 use quorate_protocol::directory::{
     JobFailure, Refusal, RequestBody, ResponseBody, SpecificationError,
@@ -35,6 +37,25 @@ async fn creation_is_idempotent_and_refuses_other_parameters() {
     assert_eq!(
         get_refusal(cluster.create_job(&parameters).await),
         Refusal::ConflictingJob(parameters.id)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_creation_with_another_algorithm_returns_the_first_job() {
+    let cluster = Cluster::start_default().await;
+    let mut parameters = build_parameters("daily");
+    if let Program::Report(report) = &mut parameters.program {
+        report.algorithm = TopKAlgorithm::RadixSelect;
+    }
+    let first = cluster.create_job(&parameters).await.unwrap();
+    let repeated = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    assert_ne!(*first.program, build_parameters("daily").program);
+    assert_eq!(
+        (repeated.instance, repeated.program),
+        (first.instance, first.program)
     );
 }
 

@@ -111,7 +111,6 @@ impl Directory {
         Assignment {
             plan: plan.digest,
             due_at,
-            program,
             program_context: ProgramContext {
                 included_banks,
                 bit_input_banks,
@@ -119,8 +118,9 @@ impl Directory {
                     true => Phase::Remainder,
                     false => Phase::Whole,
                 },
-                ..ProgramContext::from_cluster(parameters)
+                ..program.create_context(parameters)
             },
+            program,
             randomness,
             needs_dealers,
             v1_preparation,

@@ -206,6 +206,7 @@ impl Specification {
         })?;
         program
             .validate_parameters()
+            .and_then(|()| program.validate_cluster(roster.get_parameters()))
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         if let Program::Custom(custom) = &program {
             check_bank_names(custom, roster)?;

@@ -26,11 +26,11 @@ impl Directory {
                 job: job.digest,
                 opening_time: job.instance.get_opening_time(),
                 deadline: job.instance.get_deadline(),
-                program,
                 program_context: ProgramContext {
                     included_banks: banks.collect(),
-                    ..ProgramContext::from_cluster(self.roster.get_parameters())
+                    ..program.create_context(self.roster.get_parameters())
                 },
+                program,
                 keys: inputs.keys.clone(),
             });
             for (key, value) in self.registers.iter_group(&id.to_group()) {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use quorate_circuit::ProgramContext;
-use quorate_circuit::report::ReportParameters;
+use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Stage;
+use quorate_circuit::{Program, ProgramContext};
 use quorate_math::{SharingParameters, check_degree};
 use quorate_protocol::dealing::{PairwiseKeys, Segment, SegmentId};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, MaskShares, SegmentLayout};
@@ -116,6 +116,33 @@ fn reports_with_any_mix_of_encodings_are_correct() {
             let mut parties = DealtParties::new(sharing);
             ReportJob::with_context(context, parameters, 0)
                 .run_stages(|cluster, stage| parties.run_stage(cluster, stage));
+        }
+    }
+}
+
+#[test]
+fn a_tournament_is_correct_and_its_stages_fit_their_predicted_segments() {
+    let sharing = SharingParameters::new(7, 2).and_then(SharingParameters::with_dealt_randomness);
+    let sharing = sharing.expect("allowed size");
+    for (counterparty_count, top_count) in [(2, 1), (500, 30), (12_001, 20)] {
+        let parameters = ReportParameters {
+            algorithm: TopKAlgorithm::Tournament,
+            ..ReportParameters::new(counterparty_count, top_count)
+        };
+        let program = Program::Report(parameters.clone());
+        let context = program.create_context(sharing);
+        let predicted = (program.predict_stages(&context, &[])).expect("a tournament has bounds");
+        let (mut parties, mut demands) = (DealtParties::new(sharing), Vec::new());
+        ReportJob::with_context(context, parameters, 0).run_stages(|cluster, stage| {
+            demands.push(SegmentLayout::new(stage).demand);
+            parties.run_stage(cluster, stage)
+        });
+        for (index, &demand) in demands[1..].iter().enumerate() {
+            assert!(
+                SegmentLayout::new(&predicted[index])
+                    .demand
+                    .covers_demand(demand)
+            );
         }
     }
 }

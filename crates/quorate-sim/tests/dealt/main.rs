@@ -4,6 +4,7 @@
 mod common;
 mod dealers;
 mod epochs;
+mod tournament;
 
 use std::time::Duration;
 

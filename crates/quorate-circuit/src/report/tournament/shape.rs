@@ -82,7 +82,7 @@ impl Shape {
         let mut passes = Vec::new();
         if let Some(groups) = &groups {
             // With these spare groups, two stages usually find a pivot at an acceptable rank.
-            let selected_count = top_count + groups.group_count / 48;
+            let selected_count = top_count + groups.group_count / 36;
             if selected_count >= groups.group_count {
                 return None;
             }
@@ -137,5 +137,45 @@ impl Pass {
         let step_costs = (0..self.get_planned_step_count())
             .map(|step| self.get_comparison_limit(step) * COMPARISON_COST + 4 * ROUND_COST);
         self.shuffle.estimate_cost() + 3 * ROUND_COST + step_costs.sum::<usize>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::seq::SliceRandom;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::report::query::Query;
+    use crate::report::selection::Selection;
+
+    #[test]
+    fn the_planned_stages_of_the_main_job_usually_suffice() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for pass in Shape::new(&ReportParameters::new(40_000, 200))
+            .unwrap()
+            .passes
+        {
+            let rows = Vec::from_iter(0..pass.shuffle.row_count as u32);
+            let (mut keys, mut run_counts) = (rows.clone(), [0; 8]);
+            for _ in 0..1000 {
+                keys.shuffle(&mut rng);
+                let mut selection =
+                    Selection::with_rows(rows.clone(), 200..=pass.selected_count, false);
+                let mut step = 0;
+                while !selection.is_finished() {
+                    let partitions = selection.limit_partitions(pass.get_comparison_limit(step));
+                    assert!(partitions.count_comparisons() <= pass.get_comparison_limit(step));
+                    let results =
+                        Query::Partitions(partitions.clone()).evaluate_cleartext(&keys, &[]);
+                    selection.apply_partitions(&partitions, &results).unwrap();
+                    step += 1;
+                }
+                run_counts[step] += 1;
+            }
+            let late_count: usize = run_counts[pass.get_planned_step_count() + 1..].iter().sum();
+            assert!(late_count < 60, "runs by stage count: {run_counts:?}");
+        }
     }
 }

@@ -48,7 +48,7 @@ pub fn forecast_stages(
     {
         forecasts.push((revealed.len() as u32, Forecast::from_stage(&stage)));
         if stage.openings.iter().any(|opening| opening.is_revealed) {
-            forecasts.extend(estimate_stages(program, context, revealed.len()));
+            forecasts.extend(estimate_stages(program, context, &revealed));
             break;
         }
         revealed.push(Bytes::new());
@@ -56,13 +56,22 @@ pub fn forecast_stages(
     forecasts
 }
 
-/// Returns the forecasts of the stages after `stage_index` in a typical run, with a margin. They do
-/// not depend on actual reveals, so a segment is not dealt again until its forecast is exact.
+/// Returns the forecasts of the stages after the next one: the program's bounds, or else a typical run
+/// with a margin. Their sizes do not depend on actual reveals, so a segment is not dealt again until
+/// its forecast is exact.
 fn estimate_stages(
     program: &Program,
     context: &ProgramContext,
-    stage_index: usize,
+    revealed: &[Bytes],
 ) -> Vec<(u32, Forecast)> {
+    let stage_index = revealed.len();
+    if let Some(stages) = program.predict_stages(context, revealed) {
+        let bounds = stages.iter().map(|stage| Forecast {
+            is_exact: false,
+            ..Forecast::from_stage(stage)
+        });
+        return (stage_index as u32 + 1..).zip(bounds).collect();
+    }
     let reveals = program.estimate_reveals(context);
     let forecast_stage = |index: usize| match program.build_step(context, &reveals[..index]) {
         Ok(Step::Stage(stage)) => Some(Forecast::from_stage(&stage)),
