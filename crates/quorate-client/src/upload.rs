@@ -28,11 +28,16 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The period at which parties that have not answered are asked again.
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// A party reports on a pending transfer four times per second.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
+/// The timeout grows by the time that the uploads ahead take at this rate. The clients of a frozen
+/// party then take over one by one, and most of them not at all after a short freeze.
+const QUEUE_BYTES_PER_MILLISECOND: u64 = 1250;
 /// The longest pause in the progress of all the bank's uploads at one party.
 const STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// Explicit shares go to all parties at once, so each party lengthens the pauses on a slow link.
 const DEALT_STALL_TIMEOUT_PER_PARTY: Duration = Duration::from_millis(300);
+/// How often an upload returns to an own party that had been silent.
+const MAX_RETURN_COUNT: usize = 3;
 /// The own party is not asked to hold more explicit shares than this in memory.
 const MAX_DELEGATED_SHARE_BYTES: u64 = 32 << 20;
 
@@ -70,6 +75,8 @@ pub(crate) struct Upload<'a, E: Environment> {
     /// The party that `sender` delegates to, with the size of its payload.
     delegation: Option<(PartyId, u64)>,
     delegation_count: usize,
+    /// Whether the own party may still forward the bundle, after a freeze.
+    is_own_party_silent: bool,
     phase: Phase,
     /// Only bytes beyond these are progress, so attempts that repeat each other end at the deadline.
     max_received_bytes: BTreeMap<PartyId, u64>,
@@ -101,6 +108,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             sender: Sender::new(Strategy::Direct),
             delegation: None,
             delegation_count: 0,
+            is_own_party_silent: false,
             phase: Phase::Selecting,
             max_received_bytes: BTreeMap::new(),
             receipts: BTreeMap::new(),
@@ -226,6 +234,9 @@ impl<'a, E: Environment> Upload<'a, E> {
                     || now - gateway.active_at > stall_timeout
                     || !connected.contains(gateway.party)
                 {
+                    self.is_own_party_silent |= gateway.party == self.id.bank
+                        && now > gateway.silent_at
+                        && self.delegation_count < MAX_RETURN_COUNT;
                     self.leave_gateway(now);
                 }
             }
@@ -300,6 +311,18 @@ impl<'a, E: Environment> Upload<'a, E> {
 
     fn handle_status(&mut self, party: PartyId, mut status: TransferStatus) {
         let (now, progress) = (self.get_time(), &self.client.progress);
+        // Two senders would share the link.
+        if party == self.id.bank
+            && status.can_forward
+            && std::mem::take(&mut self.is_own_party_silent)
+            && self
+                .sender
+                .get_progress(&self.id)
+                .is_some_and(|fraction| fraction < 1.0)
+        {
+            self.delegation_count += 1;
+            self.start_attempt(Some(party));
+        }
         if !self.responders.contains(&party) {
             self.responders.push(party);
         }
@@ -315,7 +338,9 @@ impl<'a, E: Environment> Upload<'a, E> {
             Phase::Queued(mut gateway) | Phase::Delegated(mut gateway)
                 if gateway.party == party =>
             {
-                gateway.silent_at = now + SILENCE_TIMEOUT;
+                let queue_time =
+                    Duration::from_millis(status.queued_bytes / QUEUE_BYTES_PER_MILLISECOND);
+                gateway.silent_at = now + SILENCE_TIMEOUT + queue_time.min(STALL_TIMEOUT);
                 if status.activity_bytes > gateway.activity_bytes {
                     is_active |= gateway.activity_bytes > 0;
                     (gateway.activity_bytes, gateway.active_at) = (status.activity_bytes, now);

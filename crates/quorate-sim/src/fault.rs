@@ -93,6 +93,7 @@ impl Simulation {
                 Impairment::Slow,
                 select_pairs(|sender, receiver| sender || receiver),
             ),
+            FaultKind::SlowUplink => (Impairment::SlowUplink, select_pairs(|sender, _| sender)),
             FaultKind::LossyLink => (
                 Impairment::Lossy,
                 select_pairs(|sender, receiver| sender || receiver),

@@ -234,6 +234,8 @@ pub enum FaultKind {
     OneWayCut,
     /// The party's links are slow.
     SlowLink,
+    /// The bulk data of the party and of its bank's clients shares one slow uplink.
+    SlowUplink,
     /// Some of the party's messages vanish.
     LossyLink,
     /// The party's disk is slow.

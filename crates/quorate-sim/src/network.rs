@@ -55,6 +55,8 @@ pub enum Impairment {
     Cut,
     /// The latency is high and the bandwidth low.
     Slow,
+    /// The bulk frames of all links with this impairment and sender share a low bandwidth.
+    SlowUplink,
     /// Some messages between parties vanish without notice.
     Lossy,
 }
@@ -88,6 +90,8 @@ pub struct Network {
     endpoints: BTreeSet<Endpoint>,
     links: BTreeMap<Route, Link>,
     dials: BTreeSet<Route>,
+    /// When each slow uplink has transmitted what it was given.
+    uplink_idle_at: BTreeMap<MemberId, Duration>,
     link_count: u64,
 }
 
@@ -110,6 +114,7 @@ impl Network {
             endpoints: BTreeSet::new(),
             links: BTreeMap::new(),
             dials: BTreeSet::new(),
+            uplink_idle_at: BTreeMap::new(),
             link_count: 0,
         }
     }
@@ -275,7 +280,13 @@ impl Network {
         let (link_id, frame) = (link.id, link.pop_bulk());
         link.is_transmitting = frame.is_some();
         if let Some(frame) = frame {
-            let sent_at = queue.get_time() + self.compute_transmission_time(route, &frame);
+            let mut sent_at = queue.get_time() + self.compute_transmission_time(route, &frame);
+            if self.is_impaired(Impairment::SlowUplink, route) {
+                let idle_at = self.uplink_idle_at.entry(route.0.get_member()).or_default();
+                sent_at = sent_at.max(*idle_at)
+                    + Duration::from_micros(frame.len() as u64 * 8 / SLOW_LINK_MBIT);
+                *idle_at = sent_at;
+            }
             queue.schedule_at(
                 sent_at,
                 Event::Network(NetworkEvent::Transmitted(route, link_id)),

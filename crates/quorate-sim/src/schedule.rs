@@ -15,7 +15,7 @@ use crate::history::FaultKind::{self, *};
 const OUTAGES: [FaultKind; 7] = [
     Kill, PowerLoss, Freeze, Partition, OneWayCut, SlowLink, SlowDisk,
 ];
-const OTHER_FAULTS: [FaultKind; 4] = [LinkCut, LossyLink, FullDisk, DiskErrors];
+const OTHER_FAULTS: [FaultKind; 5] = [LinkCut, LossyLink, SlowUplink, FullDisk, DiskErrors];
 
 /// A wrong clock counts as wrong until its last heartbeat has arrived and expired.
 const MIN_CLOCK_FAULT_GAP: Duration = Duration::from_secs(1);

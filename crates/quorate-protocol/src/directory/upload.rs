@@ -1,10 +1,15 @@
 //! Verifies and stores the blobs that clients upload.
 
+mod link_reservation;
+mod list_prefetch;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::link_reservation::LinkReservation;
+use self::list_prefetch::ListPrefetch;
 use super::Directory;
 use super::limits::{
     MAX_BUNDLE_BYTES, MAX_BUNDLE_PART_COUNT, MAX_COUNTERPARTY_LIST_BYTES, MAX_PROGRAM_BYTES,
@@ -31,8 +36,8 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_UPLOAD_COUNT: usize = 4096;
 /// How long a program and a counterparty list are kept without a job that names them.
 const CREATION_PIN_DURATION: Duration = Duration::from_secs(3600);
-/// How long other traffic keeps off a link after the bank's uploads have filled it.
-const LINK_RESERVATION_DURATION: Duration = Duration::from_secs(1);
+/// After the inputs of due jobs.
+const LIST_PRIORITY: u64 = 1 << 62;
 
 /// Who learns the outcome of an upload.
 enum Uploader {
@@ -64,6 +69,8 @@ pub(super) struct Uploads {
     unverified_bytes: usize,
     unverified_count: usize,
     unwritten: Vec<UnwrittenUpload>,
+    list_prefetch: ListPrefetch,
+    link_reservation: LinkReservation,
 }
 
 impl Directory {
@@ -96,14 +103,31 @@ impl Directory {
         }
     }
 
-    /// Runs the timers of the transfers, and leaves a slow link to those of this party's bank.
+    /// Runs the timers of the transfers, and leaves a slow link to what this party's bank submits.
     pub(super) fn advance_transfers(&mut self, context: &mut Context, engine: &mut Engine) {
         self.transfers
             .handle_tick(context, &self.links.round_trip_times);
         self.verify_bundles(context);
-        if self.transfers.is_link_saturated(context.now) {
-            let time = context.now + LINK_RESERVATION_DURATION;
-            self.content.reserve_link_until(time);
+        let lists = (self.open_jobs.iter())
+            .filter_map(|id| {
+                self.jobs
+                    .get(id)?
+                    .instance
+                    .get_specification()
+                    .counterparties
+            })
+            .map(|list| list.digest);
+        let missing = lists
+            .filter(|&list| !self.content.is_durable(list))
+            .collect();
+        let prefetch = &mut self.uploads.list_prefetch;
+        for list in prefetch.update_lists(context.now, missing) {
+            self.content.load_blob(context, list, LIST_PRIORITY);
+        }
+        if self.transfers.is_link_saturated(context.now) || prefetch.is_fetching(context.now) {
+            self.content
+                .reserve_link_until(context.now + link_reservation::MIN_DURATION);
+            let time = self.uploads.link_reservation.record_need(context.now);
             engine.reserve_link_until(context, time);
         }
     }
@@ -190,6 +214,7 @@ impl Directory {
             unverified_bytes,
             unverified_count,
             unwritten,
+            ..
         } = &self.uploads;
         let upload_bytes = unwritten.iter().map(|upload| upload.size_bytes).sum();
         unverified_bytes + self.content.get_unwritten_bytes().max(upload_bytes)

@@ -80,6 +80,8 @@ pub struct TransferStatus {
     pub can_forward: bool,
     /// How much of the bundle has left the receiver, on the scale of `received_bytes`.
     pub forwarded_bytes: u64,
+    /// What the receiver must send over a slow link before it starts to forward the bundle.
+    pub queued_bytes: u64,
     /// Grows while any transfer of the same bank makes progress at the receiver.
     pub activity_bytes: u64,
     /// Outcomes of the receiver and of its targets.

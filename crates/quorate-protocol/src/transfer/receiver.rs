@@ -413,6 +413,7 @@ impl Receiver {
         TransferStatus {
             can_forward: context.responsive_peers.len() + 1 >= self.quorum_size
                 && (is_own || !self.is_link_saturated(context.now)),
+            queued_bytes: u64::from(is_own) * sender.get_queued_bytes(id),
             activity_bytes: bank.received_bytes + u64::from(is_own) * sender.get_confirmed_bytes(),
             ..status.unwrap_or_default()
         }

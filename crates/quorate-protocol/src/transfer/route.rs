@@ -23,20 +23,22 @@ const FAST_COPY_MBIT: u64 = 64;
 /// Direct copies end when together they fall [`DIRECT_TOLERANCE`] behind this rate.
 const MIN_DIRECT_MBIT: u64 = 200;
 const DIRECT_TOLERANCE: Duration = Duration::from_millis(800);
-/// How long direct copies last at least once every forwarder has failed.
-const FALLBACK_DURATION: Duration = Duration::from_secs(30);
+/// How long direct copies last once every forwarder has failed.
+const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// A link is saturated while a sample of [`MIN_SATURATION_DURATION`] is below this rate.
 const SATURATION_MBIT: u64 = 25;
 const MIN_SATURATION_DURATION: Duration = Duration::from_millis(150);
 const SATURATION_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// A silent party is replaced after this time, which doubles until a bundle is stored.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A forwarder gets this time for the receipts, plus that of its copies at [`FORWARDER_MBIT`].
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(1200);
 const FORWARDER_MBIT: u64 = 100;
 /// A forwarder that has returned others' receipts is probably waiting for a slow target.
 const PROVEN_FORWARDER_FACTOR: u32 = 4;
+/// A longer gap between two polls means that this process was frozen.
+const FREEZE_DURATION: Duration = Duration::from_millis(400);
 /// What is known about the link is forgotten after this time without a transfer.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -62,12 +64,16 @@ enum Mode {
         parties: BTreeMap<PartyId, Option<Timestamp>>,
     },
     Forwarding(PartyId),
+    /// Every forwarder has failed, and is tried again at this time.
+    Fallback(Timestamp),
 }
 
 /// Who gets data now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Route {
     Direct,
+    /// Like `Direct`, over a link that may be slow.
+    Fallback,
     /// These parties get the oldest unfinished bundle.
     Probe(PartySet),
     Through(PartyId),
@@ -84,6 +90,8 @@ pub(super) struct RouteSelector {
     fast_copy_mbit: u64,
     saturated_until: Timestamp,
     active_at: Option<Timestamp>,
+    /// The end of the last freeze.
+    resumed_at: Timestamp,
 }
 
 impl RouteSelector {
@@ -97,11 +105,14 @@ impl RouteSelector {
             fast_copy_mbit: FAST_COPY_MBIT,
             saturated_until: Timestamp::default(),
             active_at: None,
+            resumed_at: Timestamp::default(),
         }
     }
 
     pub(super) fn is_link_saturated(&self, now: Timestamp) -> bool {
-        now < self.saturated_until && matches!(self.mode, Mode::Forwarding(_))
+        let is_resuming = self.saturated_until > Timestamp::default()
+            && now - self.resumed_at < SATURATION_HOLD_DURATION;
+        (now < self.saturated_until || is_resuming) && matches!(self.mode, Mode::Forwarding(_))
     }
 
     pub(super) fn record_answer(
@@ -178,7 +189,9 @@ impl RouteSelector {
                     };
                 }
             }
-            self.active_at = Some(now);
+            if (self.active_at.replace(now)).is_some_and(|time| now - time > FREEZE_DURATION) {
+                self.restart_timers(now);
+            }
             if self.has_mode_failed(now, transfers, candidates, has_direct_quorum) {
                 self.mode = start_probe(now);
             }
@@ -186,8 +199,18 @@ impl RouteSelector {
         }
         match &self.mode {
             Mode::Direct { .. } => Route::Direct,
+            Mode::Fallback(_) => Route::Fallback,
             Mode::Probing { parties, .. } => Route::Probe(parties.keys().copied().collect()),
             Mode::Forwarding(party) => Route::Through(*party),
+        }
+    }
+
+    /// The answers that arrived during a freeze of this process may not have been read yet.
+    fn restart_timers(&mut self, now: Timestamp) {
+        self.resumed_at = now;
+        self.heard_at.values_mut().for_each(|time| *time = now);
+        if let Mode::Direct { expires_at } = &mut self.mode {
+            *expires_at = now + DIRECT_TOLERANCE;
         }
     }
 
@@ -214,6 +237,8 @@ impl RouteSelector {
                 now > *expires_at || !has_direct_quorum
             }
             Mode::Probing { .. } => false,
+            Mode::Fallback(time) => now > *time,
+            Mode::Forwarding(_) if now - self.resumed_at < FREEZE_DURATION => false,
             &mut Mode::Forwarding(party) => {
                 if !is_backlogged(party) {
                     self.heard_at.insert(party, now);
@@ -255,9 +280,7 @@ impl RouteSelector {
         usable.retain(|&party| !self.failed_forwarders.contains(party));
         if usable.is_empty() && !candidates.is_empty() {
             self.failed_forwarders = PartySet::default();
-            self.mode = Mode::Direct {
-                expires_at: now + FALLBACK_DURATION,
-            };
+            self.mode = Mode::Fallback(now + FALLBACK_DURATION);
             return;
         }
         parties.retain(|party, _| usable.contains(party));

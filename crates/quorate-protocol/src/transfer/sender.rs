@@ -82,6 +82,19 @@ impl Sender {
         transfer.map(Outgoing::get_progress)
     }
 
+    /// Returns the bytes that must cross a slow link before the transfer starts.
+    pub fn get_queued_bytes(&self, id: &TransferId) -> u64 {
+        let earlier = self
+            .transfers
+            .iter()
+            .take_while(|entry| entry.get_id() != id);
+        let unfinished =
+            earlier.filter(|entry| self.route != Route::Direct && !entry.is_finished());
+        unfinished
+            .map(|entry| (entry.get_size_bytes() as f64 * (1.0 - entry.get_progress())) as u64)
+            .sum()
+    }
+
     /// Returns the bytes that receivers have confirmed since the sender was created.
     pub fn get_confirmed_bytes(&self) -> u64 {
         self.confirmed_bytes
@@ -150,7 +163,7 @@ impl Sender {
         let mut window_usage = [0; u8::MAX as usize + 1];
         for (index, transfer) in self.transfers.iter_mut().enumerate() {
             let mut parties = match self.route {
-                Route::Direct => transfer.get_pending_receivers(),
+                Route::Direct | Route::Fallback => transfer.get_pending_receivers(),
                 Route::Probe(parties) if Some(index) == oldest_index => parties,
                 Route::Through(party)
                     if !transfer.is_finished() || transfer.get_confirmed_bytes(party) > 0 =>
@@ -197,7 +210,7 @@ impl Sender {
             }
         };
         let get_parties = |route| match route {
-            Route::Direct => receivers.without_party(bank),
+            Route::Direct | Route::Fallback => receivers.without_party(bank),
             Route::Probe(parties) => parties,
             Route::Through(party) => PartySet::from_iter([party]),
         };
@@ -205,7 +218,9 @@ impl Sender {
         if route == previous {
             return;
         }
-        tracing::debug!(?route, "the route of the uploads changed");
+        if self.strategy == Strategy::Adaptive {
+            tracing::debug!(?route, "the route of the uploads changed");
+        }
         let stopped_parties = match previous {
             // Its ranges are too large to measure a slow link with.
             Route::Direct => get_parties(previous),

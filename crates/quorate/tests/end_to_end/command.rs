@@ -71,6 +71,7 @@ pub fn build_command(working_directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(get_executable());
     command
         .current_dir(working_directory)
+        .env("XDG_CACHE_HOME", working_directory.join("cache"))
         .args(arguments.split_whitespace().map(OsStr::new));
     command
 }

@@ -22,4 +22,5 @@ mod privacy;
 mod programs;
 mod resources;
 mod results;
+mod submissions;
 mod upgrade;

@@ -1,0 +1,44 @@
+//! How long a party stays out of jobs after its bank has needed the link.
+
+use std::time::Duration;
+
+use crate::time::Timestamp;
+
+/// A reservation outlasts the need by at least this time.
+pub(super) const MIN_DURATION: Duration = Duration::from_secs(1);
+/// A longer need shows a slow link, on which one job's traffic would delay the next submission.
+const MAX_FAST_LINK_NEED: Duration = Duration::from_millis(700);
+const SLOW_LINK_FACTOR: u32 = 10;
+const MAX_DURATION: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct LinkReservation {
+    needed_since: Timestamp,
+    needed_at: Option<Timestamp>,
+}
+
+impl LinkReservation {
+    /// Records that the link is needed, and returns the end of the reservation.
+    pub(super) fn record_need(&mut self, now: Timestamp) -> Timestamp {
+        if (self.needed_at.replace(now)).is_none_or(|time| now - time > MIN_DURATION) {
+            self.needed_since = now;
+        }
+        let excess = (now - self.needed_since).saturating_sub(MAX_FAST_LINK_NEED);
+        now + (excess * SLOW_LINK_FACTOR).clamp(MIN_DURATION, MAX_DURATION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_uninterrupted_need_gives_a_long_reservation() {
+        let mut reservation = LinkReservation::default();
+        let durations = [0, 1, 2, 3, 10].map(|seconds| {
+            let now = Timestamp(0) + Duration::from_secs(seconds);
+            (reservation.record_need(now) - now).as_secs()
+        });
+        assert_eq!(durations, [1, 3, 13, 20, 1]);
+    }
+}

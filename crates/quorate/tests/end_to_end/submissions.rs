@@ -1,0 +1,80 @@
+//! What a submission costs a bank's link, counted in bytes.
+
+use std::path::PathBuf;
+
+use crate::command::{build_command, run_concurrently, wait_until};
+use crate::harness::TestCluster;
+
+const ROW_COUNT: usize = 40_000;
+const INPUT_BYTES: f64 = 8.0 * ROW_COUNT as f64;
+
+fn list_cached_files(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
+    let directory = cluster
+        .get_working_directory()
+        .join("cache/quorate")
+        .join(kind);
+    let paths = directory
+        .read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_none()).collect()
+}
+
+#[test]
+fn a_killed_submission_is_resumed_by_the_next_command() {
+    let cluster = TestCluster::start_cluster("--parties 4 --threshold 1 --latency-ms 1-2");
+    let job = cluster.create_generated_job("report", ROW_COUNT, "");
+    job.submit_inputs(2..=4);
+    // With one party left, all that it receives comes from the client.
+    cluster.kill_banks([1, 3, 4]);
+    (cluster.run_quorate("cluster link cluster --party 1 --bandwidth-mbit 1")).expect_success();
+    let initial_bytes = cluster.get_metric(2, "received_bytes_total");
+    let count_copies =
+        || (cluster.get_metric(2, "received_bytes_total") - initial_bytes) / INPUT_BYTES;
+    let start_command = || {
+        let arguments = "input submit report report/bank-01.csv --config cluster/bank-01/client.toml --timeout 10m";
+        build_command(cluster.get_working_directory(), arguments)
+            .spawn()
+            .unwrap()
+    };
+    let mut first = start_command();
+    wait_until("most of the input has arrived", || count_copies() > 0.7);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    assert_eq!(list_cached_files(&cluster, "uploads").len(), 1);
+
+    let blob_bytes = cluster.get_metric(2, "blob_bytes");
+    let mut second = start_command();
+    wait_until("the party stores the input", || {
+        cluster.get_metric(2, "blob_bytes") > blob_bytes + INPUT_BYTES
+    });
+    let copy_count = count_copies();
+    cluster.start_banks([3, 4]);
+    assert!(second.wait().unwrap().success());
+    assert!(copy_count < 1.5, "{copy_count}");
+    assert!(list_cached_files(&cluster, "uploads").is_empty());
+    job.verify_complete_result();
+}
+
+#[test]
+fn concurrent_commands_download_a_list_once_and_replace_a_corrupted_copy() {
+    let cluster = TestCluster::start_cluster("--parties 4 --threshold 1");
+    cluster.create_generated_job("report", ROW_COUNT, "");
+    let check_input = || {
+        drop(
+            cluster
+                .run_as("bank-01", "input check report report/bank-01.csv")
+                .expect_success(),
+        )
+    };
+    check_input();
+    cluster.kill_banks(2..=4);
+    let path = list_cached_files(&cluster, "lists").remove(0);
+    let list = std::fs::read(&path).unwrap();
+    std::fs::write(&path, vec![0; list.len()]).unwrap();
+    let initial_bytes = cluster.get_metric(1, "sent_bytes_total");
+    run_concurrently(0..4, |_| check_input());
+    let sent_bytes = cluster.get_metric(1, "sent_bytes_total") - initial_bytes;
+    assert_eq!((sent_bytes / list.len() as f64).round(), 1.0);
+    assert!(std::fs::read(&path).unwrap() == list);
+}
