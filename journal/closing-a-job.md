@@ -33,7 +33,7 @@ Closing takes a second register decision after the last input's. Two changes hid
 - **Start the tentative plan.** The engine runs the expected plan at once. It opens only masked values
   until the plan is decided, and a plan that loses is dropped.
 
-Measured on the in-memory network of `quorate-client/tests/scenarios`: 11 parties, 4,000
+Measured on the in-memory network of `quorate/tests/scenarios`: 11 parties, 4,000
 counterparties, 23 layers, equal latencies, and no compute or disk time. It is deterministic, so each
 figure is one run. The unit is one hop.
 

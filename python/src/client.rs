@@ -8,7 +8,7 @@ use quorate_client::{
     compute_program_digest,
 };
 use quorate_files::format_amount;
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 use serde_json::json;
 
 use crate::error::{

@@ -4,13 +4,13 @@ use std::path::PathBuf;
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
+use quorate_api::refusal::Refusal;
 use quorate_circuit::custom::CustomProgram;
 use quorate_client::{ClientError, Job, JobOptions, NetworkClient};
 use quorate_files::{
     Counterparty, CounterpartyList, Exposures, FileError, InputFile, InputOptions, MemoryColumn,
     TableSource, parse_file,
 };
-use quorate_protocol::directory::Refusal;
 
 use crate::program::{EncodedInput, decode_input};
 

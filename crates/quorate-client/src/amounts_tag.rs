@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::Digest;
+use quorate_types::identity::Identity;
+use quorate_types::ids::Digest;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;

@@ -1,10 +1,9 @@
 //! The JSON form of input receipts and result certificates, and its offline verification.
 
-use quorate_protocol::directory::{
-    InputReceipt, InputRecord, Participation, ProofError, ResultCertificate, Signatures,
-};
-use quorate_protocol::ids::encode_value;
-use quorate_protocol::roster::Roster;
+use quorate_api::plan::{InputRecord, Participation};
+use quorate_api::statement::{InputReceipt, ProofError, ResultCertificate, Signatures};
+use quorate_types::ids::encode_value;
+use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{get_bank_names, get_member_name};

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{MemberId, PartyId};
-use quorate_protocol::roster::Roster;
-use quorate_protocol::time::Timestamp;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{MemberId, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 
 use crate::environment::{Channel, Environment};
 use crate::error::ClientError;

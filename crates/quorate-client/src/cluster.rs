@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorate_protocol::directory::{PartyStatus, RequestBody, ResponseBody};
-use quorate_protocol::ids::{PartyId, PartySet};
-use quorate_protocol::time::Timestamp;
+use quorate_api::request::{PartyStatus, RequestBody, ResponseBody};
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 use serde::Serialize;
 
 use crate::client::{Client, get_bank_names, get_member_name};

@@ -4,18 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::content_id::ContentId;
+use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_DURATION;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::specification::{
+    Definition, JobInstance, Recipient, Series, Specification, find_suppliers,
+};
 use quorate_circuit::Program;
 use quorate_files::CounterpartyList;
-use quorate_protocol::content::ContentId;
-use quorate_protocol::directory::limits::MAX_DURATION;
-use quorate_protocol::directory::{
-    Definition, JobId, JobInstance, Recipient, Refusal, RequestBody, ResponseBody, Series,
-    Specification, find_suppliers,
-};
-use quorate_protocol::ids::{MemberId, encode_value};
-use quorate_protocol::roster::Roster;
-use quorate_protocol::signed::Signed;
-use quorate_protocol::time::Timestamp;
+use quorate_types::ids::{MemberId, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
 
 use crate::client::{Client, get_member_name};
 use crate::environment::Environment;

@@ -1,8 +1,8 @@
 //! What a client needs from its surroundings: connections, a clock, randomness and threads.
 
-use quorate_protocol::directory::{RequestBody, ResponseBody};
-use quorate_protocol::ids::{PartyId, PartySet};
-use quorate_protocol::time::Timestamp;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 /// The surroundings of a [`crate::Client`]. A deterministic environment gives a deterministic client.
 pub trait Environment: Send + Sync {

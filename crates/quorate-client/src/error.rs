@@ -1,9 +1,12 @@
 //! Why an operation did not succeed.
 
+use quorate_api::bundle::BundleError;
+use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
+use quorate_api::refusal::Refusal;
+use quorate_api::specification::SpecificationError;
 use quorate_circuit::ProgramError;
 use quorate_files::FileError;
-use quorate_protocol::bundle::BundleError;
-use quorate_protocol::directory::{JobFailure, JobId, Refusal, SpecificationError};
 use quorate_transport::TransportError;
 use quorate_transport::membership::ConfigError;
 

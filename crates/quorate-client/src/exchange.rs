@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorate_protocol::directory::{Refusal, RequestBody, ResponseBody};
-use quorate_protocol::ids::{PartyId, PartySet};
-use quorate_protocol::time::Timestamp;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::{Channel, ChannelEvent, Environment};

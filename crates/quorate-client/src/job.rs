@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::content_id::ContentId;
+use quorate_api::job_id::JobId;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::specification::JobInstance;
 use quorate_circuit::Program;
 use quorate_files::CounterpartyList;
-use quorate_protocol::content::ContentId;
-use quorate_protocol::directory::{JobId, JobInstance, Refusal, RequestBody, ResponseBody};
-use quorate_protocol::ids::{Digest, PartyId};
-use quorate_protocol::time::Timestamp;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::Environment;

@@ -31,6 +31,11 @@ mod summary;
 mod upload;
 mod upload_seeds;
 
+pub use quorate_api::job_id::JobId;
+pub use quorate_api::request::JobState;
+pub use quorate_api::specification::Series;
+pub use quorate_api::statement::{InputReceipt, ResultCertificate};
+
 pub use audit::{
     AuditDocument, AuditError, AuditFormat, InputSummary, InputUsage, MAX_AUDIT_DOCUMENT_BYTES,
     PlanSummary,
@@ -46,7 +51,6 @@ pub use options::JobOptions;
 pub use policy::{FloorRule, Policy, PolicyViolation};
 pub use program::compute_program_digest;
 pub use program_summary::{ArraySummary, ProgramSummary};
-pub use quorate_protocol::directory::{InputReceipt, JobId, JobState, ResultCertificate, Series};
 pub use report::ReportOptions;
 pub use result::JobResult;
 pub use status::{JobStatus, format_time};

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use quorate_api::content_id::ContentId;
 use quorate_files::CounterpartyList;
-use quorate_protocol::content::ContentId;
 
 use crate::disk_cache::DiskCache;
 

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
+use quorate_api::job_id::JobId;
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_files::{CounterpartyList, FileError, parse_amount};
-use quorate_protocol::directory::JobId;
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Deserializer};
 
 use crate::creation::JobParameters;

@@ -1,7 +1,7 @@
 //! A bank's own rules for the jobs that it submits to.
 
 use quorate_circuit::Program;
-use quorate_protocol::roster::Roster;
+use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use crate::client::get_member_name;

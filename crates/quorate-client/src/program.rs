@@ -1,10 +1,10 @@
 //! Connects users' programs to jobs, inputs and results.
 
+use quorate_api::refusal::Refusal;
 use quorate_circuit::Program;
 use quorate_circuit::custom::{CustomProgram, OutputArray};
 use quorate_files::{InputFile, ProgramResult, TableLayout};
-use quorate_protocol::directory::Refusal;
-use quorate_protocol::ids::{Digest, encode_value};
+use quorate_types::ids::{Digest, encode_value};
 
 use crate::client::Client;
 use crate::environment::Environment;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use quorate_protocol::directory::{RelayedRequest, RequestBody, ResponseBody};
-use quorate_protocol::ids::{Digest, PartySet, encode_value};
-use quorate_protocol::signed::Signed;
-use quorate_protocol::time::Timestamp;
+use quorate_api::request::{RelayedRequest, RequestBody, ResponseBody};
+use quorate_types::ids::{Digest, PartySet, encode_value};
+use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::{Channel, ChannelEvent, Environment};

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
+use quorate_api::job_id::JobId;
+use quorate_api::specification::SpecificationError;
 use quorate_circuit::Program;
 use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView};
 use quorate_files::{CounterpartyList, Exposures, Groups, Report, ReportRow};
-use quorate_protocol::directory::{JobId, SpecificationError};
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 
 use crate::creation::JobParameters;
 use crate::error::ClientError;

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
+use quorate_api::plan::{Participation, Plan};
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
+use quorate_api::specification::JobInstance;
+use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify_statement};
 use quorate_math::Field;
-use quorate_protocol::directory::{
-    JobId, JobInstance, Participation, Plan, PlanFinished, Refusal, RequestBody, ResponseBody,
-    ResultCertificate, ResultShare, Signatures, verify_statement,
-};
-use quorate_protocol::identity::Signature;
-use quorate_protocol::ids::{Digest, PartyId, PartySet};
-use quorate_protocol::time::Timestamp;
+use quorate_types::identity::Signature;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 use zeroize::Zeroizing;
 
 use crate::client::{Client, get_bank_names};

@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use quorate_protocol::directory::{
-    JobFailure, JobId, JobState, JobView, Participation, RequestBody, ResponseBody,
-};
-use quorate_protocol::ids::{PartyId, PartySet};
-use quorate_protocol::time::Timestamp;
+use quorate_api::job_id::JobId;
+use quorate_api::plan::{JobFailure, Participation};
+use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 use serde::{Serialize, Serializer};
 
 use crate::client::{Client, get_bank_names};

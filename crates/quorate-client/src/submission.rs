@@ -2,20 +2,22 @@
 
 use std::sync::Arc;
 
+use quorate_api::bundle::Bundle;
+use quorate_api::content_id::ContentId;
+use quorate_api::dealt_bundle::DealtBundle;
+use quorate_api::job_id::JobId;
+use quorate_api::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
+use quorate_api::plan::{BundleId, InputRecord};
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{InputProposal, RequestBody, ResponseBody, SlotStatus};
+use quorate_api::specification::JobInstance;
+use quorate_api::statement::{InputReceipt, InputSaved, Signatures, verify_statement};
+use quorate_api::transfer::BundleData;
 use quorate_circuit::Program;
-use quorate_protocol::bundle::Bundle;
-use quorate_protocol::content::ContentId;
-use quorate_protocol::dealing::DealtBundle;
-use quorate_protocol::directory::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
-use quorate_protocol::directory::{
-    BundleId, InputProposal, InputReceipt, InputRecord, InputSaved, JobId, JobInstance, Refusal,
-    RequestBody, ResponseBody, Signatures, SlotStatus, verify_statement,
-};
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{Digest, PartyId};
-use quorate_protocol::roster::Roster;
-use quorate_protocol::time::Timestamp;
-use quorate_protocol::transfer::BundleData;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
+use quorate_api::specification::JobInstance;
 use quorate_circuit::Program;
 use quorate_files::format_amount;
-use quorate_protocol::directory::{JobId, JobInstance};
-use quorate_protocol::roster::Roster;
+use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use crate::client::get_member_name;

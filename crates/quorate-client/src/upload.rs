@@ -7,17 +7,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::directory::limits::MAX_BUNDLE_BYTES;
-use quorate_protocol::directory::{
-    BundleId, BundleStored, JobInstance, Refusal, RequestBody, ResponseBody, Signatures,
-    verify_statement,
-};
-use quorate_protocol::identity::Signature;
-use quorate_protocol::ids::{Digest, PartyId, PartySet};
-use quorate_protocol::time::Timestamp;
-use quorate_protocol::transfer::{
+use quorate_api::limits::MAX_BUNDLE_BYTES;
+use quorate_api::plan::BundleId;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::specification::JobInstance;
+use quorate_api::statement::{BundleStored, Signatures, verify_statement};
+use quorate_api::transfer::{
     BundleData, Output, Sender, StorageOutcome, Strategy, TransferId, TransferRange, TransferStatus,
 };
+use quorate_types::identity::Signature;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::{Channel, ChannelEvent, Environment};

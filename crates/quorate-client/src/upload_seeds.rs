@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use quorate_protocol::directory::limits::MAX_ACTIVE_JOB_COUNT;
-use quorate_protocol::ids::{Digest, PartyId};
+use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
+use quorate_types::ids::{Digest, PartyId};
 use zeroize::Zeroizing;
 
 use crate::disk_cache::DiskCache;

@@ -7,14 +7,14 @@
 #![allow(clippy::unwrap_used)]
 
 #[allow(dead_code, reason = "shared with the client's scenario tests")]
-#[path = "../../quorate-client/tests/scenarios/cluster.rs"]
+#[path = "../../quorate/tests/scenarios/cluster.rs"]
 mod cluster;
 mod files;
 mod fixture;
 mod programs;
 mod wire;
 #[allow(dead_code, reason = "shared with the client's scenario tests")]
-#[path = "../../quorate-client/tests/scenarios/world.rs"]
+#[path = "../../quorate/tests/scenarios/world.rs"]
 mod world;
 
 /// One decoder under test.

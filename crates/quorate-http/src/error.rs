@@ -3,9 +3,9 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use quorate_api::refusal::Refusal;
 use quorate_client::ClientError;
 use quorate_files::FileError;
-use quorate_protocol::directory::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 

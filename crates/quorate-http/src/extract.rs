@@ -6,7 +6,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use quorate_client::{JobId, NetworkClient};
 use quorate_files::InputOptions;
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;

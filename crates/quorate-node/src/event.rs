@@ -1,9 +1,9 @@
 //! The inputs of the event loop.
 
-use quorate_protocol::action::TaskOutput;
 use quorate_protocol::directory::Request;
 use quorate_protocol::ids::{ClientId, PartyId};
 use quorate_protocol::message::Message;
+use quorate_protocol::message::TaskOutput;
 use quorate_transport::{InboundFrame, PartyEvent};
 use tokio::sync::{mpsc, oneshot};
 

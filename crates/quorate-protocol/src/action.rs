@@ -3,12 +3,28 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use quorate_api::request::Response;
+pub use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
 
-use crate::directory::{self, Response};
-use crate::engine;
 use crate::ids::{ClientId, PartyId, PartySet};
-use crate::message::Message;
 use crate::storage::{BlobName, RecordKey, WriteId};
+
+/// Declares the enums that have one variant per component, so that this module and the components
+/// need not import them. A component converts its own types with `into`.
+pub trait Envelopes {
+    /// A message of any component.
+    type Message;
+    /// The output of a task of any component.
+    type TaskOutput;
+}
+
+/// The only implementor of [`Envelopes`]. The module `message` has the implementation.
+pub enum AllComponents {}
+
+/// A message that an [`Outbox`] accepts.
+pub type Message = <AllComponents as Envelopes>::Message;
+/// The output of a [`Task`].
+pub type TaskOutput = <AllComponents as Envelopes>::TaskOutput;
 
 /// An effect for the caller to perform.
 pub enum Action {
@@ -63,56 +79,12 @@ pub enum Action {
     Compute(Task),
 }
 
-/// The connection and the queue position of a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Delivery {
-    /// A small message on the control connection, first in, first out.
-    Control,
-    /// A message on the bulk connection.
-    Bulk {
-        /// The share of the bandwidth that the message competes for.
-        class: TrafficClass,
-        /// Within a class, the lowest value is sent first.
-        priority: u64,
-        /// Makes the message cancellable.
-        tag: Option<SendTag>,
-    },
-}
-
-/// While several classes have queued messages, each gets a fixed share of a bulk connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum TrafficClass {
-    /// Openings of running jobs.
-    Live,
-    /// Checkpoints, opened values and inputs that a lagging party needs for a running job.
-    CatchUp,
-    /// Background repair.
-    Repair,
-}
-
-/// Identifies queued messages for [`Action::CancelSends`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct SendTag {
-    /// Usually the prefix of a digest.
-    pub group: u64,
-    /// The position within the group.
-    pub sequence: u64,
-}
-
 /// A deterministic computation.
 pub struct Task {
     /// The lowest value runs first.
     pub priority: u64,
     /// The computation.
     pub run: Box<dyn FnOnce() -> TaskOutput + Send>,
-}
-
-/// The output of a [`Task`], by the module that started it.
-pub enum TaskOutput {
-    /// A task of the job directory.
-    Directory(directory::TaskOutput),
-    /// A task of the execution engine.
-    Engine(engine::TaskOutput),
 }
 
 /// The actions that have not been polled yet.
@@ -171,10 +143,14 @@ impl Outbox {
     }
 
     /// Queues a computation.
-    pub fn spawn_task(&mut self, priority: u64, run: impl FnOnce() -> TaskOutput + Send + 'static) {
+    pub fn spawn_task<T: Into<TaskOutput>>(
+        &mut self,
+        priority: u64,
+        run: impl FnOnce() -> T + Send + 'static,
+    ) {
         self.push_action(Action::Compute(Task {
             priority,
-            run: Box::new(run),
+            run: Box::new(|| run().into()),
         }));
     }
 

@@ -2,7 +2,8 @@
 
 use crate::action::Outbox;
 use crate::ids::{PartyId, PartySet};
-use crate::time::{Timestamp, WallClock};
+use crate::time::Timestamp;
+use crate::wall_clock::WallClock;
 
 /// The environment of one event.
 pub struct Context<'a> {

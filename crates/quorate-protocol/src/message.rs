@@ -1,12 +1,12 @@
-//! Messages between parties, and their frames.
+//! The envelopes of all components' messages and task outputs, and the frames between parties.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::action::Delivery;
+use crate::action::{AllComponents, Delivery, Envelopes};
 use crate::ids::{PartyId, encode_value};
 use crate::routing::LinkReport;
-use crate::{directory, engine, register};
+use crate::{content, directory, engine, preparation, register, transfer};
 
 /// The first byte of a frame.
 const FORMAT_VERSION: u8 = 1;
@@ -25,6 +25,46 @@ pub enum Message {
     /// A message on its way around a cut link.
     Forward(Forward),
 }
+
+/// The output of a task, by the module that started it.
+pub enum TaskOutput {
+    /// A task of the job directory.
+    Directory(directory::TaskOutput),
+    /// A task of the execution engine.
+    Engine(engine::TaskOutput),
+}
+
+impl Envelopes for AllComponents {
+    type Message = Message;
+    type TaskOutput = TaskOutput;
+}
+
+/// Implements `From<$source>` for `$envelope` with the function `$wrap`.
+macro_rules! implement_from {
+    ($envelope:ty { $($source:ty => $wrap:expr,)* }) => {$(
+        impl From<$source> for $envelope {
+            fn from(value: $source) -> Self {
+                $wrap(value)
+            }
+        }
+    )*};
+}
+
+implement_from!(Message {
+    content::Message => |message| Self::Directory(directory::Message::Content(message)),
+    directory::Message => Self::Directory,
+    engine::Message => Self::Engine,
+    preparation::Message => |message| Self::Directory(directory::Message::Preparation(message)),
+    register::Message => Self::Register,
+    transfer::Message => |message| Self::Directory(directory::Message::Transfer(message)),
+});
+
+implement_from!(TaskOutput {
+    content::TaskOutput => |output| Self::Directory(directory::TaskOutput::from(output)),
+    directory::TaskOutput => Self::Directory,
+    engine::TaskOutput => Self::Engine,
+    preparation::TaskOutput => |output| Self::Directory(directory::TaskOutput::from(output)),
+});
 
 /// A message that other parties pass on.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,7 +21,8 @@ use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
 use crate::routing::Router;
 use crate::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
-use crate::time::{ClockMonitor, ClockOffset, Timestamp};
+use crate::time::Timestamp;
+use crate::wall_clock::{ClockMonitor, ClockOffset};
 
 /// After a freeze, the timers wait this long for the messages in the socket buffers.
 const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);

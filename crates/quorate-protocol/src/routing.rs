@@ -12,7 +12,8 @@ use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PartyId, PartySet};
-use crate::time::{ClockOffset, Timestamp};
+use crate::time::Timestamp;
+use crate::wall_clock::ClockOffset;
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the heartbeat rate of a party constant in large clusters.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+pub use quorate_api::write_error::WriteError;
 
 use crate::ids::Digest;
 
@@ -48,17 +48,6 @@ pub enum DiskCondition {
     /// The disk was lost, restored or corrupted. Every start reports this condition until
     /// `Action::MarkDiskIntact` has taken effect.
     Damaged,
-}
-
-/// Why a write is not durable.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum WriteError {
-    /// The disk has no space for the data. Earlier writes are unaffected.
-    #[error("the disk is full")]
-    DiskFull,
-    /// The operating system reported another error.
-    #[error("the disk write failed: {0}")]
-    Failed(String),
 }
 
 /// The verified content of a blob, or why there is none.

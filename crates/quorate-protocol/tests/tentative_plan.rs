@@ -11,7 +11,7 @@ use quorate_circuit::report::ReportParameters;
 use quorate_circuit::stage::{InputId, InputSource};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
-use quorate_protocol::action::{Action, Outbox, TaskOutput};
+use quorate_protocol::action::{Action, Outbox};
 use quorate_protocol::context::Context;
 use quorate_protocol::dealing::PairwiseKeys;
 use quorate_protocol::engine::{
@@ -21,6 +21,7 @@ use quorate_protocol::engine::{
 use quorate_protocol::evaluation::{InputShares, mask_input};
 use quorate_protocol::ids::{Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
+use quorate_protocol::message::TaskOutput;
 use quorate_protocol::preparation::{Preparation, PreparationId};
 use quorate_protocol::register::ContinuityValue;
 use quorate_protocol::roster::Roster;

@@ -3,11 +3,12 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use bytes::Bytes;
-use quorate_protocol::action::{Task, TaskOutput};
+use quorate_protocol::action::Task;
 use quorate_protocol::directory::{self, Response, ResponseBody, ResultShare};
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::Message;
+use quorate_protocol::message::TaskOutput;
 use quorate_protocol::sealing::Sealed;
 use quorate_protocol::storage::ReadResult;
 use quorate_protocol::{content, engine};

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::{Action, Delivery, TaskOutput};
+use quorate_protocol::action::{Action, Delivery};
 use quorate_protocol::directory::Request;
 use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::Message;
+use quorate_protocol::message::TaskOutput;
 use quorate_protocol::party::{Party, PartyConfig};
 use quorate_protocol::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_protocol::time::{TICK_INTERVAL, Timestamp};

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use clap::Parser;
 use ed25519_dalek::SigningKey;
-use quorate_protocol::action::{Delivery, TrafficClass};
-use quorate_protocol::ids::{Digest, MemberId, PartyId, PartySet};
 use quorate_transport::{Links, PartyEndpoint, PartyEvent, TransportConfig};
+use quorate_types::delivery::{Delivery, TrafficClass};
+use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 

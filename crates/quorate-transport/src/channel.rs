@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::Delivery;
+use quorate_types::delivery::Delivery;
 use tokio::sync::Notify;
 
 use crate::lock_mutex;

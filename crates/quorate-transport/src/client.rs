@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::{Delivery, SendTag, TrafficClass};
-use quorate_protocol::ids::PartyId;
+use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
+use quorate_types::ids::PartyId;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::{CancellationToken, DropGuard};
 

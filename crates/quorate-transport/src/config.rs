@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use ed25519_dalek::SigningKey;
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 
 /// The largest message. A larger one is dropped by its sender, and ends the connection at a receiver.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;

@@ -8,7 +8,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_protocol::ids::{MemberId, PartyId};
+use quorate_types::ids::{MemberId, PartyId};
 use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
 use rustls::server::Acceptor;
@@ -206,7 +206,7 @@ impl RedialBackoff {
 #[cfg(test)]
 mod tests {
     use ed25519_dalek::SigningKey;
-    use quorate_protocol::ids::Digest;
+    use quorate_types::ids::Digest;
     use tokio::net::TcpListener;
     use tokio_rustls::TlsAcceptor;
 

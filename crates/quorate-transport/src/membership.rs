@@ -9,9 +9,9 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::MemberId;
-use quorate_protocol::roster::{Member, Roster};
+use quorate_types::identity::Identity;
+use quorate_types::ids::MemberId;
+use quorate_types::roster::{Member, Roster};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;

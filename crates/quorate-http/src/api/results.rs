@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use quorate_client::{AuditDocument, JobId, JobResult};
 use quorate_files::{Report, format_amount};
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;

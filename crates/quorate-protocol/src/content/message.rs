@@ -10,7 +10,6 @@ use super::{count_chunks, get_byte_range};
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
-use crate::{directory, message};
 
 /// Why a blob is fetched. The lowest value is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,12 +70,6 @@ pub enum Message {
     Unavailable(Digest),
     /// The chunk of this blob with this index. The receiver verifies the digest of the whole blob.
     Data((Digest, u32), Bytes),
-}
-
-impl From<Message> for message::Message {
-    fn from(message: Message) -> Self {
-        Self::Directory(directory::Message::Content(message))
-    }
 }
 
 /// A peer's `Fetch`.

@@ -21,7 +21,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+pub use quorate_api::content_id::ContentId;
 
 pub(crate) use self::cache::BlobCache;
 pub(crate) use self::chunks::{CHUNK_BYTES, PartialData, count_chunks, get_byte_range};
@@ -31,9 +31,8 @@ pub(crate) use self::message::cancel_chunks;
 pub use self::message::{Message, Urgency};
 pub(crate) use self::sources::LOSS_ROUND_COUNT;
 pub(crate) use self::window::{RequestStart, RequestWindow};
-use crate::action::{self, Action};
+use crate::action::Action;
 use crate::context::Context;
-use crate::directory;
 use crate::ids::{Digest, PartyId};
 use crate::storage::{
     BlobName, DiskCondition, ReadError, ReadResult, StoredState, WriteError, WriteId,
@@ -46,25 +45,6 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// For this long after a start with a damaged disk, missing blobs were lost and are not in flight.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
-
-/// The name and size of a blob.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ContentId {
-    /// [`Digest::from_bytes`] of the data.
-    pub digest: Digest,
-    /// The length of the data.
-    pub size_bytes: u64,
-}
-
-impl ContentId {
-    /// Hashes `data`.
-    pub fn from_bytes(data: &[u8]) -> Self {
-        Self {
-            digest: Digest::from_bytes(data),
-            size_bytes: data.len() as u64,
-        }
-    }
-}
 
 /// A blob from a peer, hashed by a compute task.
 pub struct TaskOutput {
@@ -455,7 +435,7 @@ fn verify_blob(context: &mut Context, digest: Digest, urgency: Urgency, chunks: 
     context.outbox.spawn_task(urgency.to_priority(), move || {
         let data = Bytes::from(chunks.concat());
         let data = (Digest::from_bytes(&data) == digest).then_some(data);
-        action::TaskOutput::Directory(directory::TaskOutput::from(TaskOutput { digest, data }))
+        TaskOutput { digest, data }
     });
 }
 

@@ -6,6 +6,7 @@ use super::*;
 use crate::action::Outbox;
 use crate::ids::PartySet;
 use crate::time::TICK_INTERVAL;
+use crate::{action, directory};
 
 struct Harness {
     content: Content,

@@ -1,6 +1,7 @@
 //! Binds each job to its plan under the continuity value.
 
 use super::Directory;
+use super::job_id::JobRegisters;
 use super::job_id::{FIRST_PREPARATION_INDEX, JobId};
 use super::slot::Certainty;
 use crate::context::Context;

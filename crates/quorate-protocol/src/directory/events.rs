@@ -1,6 +1,7 @@
 //! Passes the events of the registers and the content store to the jobs.
 
 use super::job_id::FIRST_ENGINE_INDEX;
+use super::job_id::JobRegisters;
 use super::{Directory, JobId};
 use crate::content;
 use crate::context::Context;

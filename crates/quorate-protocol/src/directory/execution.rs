@@ -9,6 +9,7 @@ use quorate_circuit::{Phase, Program, ProgramContext};
 use super::Directory;
 use super::job::HashedPlan;
 use super::job_id::JobId;
+use super::job_id::JobRegisters;
 use super::plan::JobFailure;
 use super::slot::Certainty;
 use super::specification::SpecificationError;

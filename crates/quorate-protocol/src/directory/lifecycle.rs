@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::Directory;
 use super::job::Job;
+use super::job_id::JobRegisters;
 use super::job_id::{FIRST_ENGINE_INDEX, GROUP_PREFIX, JobId, JobRegister};
 use super::plan::{Closing, SlotValue};
 use super::retention::Tombstone;

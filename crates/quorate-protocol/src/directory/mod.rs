@@ -5,7 +5,6 @@
 
 mod activation;
 mod backlog;
-mod client_frame;
 mod continuity;
 mod dealt_headers;
 mod dealt_inputs;
@@ -17,24 +16,18 @@ mod job;
 mod job_id;
 mod keys;
 mod lifecycle;
-pub mod limits;
 mod opener;
 mod outcome;
 mod pending;
-mod plan;
 mod preparation;
 mod proposals;
-mod refusal;
 mod relay;
 mod release;
 mod repair;
-mod request;
 mod retention;
 mod serving;
 mod share_repair;
 mod slot;
-mod specification;
-mod statement;
 mod status;
 mod stock;
 mod task;
@@ -47,11 +40,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use quorate_api::limits;
+use quorate_api::{plan, refusal, request, specification, statement};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
-pub(crate) use self::client_frame::deserialize_blob;
 use self::dealt_inputs::DealtInputs;
 use self::expanded_inputs::ExpandedInputs;
 use self::input_loads::{InputLoads, InputRequest};
@@ -61,12 +55,12 @@ use self::keys::KeyEpochs;
 use self::pending::{Origin, PendingRequests, Requester};
 pub use self::plan::{BundleId, Closing, InputRecord, JobFailure, Participation, Plan};
 pub use self::refusal::Refusal;
+pub use self::relay::RelayMessage;
 use self::relay::RelayedOrigins;
-pub use self::relay::{RelayMessage, RelayedRequest};
 use self::repair::RepairOrder;
 pub use self::request::{
-    InputProposal, JobState, JobView, LinkStatus, PartyStatus, Request, RequestBody, Response,
-    ResponseBody, ResultShare, SlotStatus,
+    InputProposal, JobState, JobView, LinkStatus, PartyStatus, RelayedRequest, Request,
+    RequestBody, Response, ResponseBody, ResultShare, SlotStatus,
 };
 use self::retention::Retention;
 pub use self::share_repair::RepairMessage;

@@ -2,6 +2,7 @@
 
 use super::Directory;
 use super::job_id::FIRST_ENGINE_INDEX;
+use super::job_id::JobRegisters;
 use crate::engine::Outcome;
 use crate::ids::{Digest, encode_value};
 use crate::register::RegisterKey;

@@ -9,23 +9,16 @@ use super::job_id::{JobId, JobRegister};
 use super::lifecycle::ProposalKind;
 use super::plan::Closing;
 use super::task::Computed;
-use super::{Directory, Message, TaskOutput};
+use super::{Directory, TaskOutput};
 use crate::context::Context;
 use crate::engine::{Assignment, Engine, PreparationGrant, RandomnessSource};
 use crate::ids::Digest;
 use crate::preparation::{self, AttemptState, ClusterView, Demand, Event, Priority};
 use crate::time::Timestamp;
-use crate::{action, message};
 
-impl From<preparation::Message> for message::Message {
-    fn from(message: preparation::Message) -> Self {
-        Self::Directory(Message::Preparation(message))
-    }
-}
-
-impl From<preparation::TaskOutput> for action::TaskOutput {
+impl From<preparation::TaskOutput> for TaskOutput {
     fn from(output: preparation::TaskOutput) -> Self {
-        Self::Directory(TaskOutput(Box::new(Computed::Preparation(output))))
+        Self(Box::new(Computed::Preparation(output)))
     }
 }
 

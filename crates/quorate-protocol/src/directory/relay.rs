@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use super::Directory;
 use super::limits::MAX_PENDING_REQUEST_COUNT;
 use super::pending::{Origin, Requester};
-use super::request::{RequestBody, ResponseBody};
+use super::request::{RelayedRequest, RequestBody, ResponseBody};
 use super::task::{CLIENT_PRIORITY, Computed, spawn_task};
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
-use crate::signed::{Signable, Signed};
+use crate::signed::Signed;
 use crate::time::Timestamp;
 use crate::{directory, message};
 
@@ -28,19 +28,6 @@ const MAX_CONTROL_BYTES: usize = 8 << 10;
 
 /// When each origin with a relay expires.
 pub(super) type RelayedOrigins = BTreeMap<Origin, Timestamp>;
-
-/// A request that a party passes on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RelayedRequest {
-    /// Chosen at random, and returned with each response.
-    pub nonce: u64,
-    /// The postcard encoding of the [`RequestBody`].
-    pub body: Bytes,
-}
-
-impl Signable for RelayedRequest {
-    const CONTEXT: &'static str = "quorate v1 relayed request";
-}
 
 /// A message between the relay and the party that serves the request.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::job::Job;
 use super::job_id::JobId;
+use super::job_id::JobRegisters;
 use super::plan::Closing;
 use super::{Directory, Message};
 use crate::action::Delivery;
@@ -15,7 +16,8 @@ use crate::engine::{Engine, list_snapshot_names};
 use crate::ids::{Digest, PartyId, encode_value};
 use crate::message;
 use crate::storage::{BlobName, StoredState};
-use crate::time::{ClockOffset, Timestamp};
+use crate::time::Timestamp;
+use crate::wall_clock::ClockOffset;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::Directory;
 use super::job::Job;
+use super::job_id::JobRegisters;
 use super::job_id::{JobId, JobRegister};
 use super::pending::{PendingRequest, Requester};
 use super::plan::Closing;

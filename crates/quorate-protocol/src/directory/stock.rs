@@ -4,6 +4,7 @@ use bytes::Bytes;
 use quorate_circuit::ProgramContext;
 
 use super::Directory;
+use super::job_id::JobRegisters;
 use super::job_id::{FIRST_ENGINE_INDEX, JobId};
 use super::outcome::OUTCOME_INDEX;
 use crate::context::Context;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::job_id::JobRegister;
+use super::job_id::{JobRegister, JobRegisters};
 use super::plan::SlotValue;
 use super::retention::Tombstone;
 use super::*;

@@ -9,9 +9,9 @@ use quorate_circuit::machine::{
 use quorate_circuit::stage::{Encoding, InputId, OpeningId, Stage, VariableId};
 use quorate_math::{Field, unpack_nibbles};
 
+use super::InputShares;
 use super::check::CheckAccumulator;
 use super::checkpoint::Checkpoint;
-use super::input::InputShares;
 use super::label::{Label, Purpose};
 use super::mask_cache::MaskKey;
 use super::randomness::JobRandomness;

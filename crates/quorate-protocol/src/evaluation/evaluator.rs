@@ -8,11 +8,11 @@ use bytes::Bytes;
 use quorate_circuit::machine::{Machine, StageError, evaluate_view};
 use quorate_circuit::stage::{InputId, Operation, Release, Stage};
 
+use super::InputShares;
 use super::backend::{CheckpointShares, StageBackend};
 use super::check::{CheckAccumulator, CheckShare};
 use super::checkpoint::{Checkpoint, MaskedVariable};
 use super::dealt::MaskShares;
-use super::input::InputShares;
 use super::label::{Label, StageIdentity};
 use super::randomness::JobRandomness;
 

@@ -295,7 +295,7 @@ impl Generation {
                 generation: codec.binding,
                 outcome: run(&codec),
             };
-            output.into()
+            output
         });
     }
 }

@@ -99,8 +99,8 @@ impl Registers {
         }
     }
 
-    fn wrap_body(&self, vector: VectorEncoding, body: Body) -> crate::message::Message {
-        crate::message::Message::Register(Message {
+    fn wrap_body(&self, vector: VectorEncoding, body: Body) -> crate::action::Message {
+        Into::into(Message {
             sender: self.incarnation,
             vector,
             body: Box::new(body),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::transfer::RateSample;
 
-use super::message::RateSample;
 use crate::time::Timestamp;
 
 /// A longer pause is an interruption, and says nothing about the link's rate.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::transfer::{RateSample, StorageOutcome, TransferRange, TransferStatus};
 
 use super::assembly::Assembly;
-use super::message::{RateSample, StorageOutcome, TransferRange, TransferStatus};
 use super::receiver::Upstream;
 use crate::ids::{ClientId, PartyId, PartySet};
 use crate::time::Timestamp;

@@ -1,24 +1,14 @@
-//! Moves a bank's bundle to the parties, in resumable ranges.
-//!
-//! A [`Sender`] gives each party its own copy over a fast link, and one copy to a *forwarder* over a
-//! slow one. Clients and parties both use it. A party's [`Receiver`] assembles the ranges, forwards
-//! the bundle if it is asked to, and returns the storage receipts the way the bundle came. Receipts
-//! are signed, so a faulty forwarder can only cost time. `docs/jobs.md` describes the whole path.
+//! A party's side of [`quorate_api::transfer`]: it assembles ranges and forwards bundles.
 
 mod assembly;
 mod incoming;
-mod message;
-mod outgoing;
 mod receiver;
-mod route;
-mod sender;
 #[cfg(test)]
 mod tests;
 
 pub use self::assembly::Assembly;
-pub use self::message::{
-    BundleData, Message, RateSample, StorageOutcome, TransferId, TransferRange, TransferStatus,
-};
 pub use self::receiver::{Receiver, Upstream};
-pub use self::route::Strategy;
-pub use self::sender::{Output, Sender};
+pub use quorate_api::transfer::{
+    BundleData, Message, Output, RateSample, Sender, StorageOutcome, Strategy, TransferId,
+    TransferRange, TransferStatus,
+};

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::incoming::Incoming;
-use super::message::{
+use quorate_api::transfer::Strategy;
+use quorate_api::transfer::{
     BundleData, Message, StorageOutcome, TransferId, TransferRange, TransferStatus,
 };
-use super::route::Strategy;
-use super::sender::{Output, Sender};
+use quorate_api::transfer::{Output, Sender};
+
+use super::incoming::Incoming;
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
 use crate::directory::limits::MAX_TRANSFER_BYTES;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::BufMut;
 use mio::unix::SourceFd;
 use mio::{Events, Token};
-use quorate_protocol::time::TICK_INTERVAL;
+use quorate_types::time::TICK_INTERVAL;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::Delivery;
-use quorate_protocol::ids::{ClientId, MemberId};
+use quorate_types::delivery::Delivery;
+use quorate_types::ids::{ClientId, MemberId};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 

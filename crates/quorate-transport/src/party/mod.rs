@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::Delivery;
-use quorate_protocol::ids::{ClientId, PartyId, PartySet};
+use quorate_types::delivery::Delivery;
+use quorate_types::ids::{ClientId, PartyId, PartySet};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::DropGuard;

@@ -7,7 +7,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use quorate_protocol::ids::{MemberId, PartyId};
+use quorate_types::ids::{MemberId, PartyId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_protocol::action::{Delivery, SendTag, TrafficClass};
+use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
 
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::frame::{

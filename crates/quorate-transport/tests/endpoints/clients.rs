@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::ids::{ClientId, Digest, MemberId, PartyId};
 use quorate_transport::{
     ClientEndpoint, ClientEvent, MAX_CLIENT_CONNECTIONS_PER_MEMBER, PartyEvent, TransportConfig,
 };
+use quorate_types::ids::{ClientId, Digest, MemberId, PartyId};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::sync::mpsc::UnboundedReceiver;
 

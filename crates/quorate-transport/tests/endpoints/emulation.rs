@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_protocol::action::Delivery;
-use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_transport::LinkChange;
+use quorate_types::delivery::Delivery;
+use quorate_types::ids::{PartyId, PartySet};
 
 use crate::harness::{Cluster, build_bulk_delivery};
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use quorate_protocol::action::{Delivery, SendTag, TrafficClass};
-use quorate_protocol::ids::{Digest, MemberId, PartyId, PartySet};
 use quorate_transport::{
     LinkChange, LinkSelection, Links, PartyEndpoint, PartyEvent, TransportConfig,
 };
+use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
+use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 const EVENT_TIMEOUT: Duration = Duration::from_secs(60);

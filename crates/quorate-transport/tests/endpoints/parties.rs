@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::Delivery;
-use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_transport::{PartyEndpoint, TransportError};
+use quorate_types::delivery::Delivery;
+use quorate_types::ids::{PartyId, PartySet};
 
 use crate::harness::{Cluster, build_bulk_delivery};
 

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::time::Timestamp;
 
 /// The upper bound of [`Series::get_timer_tolerance`].
 const MAX_TIMER_TOLERANCE: Duration = Duration::from_secs(5);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::request::{Request, RequestBody, Response, ResponseBody};
+use crate::request::{Request, RequestBody, Response, ResponseBody};
 
 thread_local! {
     /// The frame that [`decode_frame`] is decoding, because serde passes no state to a field.
@@ -67,7 +67,7 @@ pub(crate) fn deserialize_blob<'de, D: Deserializer<'de>>(input: D) -> Result<By
     Deserialize::deserialize(input).map(share_blob)
 }
 
-pub(super) fn deserialize_blobs<'de, D: Deserializer<'de>>(
+pub(crate) fn deserialize_blobs<'de, D: Deserializer<'de>>(
     input: D,
 ) -> Result<Vec<Bytes>, D::Error> {
     Ok(Vec::deserialize(input)?
@@ -122,7 +122,7 @@ impl postcard::ser_flavors::Flavor for PieceWriter<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::encode_value;
+    use quorate_types::ids::encode_value;
 
     #[test]
     fn frame_equals_the_encoding_and_shares_its_blobs() {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
 use super::outgoing::Outgoing;
 use super::route::{Route, RouteSelector, Strategy, compute_forwarding_timeout};
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 /// On a link that may be slow, ranges grow from the first size to the second.
 const FIRST_RANGE_BYTES: u64 = 4 << 10;

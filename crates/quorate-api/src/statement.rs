@@ -1,13 +1,13 @@
 //! What parties sign, and the audit documents that collect the signatures.
 
+use quorate_types::identity::{Identity, Signature};
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::roster::{Roster, SignatureError};
+use quorate_types::signed::Signable;
 use serde::{Deserialize, Serialize};
 
-use super::plan::{BundleId, InputRecord, Plan};
-use super::specification::JobInstance;
-use crate::identity::{Identity, Signature};
-use crate::ids::{Digest, PartyId, PartySet};
-use crate::roster::{Roster, SignatureError};
-use crate::signed::Signable;
+use crate::plan::{BundleId, InputRecord, Plan};
+use crate::specification::JobInstance;
 
 /// A party has durably stored a bundle and can open its own share.
 #[derive(Serialize)]
@@ -52,7 +52,8 @@ impl Signable for PlanFinished {
     const CONTEXT: &'static str = "quorate v1 plan finished";
 }
 
-pub(super) fn sign_statement<T: Signable>(identity: &Identity, statement: &T) -> Signature {
+/// Returns the signature that [`verify_statement`] checks.
+pub fn sign_statement<T: Signable>(identity: &Identity, statement: &T) -> Signature {
     identity.sign_value(T::CONTEXT, statement)
 }
 

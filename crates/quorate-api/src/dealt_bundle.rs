@@ -12,16 +12,16 @@ use bytes::Bytes;
 use quorate_circuit::machine::{Buffer, WireVector};
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::{Dealing, Field, Keystream, SharingKind, SharingParameters, unpack_bits};
+use quorate_types::identity::{Identity, Signature};
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::signed::{Signable, Signed};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use super::PairwiseKeys;
 use crate::bundle::{BundleError, check_part_sizes};
-use crate::content::ContentId;
-use crate::identity::{Identity, Signature};
-use crate::ids::{Digest, PartyId, PartySet, encode_value};
-use crate::roster::Roster;
-use crate::signed::{Signable, Signed};
+use crate::content_id::ContentId;
+use crate::pairwise_keys::PairwiseKeys;
 
 /// Ends a header of format version 2. A slot records only the size of a header, which thereby differs
 /// from that of a version 1 header of the same job.

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(4);

@@ -175,7 +175,7 @@ pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// Returns `prefix` followed by the encoding of `value`, in one allocation of the exact size.
-pub(crate) fn append_encoding(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
+pub fn append_encoding(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
     let size_flavor = postcard::ser_flavors::Size::default();
     let encoded =
         postcard::serialize_with_flavor(value, size_flavor).and_then(|size_bytes: usize| {

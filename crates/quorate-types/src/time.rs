@@ -1,12 +1,8 @@
 //! The time that the caller passes into the state machine.
 
-mod wall_clock;
-
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-
-pub use self::wall_clock::{ClockMonitor, ClockOffset, WallClock};
 
 /// The period at which the caller invokes `Party::handle_tick`.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);

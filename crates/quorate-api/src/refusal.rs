@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::job_id::JobId;
-use super::limits::{
+use crate::job_id::JobId;
+use crate::limits::{
     MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT,
     MAX_UPLOADED_BYTES,
 };
-use super::specification::SpecificationError;
+use crate::specification::SpecificationError;
 
 /// Why a party refuses a request. A refused request changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

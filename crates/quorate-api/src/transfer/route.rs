@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
 use super::message::{RateSample, TransferStatus};
 use super::outgoing::Outgoing;
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 const PROBE_PARTY_COUNT: usize = 2;
 /// How long a probe continues after its last party has first answered.

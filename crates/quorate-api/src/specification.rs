@@ -8,19 +8,19 @@ use std::time::Duration;
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_circuit::report::ReportView;
+use quorate_types::ids::{Digest, MemberId, PartySet};
+use quorate_types::roster::Roster;
+use quorate_types::signed::{Signable, Signed};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub use self::series::Series;
 use self::series::{Alignment, deserialize_series, serialize_series};
-use super::job_id::JobId;
-use super::limits::{
+use crate::content_id::ContentId;
+use crate::job_id::JobId;
+use crate::limits::{
     MAX_COUNTERPARTY_LIST_BYTES, MAX_DURATION, MAX_PROGRAM_BYTES, MAX_RECIPIENT_COUNT, MIN_PERIOD,
 };
-use crate::content::ContentId;
-use crate::ids::{Digest, MemberId, PartySet};
-use crate::roster::Roster;
-use crate::signed::{Signable, Signed};
-use crate::time::Timestamp;
 
 /// The parameters of a job. Creating a job again with an equal specification is a success.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -391,7 +391,7 @@ impl JobInstance {
     }
 
     /// Returns whether an input to the earlier `occurrence` is within the maximum input age.
-    pub(super) fn can_carry_from(&self, occurrence: Option<u32>) -> bool {
+    pub fn can_carry_from(&self, occurrence: Option<u32>) -> bool {
         let period_count =
             (self.occurrence.zip(occurrence)).map(|(own, other)| own.saturating_sub(other));
         (self.get_specification().series.zip(period_count)).is_some_and(|(series, count)| {

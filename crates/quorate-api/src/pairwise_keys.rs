@@ -1,11 +1,10 @@
 //! The secret that each two banks have in common, from their long-term sealing keys.
 
 use quorate_math::{Keystream, SharingParameters};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
 use zeroize::Zeroizing;
-
-use crate::identity::Identity;
-use crate::ids::{Digest, PartyId};
-use crate::roster::Roster;
 
 /// One bank's secret with each party, itself included.
 pub struct PairwiseKeys {
@@ -36,21 +35,17 @@ impl PairwiseKeys {
     }
 
     /// Returns the keystream that this party and `peer` derive for `label`.
-    pub(super) fn derive_keystream(&self, peer: PartyId, label: Digest) -> Keystream {
+    pub fn derive_keystream(&self, peer: PartyId, label: Digest) -> Keystream {
         self.expand_secret(&self.secrets[peer.to_index()], label)
     }
 
     /// Returns the keystream that this party and the owner of `ephemeral_key` derive for `label`.
-    pub(super) fn derive_ephemeral_keystream(
-        &self,
-        ephemeral_key: [u8; 32],
-        label: Digest,
-    ) -> Keystream {
+    pub fn derive_ephemeral_keystream(&self, ephemeral_key: [u8; 32], label: Digest) -> Keystream {
         self.expand_secret(&self.identity.derive_pairwise_secret(ephemeral_key), label)
     }
 
     /// Returns the keystream for `label` with each party.
-    pub(super) fn derive_keystreams(&self, label: Digest) -> Vec<Keystream> {
+    pub fn derive_keystreams(&self, label: Digest) -> Vec<Keystream> {
         (0..self.secrets.len())
             .map(|index| self.derive_keystream(PartyId(index as u8), label))
             .collect()

@@ -1,14 +1,13 @@
 //! PRSS seeds, each sealed to the parties outside its t-subset.
 
 use quorate_math::{PrssSeed, Subset};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::sealing::{Sealed, SealingError};
 use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
-
-use crate::identity::Identity;
-use crate::ids::{Digest, PartyId};
-use crate::roster::Roster;
-use crate::sealing::{Sealed, SealingError};
 
 /// Secret seeds, in the order of a list of subsets.
 pub type Seeds = Zeroizing<Vec<PrssSeed>>;

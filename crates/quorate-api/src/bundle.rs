@@ -14,15 +14,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_circuit::InputPart;
 use quorate_math::{PrssDealer, PrssError, PrssKeys, list_subsets};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId, encode_value};
+use quorate_types::roster::{Roster, SignatureError};
+use quorate_types::signed::{Signable, Signed};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::evaluation::{InputShares, mask_input};
-use crate::identity::Identity;
-use crate::ids::{Digest, PartyId, encode_value};
-use crate::roster::{Roster, SignatureError};
+use crate::input_shares::{InputShares, mask_input};
 use crate::sealed_seeds::{SealedSeeds, SeedError};
-use crate::signed::{Signable, Signed};
 
 /// An input as the bank's client uploads it.
 #[derive(Clone, Debug)]

@@ -77,7 +77,7 @@ impl InputShares {
     }
 
     /// Returns a hash that identifies the part, for the detection of reused labels.
-    pub(super) fn compute_fingerprint(&self) -> u64 {
+    pub fn compute_fingerprint(&self) -> u64 {
         self.masked_fingerprint.unwrap_or_else(|| {
             let mut hasher = DefaultHasher::new();
             self.masked.data.hash(&mut hasher);

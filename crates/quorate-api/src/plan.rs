@@ -2,13 +2,13 @@
 
 use quorate_circuit::InputPart;
 use quorate_math::SharingParameters;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::specification::JobInstance;
-use crate::content::ContentId;
-use crate::dealing::DealtHeader;
-use crate::ids::{Digest, PartyId};
-use crate::time::Timestamp;
+use crate::content_id::ContentId;
+use crate::dealt_bundle::DealtHeader;
+use crate::specification::JobInstance;
 
 /// The blobs of one input bundle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,11 +26,7 @@ impl BundleId {
     }
 
     /// Returns whether this is an input of version 0.1, whose parts have `bit_layout`.
-    pub(super) fn has_bit_layout(
-        &self,
-        bit_layout: &[InputPart],
-        parameters: SharingParameters,
-    ) -> bool {
+    pub fn has_bit_layout(&self, bit_layout: &[InputPart], parameters: SharingParameters) -> bool {
         let header_bytes = match parameters.is_dealt {
             true => DealtHeader::compute_v1_size_bytes(bit_layout, parameters),
             false => 0,
@@ -56,19 +52,23 @@ pub struct InputRecord {
 
 /// What one register of a slot decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum SlotValue {
+pub enum SlotValue {
     /// The bank submitted this input. A later register may replace it.
     Fresh(InputRecord),
     /// Only at position 0: the bank missed the deadline, and its earlier input is used.
     Carried(InputRecord),
     /// The slot ends with its last input. At position 0 the bank is absent.
     Closed,
-    /// The bank submitted the amounts of its last input again. The nonce identifies the request.
-    Confirmed { nonce: u64 },
+    /// The bank submitted the amounts of its last input again.
+    Confirmed {
+        /// Identifies the request.
+        nonce: u64,
+    },
 }
 
 impl SlotValue {
-    pub(super) fn get_record(&self) -> Option<&InputRecord> {
+    /// Returns the input that the value holds.
+    pub fn get_record(&self) -> Option<&InputRecord> {
         match self {
             Self::Fresh(record) | Self::Carried(record) => Some(record),
             Self::Closed | Self::Confirmed { .. } => None,
@@ -186,7 +186,7 @@ impl Plan {
 
     /// Returns the preparation that version 0.1 computed for this plan, whose masks its stored
     /// result can have: the plan without its last input, if the others came 750 ms earlier.
-    pub(super) fn find_v1_preparation(&self, threshold: usize) -> Option<Digest> {
+    pub fn find_v1_preparation(&self, threshold: usize) -> Option<Digest> {
         let mut early_banks = self.find_banks(&[Participation::Fresh]);
         let get_time = |&bank: &usize| self.inputs[bank].as_ref().map(|input| input.committed_at);
         early_banks.sort_by_key(get_time);
@@ -230,7 +230,8 @@ impl Plan {
 }
 
 impl Closing {
-    pub(super) fn is_end_of_series(self) -> bool {
+    /// Returns whether no further occurrence follows.
+    pub fn is_end_of_series(self) -> bool {
         self == Self::Cancelled { ends_series: true }
     }
 }

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_types::identity::Signature;
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{self, JobId, Refusal, deserialize_blob};
-use crate::identity::Signature;
-use crate::ids::{Digest, PartyId, PartySet, encode_value};
-use crate::message;
+use crate::client_frame::deserialize_blob;
+use crate::job_id::JobId;
+use crate::refusal::Refusal;
 
 /// Names a bundle on its way to the parties.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,12 +108,6 @@ pub enum Message {
     Status(TransferId, Box<TransferStatus>),
 }
 
-impl From<Message> for message::Message {
-    fn from(message: Message) -> Self {
-        Self::Directory(directory::Message::Transfer(message))
-    }
-}
-
 /// The content of a transfer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BundleData {
@@ -141,7 +136,7 @@ impl BundleData {
     }
 
     /// Returns one encoding for each list of `payload`, if it has one list or `party_count`.
-    pub(super) fn split_payload(payload: Bytes, party_count: usize) -> Option<Vec<Bytes>> {
+    pub fn split_payload(payload: Bytes, party_count: usize) -> Option<Vec<Bytes>> {
         let bundle = Self::from_payload(&payload)?;
         match bundle.part_lists.len() {
             1 => Some(vec![payload]),
@@ -172,7 +167,7 @@ impl BundleData {
 fn decode_lists(payload: &[u8]) -> Option<(&[u8], Vec<Vec<&[u8]>>)> {
     let mut input = postcard::Deserializer::from_bytes(payload);
     let header = Deserialize::deserialize(&mut input).ok()?;
-    let is_allowed = |count: &usize| *count <= directory::limits::MAX_BUNDLE_PART_COUNT;
+    let is_allowed = |count: &usize| *count <= crate::limits::MAX_BUNDLE_PART_COUNT;
     let mut lists = Vec::new();
     for _ in 0..usize::deserialize(&mut input).ok().filter(is_allowed)? {
         let part_count = usize::deserialize(&mut input).ok().filter(is_allowed)?;

@@ -7,22 +7,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_math::Field;
+use quorate_types::identity::Signature;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::sealing::Sealed;
+use quorate_types::signed::{Signable, Signed};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::client_frame::{deserialize_blob, deserialize_blobs};
-use super::job_id::JobId;
-use super::plan::{InputRecord, JobFailure, Participation, Plan};
-use super::refusal::Refusal;
-use super::relay::RelayedRequest;
-use super::specification::Definition;
-use super::statement::Signatures;
-use crate::identity::Signature;
-use crate::ids::{Digest, PartyId, PartySet};
-use crate::sealing::Sealed;
-use crate::signed::Signed;
-use crate::storage::WriteError;
-use crate::time::Timestamp;
+use crate::client_frame::{deserialize_blob, deserialize_blobs};
+use crate::job_id::JobId;
+use crate::plan::{InputRecord, JobFailure, Participation, Plan};
+use crate::refusal::Refusal;
+use crate::specification::Definition;
+use crate::statement::Signatures;
 use crate::transfer::{TransferRange, TransferStatus};
+use crate::write_error::WriteError;
 
 /// A request from a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,7 +130,7 @@ pub enum ResponseBody {
     Slot(SlotStatus),
     /// The progress of an upload, and the storage receipts.
     Transfer(Box<TransferStatus>),
-    /// The saved or confirmed input, and a signature on [`super::InputSaved`].
+    /// The saved or confirmed input, and a signature on [`crate::statement::InputSaved`].
     InputSaved(Box<InputRecord>, Signature),
     /// The party's view of a job.
     Status(Box<JobView>),
@@ -188,7 +187,7 @@ pub struct SlotStatus {
 pub struct ResultShare {
     /// The plan.
     pub plan: Plan,
-    /// The party's signature on [`super::PlanFinished`].
+    /// The party's signature on [`crate::statement::PlanFinished`].
     pub signature: Signature,
     /// The attempt that the share belongs to.
     pub attempt: u32,
@@ -301,4 +300,17 @@ pub struct LinkStatus {
     pub round_trip_times: Vec<Option<Duration>>,
     /// How far its host's clock is ahead of the other parties', or 0 if it agrees with them.
     pub clock_error_seconds: i64,
+}
+
+/// A request that a party passes on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayedRequest {
+    /// Chosen at random, and returned with each response.
+    pub nonce: u64,
+    /// The postcard encoding of the [`RequestBody`].
+    pub body: Bytes,
+}
+
+impl Signable for RelayedRequest {
+    const CONTEXT: &'static str = "quorate v1 relayed request";
 }

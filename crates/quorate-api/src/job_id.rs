@@ -1,0 +1,90 @@
+//! The name of a job.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_JOB_NAME_BYTES;
+
+/// Identifies a job or a series (`report`), or one occurrence of a series (`report@17`).
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct JobId {
+    name: String,
+    occurrence: Option<u32>,
+}
+
+/// A string is not a job ID.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "job ID {0:?} is invalid: expected 1 to {MAX_JOB_NAME_BYTES} characters of A-Z, a-z, 0-9, \
+     '-', '_', '.' and ':', optionally followed by '@' and an occurrence number from 1"
+)]
+pub struct JobIdError(String);
+
+impl JobId {
+    /// Returns the one-based number of the occurrence, if the ID names one.
+    pub fn get_occurrence(&self) -> Option<u32> {
+        self.occurrence
+    }
+
+    /// Returns the ID with the same name and another `occurrence`.
+    pub fn with_occurrence(&self, occurrence: Option<u32>) -> Self {
+        Self {
+            name: self.name.clone(),
+            occurrence,
+        }
+    }
+
+    /// Returns the previous occurrence of the series.
+    pub fn get_predecessor(&self) -> Option<Self> {
+        let occurrence = self.occurrence.filter(|&occurrence| occurrence > 1)?;
+        Some(self.with_occurrence(Some(occurrence - 1)))
+    }
+
+    /// Returns the next occurrence of the series.
+    pub fn get_successor(&self) -> Option<Self> {
+        Some(self.with_occurrence(Some(self.occurrence?.checked_add(1)?)))
+    }
+}
+
+impl FromStr for JobId {
+    type Err = JobIdError;
+
+    fn from_str(text: &str) -> Result<Self, JobIdError> {
+        let build_error = || JobIdError(text.chars().take(2 * MAX_JOB_NAME_BYTES).collect());
+        let (name, occurrence) = match text.split_once('@') {
+            Some((name, number)) => (name, Some(number.parse().map_err(|_| build_error())?)),
+            None => (text, None),
+        };
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte);
+        let is_valid = (1..=MAX_JOB_NAME_BYTES).contains(&name.len())
+            && name.bytes().all(is_allowed)
+            && occurrence != Some(0);
+        let name = name.to_owned();
+        (is_valid.then_some(Self { name, occurrence })).ok_or_else(build_error)
+    }
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.occurrence {
+            Some(occurrence) => write!(formatter, "{}@{occurrence}", self.name),
+            None => formatter.write_str(&self.name),
+        }
+    }
+}
+
+impl TryFrom<String> for JobId {
+    type Error = JobIdError;
+    fn try_from(text: String) -> Result<Self, JobIdError> {
+        text.parse()
+    }
+}
+
+impl From<JobId> for String {
+    fn from(id: JobId) -> Self {
+        id.to_string()
+    }
+}

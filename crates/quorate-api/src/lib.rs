@@ -1,0 +1,18 @@
+//! What clients and parties exchange: specifications, plans, requests, statements and inputs.
+
+pub mod bundle;
+mod client_frame;
+pub mod content_id;
+pub mod dealt_bundle;
+pub mod input_shares;
+pub mod job_id;
+pub mod limits;
+pub mod pairwise_keys;
+pub mod plan;
+pub mod refusal;
+pub mod request;
+pub mod sealed_seeds;
+pub mod specification;
+pub mod statement;
+pub mod transfer;
+pub mod write_error;

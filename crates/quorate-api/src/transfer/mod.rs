@@ -1,0 +1,17 @@
+//! Moves a bank's bundle to the parties, in resumable ranges.
+//!
+//! A [`Sender`] gives each party its own copy over a fast link, and one copy to a *forwarder* over a
+//! slow one. Clients and parties both use it. A party's receiver assembles the ranges, forwards
+//! the bundle if it is asked to, and returns the storage receipts the way the bundle came. Receipts
+//! are signed, so a faulty forwarder can only cost time. `docs/jobs.md` describes the whole path.
+
+mod message;
+mod outgoing;
+mod route;
+mod sender;
+
+pub use self::message::{
+    BundleData, Message, RateSample, StorageOutcome, TransferId, TransferRange, TransferStatus,
+};
+pub use self::route::Strategy;
+pub use self::sender::{Output, Sender};

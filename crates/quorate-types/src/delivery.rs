@@ -1,0 +1,37 @@
+//! How the transport queues a message.
+
+/// The connection and the queue position of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Delivery {
+    /// A small message on the control connection, first in, first out.
+    Control,
+    /// A message on the bulk connection.
+    Bulk {
+        /// The share of the bandwidth that the message competes for.
+        class: TrafficClass,
+        /// Within a class, the lowest value is sent first.
+        priority: u64,
+        /// Makes the message cancellable.
+        tag: Option<SendTag>,
+    },
+}
+
+/// While several classes have queued messages, each gets a fixed share of a bulk connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum TrafficClass {
+    /// Openings of running jobs.
+    Live,
+    /// Checkpoints, opened values and inputs that a lagging party needs for a running job.
+    CatchUp,
+    /// Background repair.
+    Repair,
+}
+
+/// Identifies queued messages for their cancellation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct SendTag {
+    /// Usually the prefix of a digest.
+    pub group: u64,
+    /// The position within the group.
+    pub sequence: u64,
+}

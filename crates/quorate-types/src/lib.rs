@@ -1,0 +1,10 @@
+//! Identifiers, time, keys and the roster, which parties, clients and the transport share.
+
+pub mod delivery;
+pub mod entropy;
+pub mod identity;
+pub mod ids;
+pub mod roster;
+pub mod sealing;
+pub mod signed;
+pub mod time;
