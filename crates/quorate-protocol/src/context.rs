@@ -2,8 +2,8 @@
 
 use crate::action::Outbox;
 use crate::ids::{PartyId, PartySet};
+use crate::peers::WallClock;
 use crate::time::Timestamp;
-use crate::wall_clock::WallClock;
 
 /// The environment of one event.
 pub struct Context<'a> {

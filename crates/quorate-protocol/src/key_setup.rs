@@ -22,6 +22,7 @@ use zeroize::{Zeroize, Zeroizing};
 use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet, encode_value};
+use crate::retry::ProposerDelay;
 use crate::roster::{Roster, SignatureError};
 use crate::sealed_seeds::{SealedSeeds, SeedError, Seeds};
 use crate::signed::{Signable, Signed};
@@ -29,7 +30,7 @@ use crate::time::Timestamp;
 
 /// A party collects after this delay per responsive party with a lower index, which keeps
 /// proposals from competing.
-const RANK_DELAY: Duration = Duration::from_secs(2);
+const PROPOSER_DELAY: ProposerDelay = ProposerDelay(Duration::from_secs(2));
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One party's seeds for one epoch.
@@ -162,14 +163,11 @@ impl KeySetup {
         let Some(collection) = &mut self.collection else {
             return;
         };
-        let rank = responsive_peers
-            .iter()
-            .filter(|&peer| peer < self.party)
-            .count();
+        let delay = PROPOSER_DELAY.compute_delay(responsive_peers, self.party, 0);
         if collection.contributions.len() > threshold
             || responsive_peers.len() < 2 * threshold
             || now < collection.next_request_at
-            || now < collection.started_at + RANK_DELAY * rank as u32
+            || now < collection.started_at + delay
         {
             return;
         }

@@ -11,13 +11,13 @@ pub mod evaluation;
 pub mod key_setup;
 pub mod message;
 pub mod party;
+pub mod peers;
 pub mod preparation;
 mod read_retries;
 pub mod register;
-pub mod routing;
+mod retry;
 pub mod storage;
 pub mod transfer;
-pub mod wall_clock;
 
 pub use quorate_api::{bundle, sealed_seeds};
 pub use quorate_types::{entropy, identity, ids, roster, sealing, signed, time};

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::action::{AllComponents, Delivery, Envelopes};
 use crate::ids::{PartyId, encode_value};
-use crate::routing::LinkReport;
+use crate::peers::LinkReport;
 use crate::{content, directory, engine, preparation, register, transfer};
 
 /// The first byte of a frame.

@@ -17,12 +17,12 @@ use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::message::{Forward, Message};
+use crate::peers::Router;
+use crate::peers::{ClockMonitor, ClockOffset};
 use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
-use crate::routing::Router;
 use crate::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
-use crate::wall_clock::{ClockMonitor, ClockOffset};
 
 /// After a freeze, the timers wait this long for the messages in the socket buffers.
 const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);

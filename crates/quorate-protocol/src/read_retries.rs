@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::action::{Action, Outbox};
+use crate::retry::{Backoff, DelayRange};
 use crate::storage::{BlobName, ReadError, ReadResult};
 use crate::time::Timestamp;
 
-const MIN_DELAY: Duration = Duration::from_millis(50);
-const MAX_DELAY: Duration = Duration::from_secs(2);
+const DELAYS: DelayRange = Duration::from_millis(50)..=Duration::from_secs(2);
 
 #[derive(Default)]
 struct Retry {
-    delay: Duration,
+    backoff: Backoff,
     /// `None` while the read is in progress.
     due_at: Option<Timestamp>,
 }
@@ -26,8 +26,7 @@ impl ReadRetries {
     pub(crate) fn record_result(&mut self, now: Timestamp, name: BlobName, result: &ReadResult) {
         if let Err(ReadError::Failed(_)) = result {
             let retry = self.0.entry(name).or_default();
-            retry.delay = (2 * retry.delay).clamp(MIN_DELAY, MAX_DELAY);
-            retry.due_at = Some(now + retry.delay);
+            retry.due_at = Some(now + retry.backoff.record_failure(DELAYS));
         } else {
             self.0.remove(&name);
         }
@@ -65,7 +64,7 @@ mod tests {
             retries.start_due_reads(now, &mut outbox);
             assert!(outbox.poll_action().is_none());
             for _ in 0..2 {
-                now = now + MAX_DELAY;
+                now = now + *DELAYS.end();
                 retries.start_due_reads(now, &mut outbox);
             }
             let read_count = std::iter::from_fn(|| outbox.poll_action()).count();

@@ -5,7 +5,6 @@
 //! data stays in memory only while it is being hashed, written or sent.
 
 mod cache;
-mod chunks;
 mod fetcher;
 mod lane;
 mod lifetime;
@@ -14,7 +13,6 @@ mod sources;
 #[cfg(test)]
 mod tests;
 mod volatile;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -24,16 +22,16 @@ use bytes::Bytes;
 pub use quorate_api::content_id::ContentId;
 
 pub(crate) use self::cache::BlobCache;
-pub(crate) use self::chunks::{CHUNK_BYTES, PartialData, count_chunks, get_byte_range};
 use self::fetcher::Fetcher;
 use self::message::PeerRequest;
 pub(crate) use self::message::cancel_chunks;
 pub use self::message::{Message, Urgency};
 pub(crate) use self::sources::LOSS_ROUND_COUNT;
-pub(crate) use self::window::{RequestStart, RequestWindow};
 use crate::action::Action;
 use crate::context::Context;
 use crate::ids::{Digest, PartyId};
+pub(crate) use crate::retry::{CHUNK_BYTES, PartialData, count_chunks, get_byte_range};
+pub(crate) use crate::retry::{RequestStart, RequestWindow};
 use crate::storage::{
     BlobName, DiskCondition, ReadError, ReadResult, StoredState, WriteError, WriteId,
 };

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
+use crate::retry::{Backoff, DelayRange};
 
 /// The delay after a round in which every peer was asked in vain. It doubles with each round.
-const BASE_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_BACKOFF_EXPONENT: u8 = 4;
+const RETRY_DELAYS: DelayRange = Duration::from_millis(250)..=Duration::from_secs(4);
 /// One round is no proof of a loss: a copy may move to a peer that has already answered.
 pub(crate) const LOSS_ROUND_COUNT: u8 = 3;
 
@@ -23,7 +23,7 @@ pub(super) struct Sources {
     contributors: PartySet,
     /// After a wrong hash, each copy comes from one peer, which identifies the faulty one.
     had_wrong_hash: bool,
-    round_count: u8,
+    backoff: Backoff,
     /// The number of consecutive rounds in which all parties were `lacking`.
     lacking_round_count: u8,
 }
@@ -81,8 +81,6 @@ impl Sources {
             false => 0,
         };
         self.excluded = PartySet::default();
-        let delay = BASE_RETRY_DELAY * (1 << self.round_count);
-        self.round_count = (self.round_count + 1).min(MAX_BACKOFF_EXPONENT);
-        delay
+        self.backoff.record_failure(RETRY_DELAYS)
     }
 }

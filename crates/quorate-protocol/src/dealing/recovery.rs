@@ -16,11 +16,11 @@ use serde::Serialize;
 use super::PairwiseKeys;
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::retry::{Backoff, DelayRange};
 use crate::time::Timestamp;
 
 const TILE_BYTES: usize = 4096;
-const MIN_TIMEOUT: Duration = Duration::from_millis(1500);
-const MAX_TIMEOUT: Duration = Duration::from_secs(12);
+const TIMEOUTS: DelayRange = Duration::from_millis(1500)..=Duration::from_secs(12);
 /// Each piece counts as at least this size, which bounds the number of requests.
 const MIN_PIECE_BYTES: usize = 16 << 10;
 
@@ -162,7 +162,7 @@ pub struct RecoveryRequests<Item> {
     helper_count: usize,
     window_bytes: usize,
     requests: BTreeMap<Item, Request>,
-    timeout: Duration,
+    backoff: Backoff,
     helper_order: HelperOrder,
 }
 
@@ -173,7 +173,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
             helper_count: parameters.threshold + 1,
             window_bytes,
             requests: BTreeMap::new(),
-            timeout: MIN_TIMEOUT,
+            backoff: Backoff::default(),
             helper_order: HelperOrder::new(parameters),
         }
     }
@@ -240,7 +240,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
             }
         }
         if is_complete {
-            self.timeout = (self.timeout * 3 / 4).max(MIN_TIMEOUT);
+            self.backoff.record_success();
         }
         is_complete
             .then(|| self.requests.remove(item))
@@ -263,7 +263,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
         let mut has_timed_out = false;
         self.requests.retain(|_, request| {
             let silent_helpers = request.get_silent_helpers();
-            let is_expired = context.now - request.active_at > self.timeout;
+            let is_expired = context.now - request.active_at > self.backoff.get_delay(TIMEOUTS);
             if is_expired {
                 has_timed_out = true;
                 for helper in silent_helpers.iter() {
@@ -273,7 +273,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
             !is_expired && (silent_helpers - context.responsive_peers).is_empty()
         });
         if has_timed_out {
-            self.timeout = (self.timeout * 2).min(MAX_TIMEOUT);
+            self.backoff.record_failure(TIMEOUTS);
         }
     }
 }

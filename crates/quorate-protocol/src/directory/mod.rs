@@ -42,7 +42,6 @@ use std::time::Duration;
 
 pub use quorate_api::limits;
 use quorate_api::{plan, refusal, request, specification, statement};
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
@@ -185,7 +184,7 @@ impl Directory {
     ) -> Self {
         let threshold = roster.get_parameters().threshold;
         let mut directory = Self {
-            registers: Registers::new(context, threshold, stored, random.random()),
+            registers: Registers::new(context, threshold, stored, random.fork_source()),
             content: Content::new(context.now, stored),
             keys: KeyEpochs::new(
                 context.party,

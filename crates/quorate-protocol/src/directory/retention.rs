@@ -15,9 +15,9 @@ use crate::context::Context;
 use crate::engine::{Engine, list_snapshot_names};
 use crate::ids::{Digest, PartyId, encode_value};
 use crate::message;
+use crate::peers::ClockOffset;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
-use crate::wall_clock::ClockOffset;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);

@@ -59,8 +59,8 @@ use crate::dealing::{RecoveryRequests, SegmentId};
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartySet};
+use crate::peers::Relaying;
 use crate::roster::Roster;
-use crate::routing::Relaying;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
 

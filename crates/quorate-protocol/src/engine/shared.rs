@@ -15,8 +15,8 @@ use crate::dealing::RecoveryRequests;
 use crate::evaluation::PreparedMasks;
 use crate::identity::Identity;
 use crate::ids::Digest;
+use crate::peers::Relaying;
 use crate::roster::Roster;
-use crate::routing::Relaying;
 
 /// What a job needs from the engine.
 pub struct Shared {

@@ -59,7 +59,7 @@ impl Registers {
     pub(super) fn poll_pull_timer(&mut self, context: &mut Context) {
         if self.is_synced() && context.now >= self.catch_up.next_pull_at {
             self.catch_up.next_pull_at = context.now + PULL_INTERVAL;
-            if let Some(peer) = context.responsive_peers.iter().choose(&mut self.rng) {
+            if let Some(peer) = context.responsive_peers.iter().choose(&mut self.entropy) {
                 self.send_pull_request(context, peer);
             }
         }

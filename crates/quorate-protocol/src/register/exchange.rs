@@ -73,7 +73,7 @@ impl Registers {
         let next_counter = known.map_or(0, |known| known.counter.saturating_add(1));
         self.incarnation = Incarnation {
             counter: min_counter.max(next_counter),
-            nonce: self.rng.random(),
+            nonce: self.entropy.random(),
         };
         let own_entry = [(context.party, self.incarnation)].into();
         self.incarnations.merge_vector(&own_entry);

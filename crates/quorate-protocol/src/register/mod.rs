@@ -14,7 +14,6 @@ mod log;
 mod message;
 mod quorums;
 mod records;
-mod retry;
 mod sync;
 #[cfg(test)]
 mod tests;
@@ -25,8 +24,7 @@ mod writer;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha12Rng;
+use rand::Rng;
 
 use self::catch_up::CatchUp;
 use self::continuity::Continuity;
@@ -44,6 +42,7 @@ pub use self::voting::MAX_UNDECIDED_COUNT;
 use self::voting::OpenRegister;
 use self::writer::Writer;
 use crate::context::Context;
+use crate::entropy::Entropy;
 use crate::ids::{Digest, PartyId};
 use crate::storage::{DiskCondition, StoredState};
 
@@ -92,7 +91,7 @@ pub enum RegisterEvent {
 /// All registers at one party.
 pub struct Registers {
     quorums: Quorums,
-    rng: ChaCha12Rng,
+    entropy: Entropy,
     incarnation: Incarnation,
     incarnations: Incarnations,
     /// The party has forgotten no vote, as far as it can tell.
@@ -110,17 +109,17 @@ pub struct Registers {
 }
 
 impl Registers {
-    /// Loads the registers and starts their sync. `seed` must differ at every start.
+    /// Loads the registers and starts their sync.
     pub fn new(
         context: &mut Context,
         threshold: usize,
         stored: &StoredState,
-        seed: [u8; 32],
+        mut entropy: Entropy,
     ) -> Self {
         let quorums = Quorums::new(context.peers.len() + 1, threshold);
         let mut registers = Self {
             quorums,
-            rng: ChaCha12Rng::from_seed(blake3::derive_key("quorate register seed", &seed)),
+            entropy: entropy.fork_source(),
             incarnation: Incarnation::default(),
             incarnations: Incarnations::default(),
             is_source: false,
@@ -130,11 +129,11 @@ impl Registers {
             log: DecisionLog::default(),
             catch_up: CatchUp::default(),
             writer: Writer::default(),
-            continuity: Continuity::new(context, quorums, seed),
+            continuity: Continuity::new(context, quorums, entropy),
             events: VecDeque::new(),
         };
         registers.load_records(stored);
-        registers.log.open_segment(registers.rng.random());
+        registers.log.open_segment(registers.entropy.random());
         registers.writer.is_disk_damaged = stored.condition == DiskCondition::Damaged;
         registers.writer.mark_dirty(RecordName::Cursors);
         registers.start_incarnation(context, stored.incarnation);

@@ -11,12 +11,12 @@ use super::key::{ProposeError, RegisterKey, check_lengths};
 use super::log::{Entry, Subject};
 use super::message::{Body, split_pages};
 use super::records::RecordName;
-use super::retry::RetryTimer;
 use super::vote::{Proposal, Vote};
 use super::{RegisterEvent, Registers};
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
+use crate::retry::RetryTimer;
 use crate::time::Timestamp;
 
 /// Above this number of undecided registers, the caller cannot open another.
@@ -177,7 +177,8 @@ impl Registers {
             let transfer_time =
                 Duration::from_secs_f64(broadcast_bytes as f64 / MIN_BYTES_PER_SECOND);
             let timeout = BALLOT_TIMEOUT * factor + transfer_time;
-            let mut draw_ballot_time = || context.now + self.rng.random_range(timeout..timeout * 2);
+            let mut draw_ballot_time =
+                || context.now + self.entropy.random_range(timeout..timeout * 2);
             let timers = timers.get_or_insert_with(|| Timers {
                 retry: RetryTimer::new(context.now + transfer_time),
                 ballot_at: draw_ballot_time(),

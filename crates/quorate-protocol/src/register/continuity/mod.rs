@@ -12,8 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha12Rng;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 pub use self::state::ContinuityValue;
@@ -21,10 +20,11 @@ pub(super) use self::state::{ContinuityState, Endorsement, Endorsements, JobKey,
 use super::RegisterEvent;
 use super::incarnation::{Incarnation, IncarnationVector};
 use super::quorums::Quorums;
-use super::retry::RetryTimer;
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
+use crate::entropy::Entropy;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::retry::RetryTimer;
 use crate::time::Timestamp;
 
 /// A party that is in contact with a quorum renews the value after it has lacked n-2t holders, or
@@ -94,7 +94,7 @@ struct PendingBinding {
 pub(super) struct Continuity {
     state: ContinuityState,
     quorums: Quorums,
-    rng: ChaCha12Rng,
+    entropy: Entropy,
     pending_bindings: BTreeMap<JobKey, PendingBinding>,
     /// The endorsements that the next message to all peers carries.
     unsent_endorsements: Endorsements,
@@ -111,11 +111,11 @@ pub(super) struct Continuity {
 
 impl Continuity {
     /// Creates the component. [`Self::start_incarnation`] must follow.
-    pub fn new(context: &Context, quorums: Quorums, seed: [u8; 32]) -> Self {
+    pub fn new(context: &Context, quorums: Quorums, entropy: Entropy) -> Self {
         Self {
             state: ContinuityState::new(context.party, quorums, Incarnation::default()),
             quorums,
-            rng: ChaCha12Rng::from_seed(blake3::derive_key("quorate continuity seed", &seed)),
+            entropy,
             pending_bindings: BTreeMap::new(),
             unsent_endorsements: Endorsements::new(),
             reported_value: None,
@@ -232,13 +232,14 @@ impl Continuity {
     pub fn handle_tick(&mut self, context: &Context, vector: &IncarnationVector) {
         let (now, peers) = (context.now, context.responsive_peers);
         if self.poll_renewal(context) {
-            self.state.renew_value(self.rng.random(), vector.clone());
+            self.state
+                .renew_value(self.entropy.random(), vector.clone());
             self.send_announcement(context.peers);
             self.handle_state_change(context);
         }
         if self.retry.poll_expiry(now) {
             self.send_requests(context.peers);
-            let index = self.rng.random_range(0..peers.len().max(1));
+            let index = self.entropy.random_range(0..peers.len().max(1));
             self.send_queries(peers.iter().skip(index).take(1).collect(), |_| false);
         }
         let mut expired_jobs = Vec::new();

@@ -116,7 +116,12 @@ impl Cluster {
             let (disk, threshold) = (self.nodes[party].disk.clone(), self.threshold);
             let seed = self.rng.random();
             self.run_handler(party, |registers, context| {
-                *registers = Some(Registers::new(context, threshold, &disk, seed));
+                *registers = Some(Registers::new(
+                    context,
+                    threshold,
+                    &disk,
+                    <[u8; 32]>::into(seed),
+                ));
             });
         }
     }

@@ -166,7 +166,7 @@ impl Run {
         };
         cluster.call_parties(0..cluster.nodes.len(), |registers| {
             for key in &keys {
-                let value = vec![key.index as u8, registers.rng.random_range(0..3)];
+                let value = vec![key.index as u8, registers.entropy.random_range(0..3)];
                 let result = registers.propose_default(key.clone(), value.into());
                 assert_eq!(result.is_err(), is_deleted(registers, key));
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::CHUNK_BYTES;
+use super::{Backoff, CHUNK_BYTES, DelayRange};
 use crate::time::Timestamp;
 
 /// The time that requested bytes may spend in queues, on top of the round trip.
@@ -10,7 +10,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// The window grows while the queues take less than this.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(300);
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(1200);
-const MAX_BACKOFF_EXPONENT: u32 = 5;
+const MAX_BACKOFF_FACTOR: u32 = 32;
 /// After this long without a request, the measurements are discarded.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -33,7 +33,7 @@ pub(crate) struct RequestWindow {
     requested_bytes: u64,
     delivered_bytes: u64,
     round_trip_time: Option<Duration>,
-    backoff_exponent: u32,
+    backoff: Backoff,
     used_at: Timestamp,
 }
 
@@ -46,7 +46,7 @@ impl RequestWindow {
             requested_bytes: 0,
             delivered_bytes: 0,
             round_trip_time: None,
-            backoff_exponent: 0,
+            backoff: Backoff::default(),
             used_at: Timestamp::default(),
         }
     }
@@ -77,14 +77,18 @@ impl RequestWindow {
         }
     }
 
+    fn get_timeouts(&self) -> DelayRange {
+        let timeout = self.round_trip_time.unwrap_or_default() + MAX_QUEUE_DELAY;
+        timeout..=timeout * MAX_BACKOFF_FACTOR
+    }
+
     pub(crate) fn start_request(&mut self, now: Timestamp, size_bytes: u64) -> RequestStart {
         self.requested_bytes += size_bytes;
         self.used_at = now;
-        let timeout = self.round_trip_time.unwrap_or_default() + MAX_QUEUE_DELAY;
         RequestStart {
             time: now,
             delivered_bytes: self.delivered_bytes,
-            timeout: timeout * (1 << self.backoff_exponent),
+            timeout: self.backoff.get_delay(self.get_timeouts()),
             was_minimal: self.is_minimal(),
             is_extended: false,
         }
@@ -98,7 +102,7 @@ impl RequestWindow {
         if !start.is_extended {
             self.round_trip_time = Some(round_trip_time);
             if delay < start.timeout / 4 {
-                self.backoff_exponent = self.backoff_exponent.saturating_sub(1);
+                self.backoff.record_success();
             }
             if delay < round_trip_time + TARGET_QUEUE_DELAY
                 && 2 * self.requested_bytes >= self.size_bytes
@@ -125,7 +129,7 @@ impl RequestWindow {
         let delivered_bytes = self.delivered_bytes - start.delivered_bytes;
         let has_current_timeout = start.timeout >= self.start_request(now, 0).timeout;
         if delivered_bytes == 0 && start.was_minimal && has_current_timeout {
-            self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
+            self.backoff.record_failure(self.get_timeouts());
         }
         self.size_bytes = (delivered_bytes / 2).clamp(CHUNK_BYTES, self.size_bytes);
         *start = RequestStart {

@@ -11,28 +11,17 @@ use std::time::Duration;
 use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
+use super::ClockOffset;
+use super::timeouts::{
+    CONGESTED_RELAY_DELAY, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INTERMITTENT_DURATION,
+    MIN_HEARTBEAT_INTERVAL, RELAY_DELAY, REPORT_ORDER_LIFETIME,
+};
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
-use crate::wall_clock::ClockOffset;
 
-const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// Keeps the heartbeat rate of a party constant in large clusters.
-const HEARTBEAT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(6);
 const SILENT_INTERVAL_COUNT: u32 = 4;
-/// Unless the quorum needs it, a peer is sent to through a relay only after its direct link has failed
-/// for this long. So is a peer that returns, because the nearest parties hear it first.
-const RELAY_DELAY: Duration = Duration::from_millis(600);
-/// While either end is congested and a quorum has direct links, a relay is used only after this long.
-/// The relay would feed the same bottleneck, with copies that the sender cannot cancel.
-const CONGESTED_RELAY_DELAY: Duration = Duration::from_secs(10);
-/// A link counts as intermittent for this long after a silence has ended.
-const INTERMITTENT_DURATION: Duration = Duration::from_secs(3);
 /// A working relay is replaced only by one whose round trip is shorter by a quarter and by this much.
 const MIN_RELAY_GAIN_MS: u32 = 20;
-/// After this long, the time in a report no longer rejects other reports. It may have been wrong.
-const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
-/// A longer gap between two events means that this process was frozen.
-const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 
 /// The parties that `party` heard from shortly before `time`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -78,7 +67,7 @@ pub struct Router {
     heartbeat_interval: Duration,
     next_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
-    thawed_at: Option<Timestamp>,
+    freeze_ended_at: Option<Timestamp>,
 }
 
 /// Where messages need a relay.
@@ -116,7 +105,7 @@ impl Router {
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
             next_heartbeat_at: now,
             last_event_at: now,
-            thawed_at: None,
+            freeze_ended_at: None,
         }
     }
 
@@ -201,7 +190,7 @@ impl Router {
     pub fn advance_time(&mut self, now: Timestamp) -> Option<Duration> {
         let gap = now - std::mem::replace(&mut self.last_event_at, now);
         if gap > FREEZE_THRESHOLD {
-            self.thawed_at = Some(now);
+            self.freeze_ended_at = Some(now);
             for peer in &mut self.peers {
                 peer.last_message_at = peer.last_message_at.map(|time| time + gap);
                 peer.report = peer.report.map(|(report, time)| (report, time + gap));
@@ -232,7 +221,9 @@ impl Router {
     /// Applies the reports of a heartbeat.
     pub fn handle_heartbeat(&mut self, now: Timestamp, sender: PartyId, reports: &[LinkReport]) {
         let heard_parties = self.get_heard_parties(now);
-        let is_thawing = self.thawed_at.is_some_and(|time| self.is_recent(now, time));
+        let was_frozen = self
+            .freeze_ended_at
+            .is_some_and(|time| self.is_recent(now, time));
         for mut report in (reports.iter().copied()).filter(|report| report.party != self.party) {
             let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
                 continue;
@@ -243,7 +234,7 @@ impl Router {
             // A report from the time of this party's freeze says nothing about the link from it.
             let was_heard =
                 (peer.report).is_some_and(|(known, _)| known.heard_parties.contains(self.party));
-            if is_thawing && was_heard {
+            if was_frozen && was_heard {
                 report.heard_parties.insert(self.party);
             }
             let is_newer = peer.report.is_none_or(|(known, received_at)| {

@@ -1,0 +1,10 @@
+//! The failure detector: which peers respond, over which route, and how fast.
+//!
+//! Its findings affect progress, never safety.
+
+mod clocks;
+mod router;
+pub(crate) mod timeouts;
+
+pub use self::clocks::{ClockMonitor, ClockOffset, WallClock};
+pub use self::router::{LinkReport, Relaying, Router};

@@ -1,0 +1,81 @@
+//! Exponential backoff.
+
+use std::time::Duration;
+
+use crate::time::Timestamp;
+
+/// The first and the longest delay of a [`Backoff`].
+pub(crate) type DelayRange = std::ops::RangeInclusive<Duration>;
+
+/// A delay that doubles with each failure. Its range is a parameter, because it may follow a measurement.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Backoff {
+    exponent: u8,
+}
+
+impl Backoff {
+    pub(crate) fn get_delay(self, range: DelayRange) -> Duration {
+        range
+            .start()
+            .saturating_mul(2u32.saturating_pow(self.exponent.into()))
+            .min(*range.end())
+    }
+
+    /// Returns the current delay, and doubles the next one unless it is the longest.
+    pub(crate) fn record_failure(&mut self, range: DelayRange) -> Duration {
+        let delay = self.get_delay(range.clone());
+        self.exponent = self.exponent.saturating_add((delay < *range.end()).into());
+        delay
+    }
+
+    /// Halves the delay.
+    pub(crate) fn record_success(&mut self) {
+        self.exponent = self.exponent.saturating_sub(1);
+    }
+}
+
+/// The periodic timer of a retransmission.
+#[derive(Clone, Copy)]
+pub(crate) struct RetryTimer {
+    expires_at: Timestamp,
+    backoff: Backoff,
+}
+
+impl RetryTimer {
+    const TIMEOUTS: DelayRange = Duration::from_millis(500)..=Duration::from_secs(4);
+
+    pub(crate) fn new(now: Timestamp) -> Self {
+        let mut backoff = Backoff::default();
+        Self {
+            expires_at: now + backoff.record_failure(Self::TIMEOUTS),
+            backoff,
+        }
+    }
+
+    pub(crate) fn postpone_expiry(&mut self, delay: Duration) {
+        self.expires_at = self.expires_at + delay;
+    }
+
+    /// Returns whether the timer has expired, and if so restarts it with a longer timeout.
+    pub(crate) fn poll_expiry(&mut self, now: Timestamp) -> bool {
+        let is_expired = now >= self.expires_at;
+        if is_expired {
+            self.expires_at = now + self.backoff.record_failure(Self::TIMEOUTS);
+        }
+        is_expired
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_doubles_up_to_the_limit_and_one_success_lowers_it() {
+        let mut backoff = Backoff::default();
+        let delays_ms = [(); 6].map(|()| backoff.record_failure(RetryTimer::TIMEOUTS).as_millis());
+        assert_eq!(delays_ms, [500, 1000, 2000, 4000, 4000, 4000]);
+        backoff.record_success();
+        assert_eq!(backoff.get_delay(RetryTimer::TIMEOUTS).as_millis(), 2000);
+    }
+}
