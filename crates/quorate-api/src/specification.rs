@@ -238,7 +238,7 @@ fn find_validation_error(data: &[u8]) -> Option<String> {
 /// Returns the banks of `roster` that have an input in `program`.
 pub fn find_suppliers(program: &Program, roster: &Roster) -> PartySet {
     match program {
-        Program::Report(_) => roster.get_parties(),
+        Program::Report(_) | Program::ReportSet(_) => roster.get_parties(),
         Program::Custom(custom) => (roster.get_parties().iter())
             .filter(|bank| custom.iter_inputs(bank.to_index()).next().is_some())
             .collect(),
@@ -268,6 +268,7 @@ fn is_view_allowed(
             let name = custom.get_recipients().get(view);
             name.and_then(|name| roster.find_by_name(name)) == Some(member)
         }
+        Program::ReportSet(_) => false,
         // A bank gets ranks without totals: a total with two holders tells each the other's amount.
         Program::Report(parameters) => {
             let is_bank = roster.get_party(member).is_some();

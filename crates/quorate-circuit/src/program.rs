@@ -1,5 +1,8 @@
 //! Programs: what a job computes, as a deterministic sequence of stages.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use quorate_math::{MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, SharingParameters};
 use rand::CryptoRng;
@@ -8,7 +11,7 @@ use zeroize::Zeroizing;
 
 use crate::custom::CustomProgram;
 use crate::report::tournament::{self, Tournament};
-use crate::report::{self, ReportParameters};
+use crate::report::{self, ReportParameters, ReportSet, RowMap};
 use crate::stage::{Release, Stage, Step, VariableId};
 
 /// What a job computes.
@@ -22,6 +25,8 @@ pub enum Program {
     Report(ReportParameters),
     /// A user's own program.
     Custom(CustomProgram),
+    /// Several reports over one input per bank. It has no stages: each report runs as a program of its own.
+    ReportSet(ReportSet),
 }
 
 /// The facts of a plan that the stages depend on. Banks and parties are zero-based indices.
@@ -37,6 +42,9 @@ pub struct ProgramContext {
     pub included_banks: Vec<usize>,
     /// The included banks whose inputs have [`Program::get_bit_input_layout`], in ascending order.
     pub bit_input_banks: Vec<usize>,
+    /// For each bank whose ring input to a report has the rows of another list, the map from those rows
+    /// to the program's input rows. It may drop and reorder rows, but not add any up.
+    pub input_maps: BTreeMap<usize, Arc<RowMap>>,
     /// Any [`Program::get_dealer_count`] parties, in ascending order. Only one plan may read their
     /// bundles after it is decided.
     pub dealers: Vec<usize>,
@@ -79,6 +87,7 @@ impl ProgramContext {
             party_count,
             included_banks,
             bit_input_banks: Vec::new(),
+            input_maps: BTreeMap::new(),
             dealers: (0..report::count_dealers(threshold, is_dealt)).collect(),
             phase: Phase::Whole,
         }
@@ -223,6 +232,9 @@ pub enum ProgramError {
     /// A released view cannot be the result of a correct computation.
     #[error("the released result is malformed")]
     MalformedOutput,
+    /// Stages are requested of a set, and not of one of its reports.
+    #[error("a report set has no stages of its own")]
+    NoStages,
 }
 
 impl Program {
@@ -231,11 +243,20 @@ impl Program {
         match self {
             Self::Report(parameters) => parameters.validate_limits(),
             Self::Custom(_) => Ok(()),
+            Self::ReportSet(set) => set.validate_limits(),
         }
     }
 
     /// Checks that `cluster` can run the program.
     pub fn validate_cluster(&self, cluster: SharingParameters) -> Result<(), ProgramError> {
+        if let Some(mapping) = self.get_report().and_then(|report| report.mapping.as_ref())
+            && mapping.bank_count < cluster.party_count
+        {
+            return Err(ProgramError::InvalidParameters(format!(
+                "bank_count is {}, expected {}",
+                mapping.bank_count, cluster.party_count
+            )));
+        }
         match self.get_tournament_report() {
             Some(_) if !cluster.is_dealt => Err(ProgramError::InvalidParameters(
                 "algorithm is Tournament, which needs a cluster with dealt randomness".into(),
@@ -257,6 +278,7 @@ impl Program {
         match self {
             Self::Report(parameters) => parameters.get_input_layout(),
             Self::Custom(program) => program.get_input_layout(bank),
+            Self::ReportSet(set) => set.get_input_parameters().get_input_layout(),
         }
     }
 
@@ -319,7 +341,7 @@ impl Program {
     fn get_report(&self) -> Option<&ReportParameters> {
         match self {
             Self::Report(parameters) => Some(parameters),
-            Self::Custom(_) => None,
+            Self::Custom(_) | Self::ReportSet(_) => None,
         }
     }
 
@@ -337,7 +359,7 @@ impl Program {
             Self::Report(parameters) if !cluster.is_dealt => {
                 parameters.estimate_preparation_bytes(cluster.threshold, cluster.party_count)
             }
-            Self::Report(_) | Self::Custom(_) => None,
+            _ => None,
         }
     }
 
@@ -356,6 +378,7 @@ impl Program {
             Self::Custom(program) => Ok(program
                 .get_plan(context)?
                 .build_step(context, revealed.len())),
+            Self::ReportSet(_) => Err(ProgramError::NoStages),
         }
     }
 
@@ -415,6 +438,7 @@ impl Program {
         match self {
             Self::Report(parameters) => report::estimate_cost(parameters, context),
             Self::Custom(program) => Ok(program.get_plan(context)?.compute_cost(context)),
+            Self::ReportSet(_) => Err(ProgramError::NoStages),
         }
     }
 }

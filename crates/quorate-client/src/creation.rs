@@ -109,6 +109,7 @@ impl JobParameters {
                 Program::Report(parameters) => {
                     report::assign_view(parameters, roster.get_party(member).is_some())
                 }
+                Program::ReportSet(_) => report::choose_view(roster.get_party(member).is_some()),
                 Program::Custom(program) => {
                     let name = get_member_name(roster, member);
                     program

@@ -1,6 +1,7 @@
 //! A bank's own rules for the jobs that it submits to.
 
 use quorate_circuit::Program;
+use quorate_circuit::report::ReportSet;
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
@@ -20,13 +21,19 @@ pub struct Policy {
     pub creators: Vec<String>,
     /// The members that may get results.
     pub recipients: Vec<String>,
-    /// The largest number of rows that a report may ask for.
+    /// The largest number of rows that a report, or all reports of a set together, may ask for.
     pub max_top_count: usize,
+    /// A lower limit than `max_top_count` for each single report.
+    pub max_report_top_count: Option<usize>,
     /// Whether a report may release the totals of all counterparties, beyond `max_top_count`.
     pub allow_all_totals: bool,
-    /// Whether a counterparty list may have groups. Its author can use them to choose the
+    /// Whether a counterparty list or a report of a set may have groups. Its author can use them to choose the
     /// counterparties that reach the top.
     pub allow_groups: bool,
+    /// Whether a report of a set may rank only some rows, which its author chooses.
+    pub allow_subsets: bool,
+    /// Whether a report of a set may have limits. Its author can use them to choose the rows.
+    pub allow_limits: bool,
     /// Whether a report floors each bank's net amounts at zero.
     pub floor: FloorRule,
     /// A job must fail with fewer banks than this; `None` means all banks. For a creator, it is
@@ -47,8 +54,11 @@ impl Default for Policy {
             creators: vec![RISK_DESK_NAME.to_owned()],
             recipients: vec![RISK_DESK_NAME.to_owned()],
             max_top_count: 1000,
+            max_report_top_count: None,
             allow_all_totals: false,
             allow_groups: false,
+            allow_subsets: false,
+            allow_limits: false,
             floor: FloorRule::Never,
             min_bank_count: None,
             max_input_age_seconds: None,
@@ -90,6 +100,17 @@ pub enum PolicyViolation {
     /// See [`Policy::allow_groups`].
     #[error("its counterparty list has a group_id column, and `allow_groups` is false")]
     Groups,
+    /// A report of a set needs the named permission.
+    #[error("its report {0} has `{1}`, and `{2}` is false")]
+    ReportOption(String, &'static str, &'static str),
+    /// See [`Policy::max_top_count`].
+    #[error("its reports have {0} rows together, and `max_top_count` is {1}")]
+    SetRowCount(usize, usize),
+    /// See [`Policy::max_report_top_count`].
+    #[error(
+        "it asks for the top {0} in one report, and `max_report_top_count` limits `max_top_count` to {1} per report"
+    )]
+    ReportTopCount(usize, usize),
     /// See [`Policy::floor`].
     #[error("it floors net amounts at zero, and `floor` is \"never\"")]
     Floored,
@@ -111,11 +132,15 @@ pub enum PolicyViolation {
 }
 
 impl Policy {
-    /// Returns the policy of a local test cluster, which also accepts absent banks, groups and
-    /// floored amounts.
+    /// Returns the policy of a local test cluster, which also accepts absent banks, floored amounts
+    /// and any 30 reports of a set.
     pub fn new_for_local_cluster() -> Self {
         Self {
             allow_groups: true,
+            allow_subsets: true,
+            allow_limits: true,
+            max_top_count: 30_000,
+            max_report_top_count: Some(1000),
             floor: FloorRule::Any,
             min_bank_count: Some(0),
             ..Self::default()
@@ -184,21 +209,71 @@ impl Policy {
                     .then_some(())
                     .ok_or_else(|| PolicyViolation::Program(digest.to_string()))
             }
-            Program::Report(report) if report.is_floored && self.floor == FloorRule::Never => {
-                Err(PolicyViolation::Floored)
+            Program::ReportSet(set) => self.check_set(set),
+            Program::Report(report) => {
+                self.check_floor(report.is_floored)?;
+                match self.check_top_count(report.top_count) {
+                    Err(_) if report.has_all_rows() => self
+                        .allow_all_totals
+                        .then_some(())
+                        .ok_or(PolicyViolation::AllTotals),
+                    outcome => outcome,
+                }
             }
-            Program::Report(report) if !report.is_floored && self.floor == FloorRule::Always => {
-                Err(PolicyViolation::NotFloored)
-            }
-            Program::Report(report) if report.top_count <= self.max_top_count => Ok(()),
-            Program::Report(report) if report.has_all_rows() => self
-                .allow_all_totals
-                .then_some(())
-                .ok_or(PolicyViolation::AllTotals),
-            Program::Report(report) => Err(PolicyViolation::TopCount(
-                report.top_count,
-                self.max_top_count,
-            )),
         }
+    }
+
+    fn check_floor(&self, is_floored: bool) -> Result<(), PolicyViolation> {
+        match (self.floor, is_floored) {
+            (FloorRule::Never, true) => Err(PolicyViolation::Floored),
+            (FloorRule::Always, false) => Err(PolicyViolation::NotFloored),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_top_count(&self, count: usize) -> Result<(), PolicyViolation> {
+        match self.max_report_top_count {
+            _ if count > self.max_top_count => {
+                Err(PolicyViolation::TopCount(count, self.max_top_count))
+            }
+            Some(limit) if count > limit => Err(PolicyViolation::ReportTopCount(count, limit)),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_set(&self, set: &ReportSet) -> Result<(), PolicyViolation> {
+        self.check_floor(set.is_floored)?;
+        let row_count = set.count_result_rows();
+        if row_count > self.max_top_count {
+            return Err(PolicyViolation::SetRowCount(row_count, self.max_top_count));
+        }
+        for report in &set.reports {
+            self.check_top_count(report.parameters.get_result_row_count())?;
+            let rules = [
+                (
+                    !report.filter.is_empty() && !self.allow_subsets,
+                    "where",
+                    "allow_subsets",
+                ),
+                (
+                    report.group_column.is_some() && !self.allow_groups,
+                    "group_by",
+                    "allow_groups",
+                ),
+                (
+                    report.limit_column.is_some() && !self.allow_limits,
+                    "above",
+                    "allow_limits",
+                ),
+            ];
+            if let Some((_, option, key)) = rules.into_iter().find(|rule| rule.0) {
+                return Err(PolicyViolation::ReportOption(
+                    report.name.clone(),
+                    option,
+                    key,
+                ));
+            }
+        }
+        Ok(())
     }
 }

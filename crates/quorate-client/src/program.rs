@@ -24,7 +24,7 @@ impl Job {
     pub fn get_custom_program(&self) -> Option<&CustomProgram> {
         match &*self.program {
             Program::Custom(program) => Some(program),
-            Program::Report(_) => None,
+            Program::Report(_) | Program::ReportSet(_) => None,
         }
     }
 

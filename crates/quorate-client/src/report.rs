@@ -173,6 +173,10 @@ impl JobResult {
 /// Returns the view that a recipient is entitled to, and adds it to the program.
 pub(crate) fn assign_view(parameters: &mut ReportParameters, is_bank: bool) -> usize {
     parameters.has_ranks_view |= is_bank;
+    choose_view(is_bank)
+}
+
+pub(crate) fn choose_view(is_bank: bool) -> usize {
     if is_bank {
         ReportView::Ranks
     } else {

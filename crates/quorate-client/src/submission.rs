@@ -315,6 +315,7 @@ fn build_upload(
     let mut random = fingerprint.create_generator(seed);
     let cleartext = match &*job.program {
         Program::Report(parameters) => parameters.encode_input(values)?,
+        Program::ReportSet(set) => set.get_input_parameters().encode_input(values)?,
         Program::Custom(program) => program.encode_input(bank.to_index(), values)?,
     };
     let layout = job.program.get_input_layout(bank.to_index());

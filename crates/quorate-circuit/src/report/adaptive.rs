@@ -5,9 +5,9 @@ use quorate_math::Field;
 
 use super::digits::DigitTable;
 use super::keys::{KeyTable, StoredKeys, compare_rows};
+use super::output_stage::OutputStage;
 use super::parameters::ReportParameters;
 use super::query::Query;
-use super::rounding::Rounding;
 use super::selection::Selection;
 use super::stages::OrderedReport;
 use super::variables::{DIGITS, KEY_BITS, SAMPLE_BITS};
@@ -60,14 +60,14 @@ impl OrderedReport<'_> {
             }
             stage_index += 1;
         }
-        if self.report.parameters.rounding_unit_hundredths > 1 && stage_index == revealed.len() {
-            return Ok(self.build_rounding_stage(selection.get_top_rows()));
+        if self.report.parameters.has_output_stage() && stage_index == revealed.len() {
+            return Ok(self.build_output_stage(selection.get_top_rows()));
         }
         let format = self.report.get_release_format();
         Ok(Step::Release(format.release_rows(
             self.tables,
             selection.get_top_rows(),
-            self.get_rounding().quotient_bit_count,
+            self.get_output_stage().plane_count,
         )))
     }
 
@@ -114,16 +114,16 @@ impl OrderedReport<'_> {
         Step::Stage(builder.compile_stage())
     }
 
-    fn get_rounding(&self) -> Rounding {
+    fn get_output_stage(&self) -> OutputStage {
         let report = self.report;
-        Rounding::new(report.parameters, report.layout, report.context)
+        OutputStage::new(report.parameters, report.layout, report.context)
     }
 
-    fn build_rounding_stage(&self, rows: &[u32]) -> Step {
+    fn build_output_stage(&self, rows: &[u32]) -> Step {
         let (mut builder, keys) = self.start_step();
         let planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
-        let totals = &planes[self.report.layout.index_bit_count..];
-        self.get_rounding().store_quotients(&mut builder, totals);
+
+        self.get_output_stage().store_planes(&mut builder, &planes);
         Step::Stage(builder.compile_stage())
     }
 }

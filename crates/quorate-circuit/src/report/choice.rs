@@ -62,7 +62,7 @@ impl ReportParameters {
         choices.map(move |(algorithm, shuffle_stage_count)| Self {
             algorithm,
             shuffle_stage_count,
-            ..report
+            ..report.clone()
         })
     }
 

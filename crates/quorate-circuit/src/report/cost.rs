@@ -196,19 +196,19 @@ mod tests {
             [
                 ReportParameters {
                     shuffle_stage_count: Some(5),
-                    ..main_job
+                    ..main_job.clone()
                 },
                 ReportParameters {
                     has_ranks_view: true,
-                    ..main_job
+                    ..main_job.clone()
                 },
                 ReportParameters {
                     rounding_unit_hundredths: 100_000,
-                    ..main_job
+                    ..main_job.clone()
                 },
                 ReportParameters {
                     is_floored: true,
-                    ..main_job
+                    ..main_job.clone()
                 },
                 ReportParameters::new(40_000, 40_000),
             ]

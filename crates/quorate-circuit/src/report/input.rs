@@ -1,4 +1,4 @@
-//! The bank's side: amounts become an input.
+//! A bank's amounts: how they become an input, and how a stage reads them.
 
 use quorate_math::split_bit_planes;
 use zeroize::Zeroizing;
@@ -6,9 +6,45 @@ use zeroize::Zeroizing;
 use super::layout::{AMOUNT_PART, Layout};
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, TopKAlgorithm};
 use crate::integer::encode_integers;
-use crate::{InputKind, InputPart, ProgramError};
+use crate::stage::{InputId, NodeId};
+use crate::{Builder, InputKind, InputPart, ProgramContext, ProgramError};
+
+/// Returns the ring input of `bank`, as amounts of the program's `row_count` input rows.
+pub(super) fn read_amounts(
+    builder: &mut Builder,
+    context: &ProgramContext,
+    bank: usize,
+    row_count: usize,
+) -> NodeId {
+    let id = InputId::from_bank(bank, AMOUNT_PART);
+    let Some(map) = context.input_maps.get(&bank) else {
+        return builder.read_input(id, 0, row_count);
+    };
+    let amounts = builder.read_input(id, 0, map.get_input_row_count());
+    map.map_values(builder, amounts)
+}
 
 impl ReportParameters {
+    /// Checks that the maps of `context` keep the range of an amount, and that no bit input is mapped.
+    pub(super) fn validate_inputs(&self, context: &ProgramContext) -> Result<(), ProgramError> {
+        for (bank, map) in &context.input_maps {
+            map.validate_rows(self.get_input_row_count())?;
+            if map.get_max_group_size() > 1 {
+                return Err(ProgramError::InvalidContext(format!(
+                    "the map of the input of bank {bank} adds up rows"
+                )));
+            }
+        }
+        let is_mapped =
+            |bank: &&usize| self.mapping.is_some() || context.input_maps.contains_key(bank);
+        match context.bit_input_banks.iter().find(is_mapped) {
+            Some(bank) => Err(ProgramError::InvalidContext(format!(
+                "the input of bank {bank} has the bit encoding, whose rows cannot be mapped"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the one part of every bank's input: its amounts modulo 2^61-1.
     ///
     /// The sizes of its parts identify the encoding of a stored input. Where they would equal those of
@@ -16,11 +52,12 @@ impl ReportParameters {
     pub fn get_input_layout(&self) -> Vec<InputPart> {
         let is_ambiguous = self.algorithm == TopKAlgorithm::Shuffle
             && !self.has_comparisons()
+            && self.mapping.is_none()
             && self.get_bit_input_layout()[AMOUNT_PART].get_size_bytes()
                 == size_of::<u64>() * self.counterparty_count;
         vec![InputPart {
             kind: InputKind::Integers,
-            length: self.counterparty_count + usize::from(is_ambiguous),
+            length: self.get_input_row_count() + usize::from(is_ambiguous),
             is_bank_randomness: false,
         }]
     }
@@ -77,11 +114,11 @@ impl ReportParameters {
 
     fn validate_amounts(&self, amounts_hundredths: &[i64]) -> Result<(), ProgramError> {
         self.validate_limits()?;
-        if amounts_hundredths.len() != self.counterparty_count {
+        if amounts_hundredths.len() != self.get_input_row_count() {
             return Err(ProgramError::InvalidInput(format!(
                 "{} amounts, expected {}",
                 amounts_hundredths.len(),
-                self.counterparty_count
+                self.get_input_row_count()
             )));
         }
         let is_too_large =

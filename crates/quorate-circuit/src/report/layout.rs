@@ -1,10 +1,13 @@
 //! The positions of the bits in a bank's input, in a dealer's bundle and in a key.
 
+use std::sync::Arc;
+
 use quorate_math::Field;
 
 use super::checksum::count_checksum_elements;
 use super::clos::ClosNetwork;
 use super::keys::KeyTable;
+use super::mapping::ReportMapping;
 use super::parameters::ReportParameters;
 use super::tournament::Shape;
 use super::tuning::{self, FilterPlan};
@@ -38,6 +41,10 @@ const ALIGNMENT_BITS: usize = 128;
 #[derive(Clone, Debug)]
 pub(super) struct Layout {
     pub counterparty_count: usize,
+    pub input_row_count: usize,
+    pub mapping: Option<Arc<ReportMapping>>,
+    /// Bits of a total with a `mapping`, whose offset does not depend on the number of banks.
+    mapped_bit_count: Option<usize>,
     /// Bits of an offset amount.
     pub amount_bit_count: usize,
     /// The constant that makes an amount non-negative.
@@ -87,6 +94,9 @@ impl Layout {
         let is_signed = !parameters.is_floored;
         Self {
             counterparty_count: parameters.counterparty_count,
+            input_row_count: parameters.get_input_row_count(),
+            mapping: parameters.mapping.clone(),
+            mapped_bit_count: (parameters.mapping.as_deref()).map(ReportMapping::count_total_bits),
             amount_bit_count: MAGNITUDE_BIT_COUNT + usize::from(is_signed),
             amount_offset: u64::from(is_signed) << MAGNITUDE_BIT_COUNT,
             plane_stride_bits: parameters
@@ -104,12 +114,18 @@ impl Layout {
 
     /// Returns the smallest multiple of `unit` that is at least the offset of `bank_count` amounts.
     pub fn get_total_offset(&self, bank_count: usize, unit: u64) -> u64 {
-        (bank_count as u64 * self.amount_offset).next_multiple_of(unit)
+        let offset = match self.mapped_bit_count {
+            Some(bit_count) => (1 << (bit_count - 1)) - 1,
+            None => bank_count as u64 * self.amount_offset,
+        };
+        offset.next_multiple_of(unit)
     }
 
     /// Returns the number of bits of a total, which `bank_count` amounts in range cannot overflow.
     pub fn count_total_bits(&self, bank_count: usize) -> usize {
-        count_bits(bank_count as u128 * ((1 << self.amount_bit_count) - 1))
+        (self.mapped_bit_count).unwrap_or(count_bits(
+            bank_count as u128 * ((1 << self.amount_bit_count) - 1),
+        ))
     }
 
     /// Returns the number of bits of a key.

@@ -13,16 +13,19 @@ mod digits;
 mod input;
 mod keys;
 mod layout;
+mod mapping;
 mod one_hot;
 mod output;
+mod output_stage;
 mod parameters;
 mod preparation;
 mod query;
 mod radix;
 mod release;
-mod rounding;
+mod row_map;
 mod sample;
 mod selection;
+mod set;
 mod shuffle;
 mod stages;
 mod totals;
@@ -30,10 +33,13 @@ pub(crate) mod tournament;
 mod tuning;
 mod variables;
 
+pub use mapping::ReportMapping;
 pub use output::ReportRow;
 pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,
 };
+pub use row_map::RowMap;
+pub use set::{MAX_REPORT_COUNT, ReportSet, SetReport};
 
 pub(crate) use contributors::count_dealers;
 pub(crate) use cost::estimate_reveals;
@@ -50,6 +56,7 @@ pub(crate) fn build_step(
     context: &ProgramContext,
     revealed: &[bytes::Bytes],
 ) -> Result<Step, ProgramError> {
+    parameters.validate_inputs(context)?;
     match parameters.algorithm {
         _ if parameters.has_tournament() => {
             Tournament::new(parameters, context)?.build_step(revealed)

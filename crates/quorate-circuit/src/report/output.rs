@@ -3,7 +3,8 @@
 //! A view of a shuffle or a tournament is one byte with the number of included banks, followed by one little-endian key per
 //! row. The low field of a key is the complemented index. The high field is the offset total in
 //! rounding units, and the ranks view omits it. All exact totals of ring inputs are instead elements of
-//! the prime field: a zero, which is no number of banks, followed by the totals in list order.
+//! the prime field: a zero, which is no number of banks, followed by the totals in list order. With limits, the high
+//! field is the offset excess, and the key of a row that is not above its limit is zero.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -35,7 +36,16 @@ impl ReportParameters {
             TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => self.decode_rows(view, elements),
             TopKAlgorithm::RadixSelect => radix::decode_rows(self, view, elements),
         };
-        rows.ok_or(ProgramError::MalformedOutput)
+        let mut rows = rows.ok_or(ProgramError::MalformedOutput)?;
+        if let Some(limits) = self.get_limits() {
+            for row in &mut rows {
+                let limit = limits[row.counterparty_index];
+                row.total_hundredths = row
+                    .total_hundredths
+                    .map(|excess| excess.saturating_add(limit));
+            }
+        }
+        Ok(rows)
     }
 
     fn decode_ring_totals(&self, elements: &[u8]) -> Option<Vec<ReportRow>> {
@@ -68,6 +78,7 @@ impl ReportParameters {
                 .fold(0, |key, &byte| key << 8 | u128::from(byte))
         };
         let mut keys: Vec<u128> = key_bytes.chunks(key_size_bytes).map(read_key).collect();
+        keys.retain(|&key| key != 0 || self.get_limits().is_none());
         if !self.is_sorted_by_parties() {
             keys.sort_unstable_by(|left, right| right.cmp(left));
         }

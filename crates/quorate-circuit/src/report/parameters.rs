@@ -1,8 +1,11 @@
 //! The public parameters of a report and their limits.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::clos::ClosNetwork;
+use super::mapping::ReportMapping;
 use super::tournament::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use crate::ProgramError;
 use crate::integer::MAX_RANKED_COUNT;
@@ -19,7 +22,7 @@ const MAX_MATRIX_BIT_COUNT: u64 = 1 << 30;
 /// What a report computes and discloses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportParameters {
-    /// Number of amounts in each bank's input.
+    /// Number of rows that are ranked. Without a `mapping`, each bank's input has one amount per row.
     pub counterparty_count: usize,
     /// Number of rows to release. From `counterparty_count` up, all totals are released.
     pub top_count: usize,
@@ -35,6 +38,9 @@ pub struct ReportParameters {
     pub shuffle_stage_count: Option<u8>,
     /// How the largest totals are found. The result is the same.
     pub algorithm: TopKAlgorithm,
+    /// The rows of a report in a set, which [`super::SetReport::attach_mapping`] adds.
+    #[serde(skip)]
+    pub mapping: Option<Arc<ReportMapping>>,
 }
 
 /// How a report finds the largest totals. `journal/top-k.md` compares the algorithms.
@@ -77,6 +83,7 @@ impl ReportParameters {
             has_ranks_view: false,
             shuffle_stage_count: None,
             algorithm: TopKAlgorithm::Shuffle,
+            mapping: None,
         }
     }
 
@@ -90,9 +97,28 @@ impl ReportParameters {
         self.top_count >= self.counterparty_count
     }
 
+    /// Returns the number of amounts in each bank's input.
+    pub fn get_input_row_count(&self) -> usize {
+        (self.mapping.as_ref()).map_or(self.counterparty_count, |mapping| {
+            mapping.rows.get_input_row_count()
+        })
+    }
+
+    /// Returns the limit of each row in hundredths, if only the rows above theirs are released.
+    pub fn get_limits(&self) -> Option<&[i64]> {
+        self.mapping.as_ref()?.limits_hundredths.as_deref()
+    }
+
+    /// Returns whether a stage after the selection changes the released rows.
+    pub(super) fn has_output_stage(&self) -> bool {
+        self.rounding_unit_hundredths > 1 || self.get_limits().is_some()
+    }
+
     /// Returns whether some view lacks the exact totals, so that the parties must order the rows.
     pub(super) fn is_sorted_by_parties(&self) -> bool {
-        self.has_ranks_view || self.rounding_unit_hundredths > 1
+        self.has_ranks_view
+            || self.rounding_unit_hundredths > 1
+            || self.has_all_rows() && self.get_limits().is_some()
     }
 
     /// Returns whether the parties compare totals, which they do unless all exact totals are released.
@@ -132,6 +158,9 @@ impl ReportParameters {
             return refuse(format!(
                 "rounding_unit_hundredths is {unit}, expected 1 to {AMOUNT_LIMIT_HUNDREDTHS}"
             ));
+        }
+        if let Some(mapping) = &self.mapping {
+            mapping.validate_limits(self)?;
         }
         let result_row_count = self.get_result_row_count();
         if self.algorithm == TopKAlgorithm::RadixSelect

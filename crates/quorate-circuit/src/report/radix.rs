@@ -3,18 +3,22 @@
 //! If the recipient may order the rows itself, the view has one element per counterparty: its
 //! total plus [`SELECTED_BIAS`] if it is selected, and zero otherwise. If the parties order them,
 //! the view has the ranks, the indices and (except in the ranks view) the totals in rounding units
-//! of the selected rows, each in the order of the indices.
+//! of the selected rows, each in the order of the indices. With limits, a total is the excess, which is
+//! raised to zero before the selection, and the ranks view has whether it is positive.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use quorate_math::Field;
 
+use super::input::read_amounts;
+use super::mapping::ReportMapping;
 use super::output::ReportRow;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
 use crate::integer::decode_integers;
 use crate::planner::{Planner, StagePlan, Vector};
-use crate::stage::InputId;
+
 use crate::{ProgramContext, ProgramError};
 
 /// Exceeds the absolute value of any total, so that a selected row is never zero.
@@ -32,11 +36,15 @@ pub(super) fn plan_stages(
     let totals = sum_amounts(
         &mut planner,
         &context.included_banks,
-        parameters.counterparty_count,
+        parameters.get_input_row_count(),
     );
     let bank_count = context.included_banks.len() as i64;
     let range = [parameters.get_least_amount(), AMOUNT_LIMIT_HUNDREDTHS - 1]
         .map(|amount| amount * bank_count);
+    let (totals, range) = match &parameters.mapping {
+        Some(mapping) => map_totals(&mut planner, mapping, totals),
+        None => (totals, range),
+    };
     let row_count = parameters.get_result_row_count();
     if !parameters.is_sorted_by_parties() {
         let is_selected = planner.mark_largest(totals, range, row_count);
@@ -50,12 +58,42 @@ pub(super) fn plan_stages(
     let rounded_totals =
         planner.divide_vector(shifted_totals, range.map(|total| total + unit / 2), unit);
     let mut views = vec![vec![ranking.ranks, ranking.indices, rounded_totals]];
-    views.extend(
-        parameters
-            .has_ranks_view
-            .then(|| vec![ranking.ranks, ranking.indices]),
-    );
+    if parameters.has_ranks_view {
+        let flags = parameters
+            .get_limits()
+            .map(|_| test_positive(&mut planner, ranking.values, range[1]));
+        views.push(
+            [ranking.ranks, ranking.indices]
+                .into_iter()
+                .chain(flags)
+                .collect(),
+        );
+    }
     Ok(StagePlan::new(planner, views))
+}
+
+/// Returns the values that are ranked, and their range.
+fn map_totals(
+    planner: &mut Planner,
+    mapping: &Arc<ReportMapping>,
+    totals: Vector,
+) -> (Vector, [i64; 2]) {
+    let (magnitude, shared) = (mapping.compute_max_magnitude() as i64, mapping.clone());
+    let values = planner.add_view(
+        &[totals],
+        mapping.rows.get_output_row_count(),
+        move |builder, nodes| shared.map_totals(builder, nodes[0]),
+    );
+    if mapping.limits_hundredths.is_none() {
+        return (values, [-magnitude, magnitude]);
+    }
+    let is_above = test_positive(planner, values, magnitude);
+    (planner.multiply_vectors(is_above, values), [0, magnitude])
+}
+
+fn test_positive(planner: &mut Planner, values: Vector, magnitude: i64) -> Vector {
+    let decremented = planner.combine_vectors(&[(1, values)], -1);
+    planner.test_non_negative(decremented, magnitude as u64)
 }
 
 pub(super) fn decode_rows(
@@ -64,11 +102,16 @@ pub(super) fn decode_rows(
     elements: &[u8],
 ) -> Option<Vec<ReportRow>> {
     let integers = decode_integers(elements)?;
-    let rows = match parameters.is_sorted_by_parties() {
+    let mut rows = match parameters.is_sorted_by_parties() {
         true => decode_ranked_rows(parameters, view, &integers)?,
         false => decode_marked_rows(parameters, &integers)?,
     };
-    (rows.len() == parameters.get_result_row_count()).then_some(rows)
+    let is_complete = rows.len() == parameters.get_result_row_count();
+    rows.retain(|row| parameters.get_limits().is_none() || row.total_hundredths > Some(0));
+    if view == ReportView::Ranks {
+        rows.iter_mut().for_each(|row| row.total_hundredths = None);
+    }
+    is_complete.then_some(rows)
 }
 
 fn decode_marked_rows(parameters: &ReportParameters, integers: &[i64]) -> Option<Vec<ReportRow>> {
@@ -92,7 +135,7 @@ fn decode_ranked_rows(
     integers: &[i64],
 ) -> Option<Vec<ReportRow>> {
     let row_count = parameters.get_result_row_count();
-    let has_totals = view == ReportView::Totals;
+    let has_totals = view == ReportView::Totals || parameters.get_limits().is_some();
     if integers.len() != (2 + usize::from(has_totals)) * row_count {
         return None;
     }
@@ -118,11 +161,10 @@ fn sum_amounts(planner: &mut Planner, banks: &[usize], length: usize) -> Vector 
     for group in banks.chunks(MAX_SUMMAND_COUNT) {
         let mut summands = vec![(1, totals)];
         for &bank in group {
-            let source = InputId::from_bank(bank, 0);
             summands.push((
                 1,
-                planner.add_source(length, false, move |builder, _| {
-                    builder.read_input(source, 0, length)
+                planner.add_source(length, false, move |builder, context| {
+                    read_amounts(builder, context, bank, length)
                 }),
             ));
         }

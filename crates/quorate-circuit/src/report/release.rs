@@ -8,7 +8,7 @@ use super::keys::{KeyTable, StoredKeys};
 use super::layout::{Layout, ShuffleLayout};
 use super::parameters::ReportParameters;
 use super::selection::Selection;
-use super::variables::{KEY_BITS, KEY_BYTES, RING_TOTALS, ROUNDED_BITS};
+use super::variables::{KEY_BITS, KEY_BYTES, OUTPUT_BITS, RING_TOTALS};
 use crate::gadgets::pack_planes;
 use crate::stage::{NodeId, Release, VariableId};
 use crate::{Builder, ProgramContext, ProgramError};
@@ -39,15 +39,15 @@ pub(crate) fn build_stored_release(
         KEY_BITS.map(|variable| count_bits(variable, shuffle.network.get_row_count()));
     let key_bit_count =
         (layout.count_key_bits(context.party_count)).min(low_bit_count + high_bit_count);
-    let rounded_bit_count = count_bits(ROUNDED_BITS, rows.len());
+    let output_bit_count = count_bits(OUTPUT_BITS, rows.len());
     if key_bit_count <= low_bit_count.max(layout.index_bit_count)
-        || parameters.rounding_unit_hundredths > 1 && rounded_bit_count == 0
+        || parameters.has_output_stage() && output_bit_count == 0
     {
         return Err(ProgramError::Unfinished);
     }
     let tables =
         [low_bit_count, key_bit_count - low_bit_count].map(|count| shuffle.get_table(count));
-    Ok(format.release_rows(tables, rows, rounded_bit_count))
+    Ok(format.release_rows(tables, rows, output_bit_count))
 }
 
 /// Returns the finished selection, from the stages that revealed anything.
@@ -105,23 +105,28 @@ impl<'a> ReleaseFormat<'a> {
         builder.compile_release(&[view])
     }
 
-    /// Releases `rows` of the shuffled keys. If the totals are rounded, they are replaced by the
-    /// `rounded_bit_count` planes of [`ROUNDED_BITS`].
+    /// Releases `rows` of the shuffled keys. The `output_bit_count` planes of [`OUTPUT_BITS`] replace
+    /// the totals if they are rounded, and the whole keys if there are limits.
     pub fn release_rows(
         &self,
         tables: [KeyTable; 2],
         rows: &[u32],
-        rounded_bit_count: usize,
+        output_bit_count: usize,
     ) -> Release {
         let mut builder = Builder::new(Field::Binary);
         let keys = StoredKeys::read_variables(&mut builder, KEY_BITS, tables);
         let mut planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
-        if self.parameters.rounding_unit_hundredths > 1 {
-            let quotients = builder.read_bits(ROUNDED_BITS, rounded_bit_count * rows.len());
-            planes.truncate(self.index_bit_count);
-            planes.extend((0..rounded_bit_count).map(|bit| {
-                builder.gather_strided(quotients, bit * rows.len(), &[(rows.len(), 1)])
-            }));
+        if self.parameters.has_output_stage() {
+            let bits = builder.read_bits(OUTPUT_BITS, output_bit_count * rows.len());
+            planes.truncate(
+                self.parameters
+                    .get_limits()
+                    .map_or(self.index_bit_count, |_| 0),
+            );
+            planes.extend(
+                (0..output_bit_count)
+                    .map(|bit| builder.gather_strided(bits, bit * rows.len(), &[(rows.len(), 1)])),
+            );
         }
         let ranks_planes =
             (self.parameters.has_ranks_view).then_some(&planes[..self.index_bit_count]);

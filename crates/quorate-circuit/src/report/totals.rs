@@ -9,6 +9,7 @@ use quorate_math::{Field, MatrixShape};
 
 use super::checksum::{WeightStream, compute_checksum, count_checksum_elements, generate_weights};
 use super::contributors::Contributor;
+use super::input::read_amounts;
 use super::layout::{AMOUNT_PART, Layout, MASK_BIT_PART, MASK_INTEGER_PART};
 use super::variables::{MASKED_SUM, VariableArray};
 use crate::gadgets::{
@@ -53,13 +54,28 @@ impl<'a> Totals<'a> {
         self.layout.count_total_bits(self.context.party_count)
     }
 
-    /// Returns the sum of the ring inputs, with `offset` added to each, in the prime field.
+    /// Returns the offset that makes [`Self::sum_ring_inputs`] non-negative.
+    pub fn get_ring_offset(&self) -> u64 {
+        self.layout
+            .get_total_offset(self.context.iter_ring_input_banks().count(), 1)
+    }
+
+    /// Returns the mapped sum of the ring inputs plus `offset`, in the prime field.
     pub fn sum_ring_inputs(&self, builder: &mut Builder, offset: u64) -> NodeId {
         let amounts: Vec<_> = (self.context.iter_ring_input_banks())
-            .map(|bank| InputId::from_bank(bank, AMOUNT_PART))
-            .map(|id| (1, builder.read_input(id, 0, self.layout.counterparty_count)))
+            .map(|bank| {
+                (
+                    1,
+                    read_amounts(builder, self.context, bank, self.layout.input_row_count),
+                )
+            })
             .collect();
-        combine_values(builder, &amounts, (amounts.len() as u64 * offset) as i64)
+        let Some(mapping) = &self.layout.mapping else {
+            return combine_values(builder, &amounts, offset as i64);
+        };
+        let totals = combine_values(builder, &amounts, 0);
+        let mapped = mapping.map_totals(builder, totals);
+        combine_values(builder, &[(1, mapped)], offset as i64)
     }
 
     /// Publishes [`MASKED_SUM`], if the dealers' integers match their checksums.
@@ -74,7 +90,7 @@ impl<'a> Totals<'a> {
         let dealt = self.read_dealt_integers(builder);
         masks.push(dealt.sum);
         let mask = builder.add_values(&masks);
-        let sum = self.sum_ring_inputs(builder, self.layout.amount_offset);
+        let sum = self.sum_ring_inputs(builder, self.get_ring_offset());
         let published = builder.publish_if_zero(sum, mask, dealt.residual);
         builder.store_published(MASKED_SUM, published);
     }

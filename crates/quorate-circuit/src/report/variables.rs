@@ -16,8 +16,8 @@ pub(super) const SAMPLE_CANDIDATES: VariableId = VariableId(7);
 pub(super) const SAMPLE_MASK: VariableId = VariableId(8);
 /// Prepared: the results of all pairs of the sample for the low key bits.
 pub(super) const SAMPLE_LOW_RESULTS: VariableId = VariableId(9);
-/// Bit planes of the selected rows' totals, in rounding units.
-pub(super) const ROUNDED_BITS: VariableId = VariableId(10);
+/// Bit planes of the selected rows' totals in rounding units, or of their keys if above the limit.
+pub(super) const OUTPUT_BITS: VariableId = VariableId(10);
 /// One-hot digits of the rows of the previous partition stage.
 pub(super) const DIGITS: VariableId = VariableId(11);
 /// The public sum of the ring inputs, their offsets and the conversion mask, in the prime field.

@@ -42,7 +42,7 @@ impl Job {
     ) -> TestResult<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut draw_amounts = |_| {
-            (0..parameters.counterparty_count)
+            (0..parameters.get_input_row_count())
                 .map(|row| draw(&mut rng, row))
                 .collect()
         };
@@ -118,11 +118,20 @@ impl Job {
                 .map(|&bank| self.amounts[bank][row].max(floor))
                 .sum::<i64>()
         };
-        let mut totals: Vec<(usize, i64)> = (0..self.parameters.counterparty_count)
+        let mut totals: Vec<(usize, i64)> = (0..self.parameters.get_input_row_count())
             .map(sum_row)
             .enumerate()
             .collect();
-        totals.sort_by_key(|&(_, total)| -total);
+        if let Some(mapping) = &self.parameters.mapping {
+            let mut sums = vec![0; self.parameters.counterparty_count];
+            for (source, target) in mapping.rows.iter_pairs() {
+                sums[target] += totals[source].1;
+            }
+            totals = sums.into_iter().enumerate().collect();
+        }
+        let get_limit = |row: usize| self.parameters.get_limits().map(|limits| limits[row]);
+        totals.retain(|&(row, total)| Some(total) > get_limit(row));
+        totals.sort_by_key(|&(row, total)| get_limit(row).unwrap_or(0) - total);
         totals.truncate(self.parameters.top_count);
         let unit = self.parameters.rounding_unit_hundredths as i64;
         let create_row = |(counterparty_index, total): (usize, i64)| ReportRow {

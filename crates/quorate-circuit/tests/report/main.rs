@@ -2,6 +2,7 @@
 
 mod dealers;
 mod job;
+mod mapping;
 mod radix;
 mod tournament;
 
@@ -267,6 +268,7 @@ fn random_parameters_equal_a_sort() -> TestResult {
             AMOUNT_LIMIT_HUNDREDTHS as u64,
         ];
         let parameters = ReportParameters {
+            mapping: None,
             counterparty_count: row_count,
             top_count: rng.random_range(1..=row_count + row_count / 4),
             rounding_unit_hundredths: units[rng.random_range(0..units.len())],
@@ -385,11 +387,11 @@ fn values_outside_the_limits_are_refused() {
         ReportParameters::new(1, 0),
         ReportParameters {
             rounding_unit_hundredths: 0,
-            ..valid
+            ..valid.clone()
         },
         ReportParameters {
             shuffle_stage_count: Some(2),
-            ..valid
+            ..valid.clone()
         },
         ReportParameters {
             shuffle_stage_count: Some(1),

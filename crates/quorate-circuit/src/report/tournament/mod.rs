@@ -22,11 +22,11 @@ use self::progress::{CONVERSION_STAGE_INDEX, NextStep};
 pub(super) use self::shape::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use super::keys::{KeyTable, compare_rows, pack_keys};
 use super::layout::Layout;
+use super::output_stage::OutputStage;
 use super::parameters::ReportParameters;
 use super::release::ReleaseFormat;
-use super::rounding::Rounding;
 use super::totals::Totals;
-use super::variables::{KEY_BITS, ROUNDED_BITS, VariableArray};
+use super::variables::{KEY_BITS, OUTPUT_BITS, VariableArray};
 use crate::gadgets::pack_planes;
 use crate::stage::{NodeId, Release, Stage, Step, VariableId};
 use crate::{Builder, CostEstimate, Phase, ProgramContext, ProgramError};
@@ -106,8 +106,8 @@ impl<'a> Tournament<'a> {
         let mut table = self.get_last_table();
         let length = get_length(KEY_BITS[1]).ok_or(ProgramError::Unfinished)?;
         table.key_bit_count = table.key_bit_count.min(length / table.row_count);
-        let rounded_bit_count = get_length(ROUNDED_BITS).unwrap_or(0) / rows.len();
-        Ok(self.release_rows(table, &rows, rounded_bit_count))
+        let output_bit_count = get_length(OUTPUT_BITS).unwrap_or(0) / rows.len();
+        Ok(self.release_rows(table, &rows, output_bit_count))
     }
 
     fn replay_outputs(&self, revealed: &[Bytes]) -> Result<NextStep, ProgramError> {
@@ -127,12 +127,12 @@ impl<'a> Tournament<'a> {
     }
 
     fn compile_step(&self, step: &NextStep) -> Result<Step, ProgramError> {
-        let rounding = Rounding::new(self.parameters, &self.layout, self.context);
+        let output_stage = OutputStage::new(self.parameters, &self.layout, self.context);
         let mut builder = Builder::new(Field::Binary);
         match step {
             NextStep::Publish => {
                 let totals = Totals::new(&self.layout, self.context, &[]);
-                let offset = self.layout.amount_offset;
+                let offset = totals.get_ring_offset();
                 let stage =
                     self.build_publication_stage(|builder| totals.sum_ring_inputs(builder, offset));
                 return stage.map(Step::Stage);
@@ -162,14 +162,14 @@ impl<'a> Tournament<'a> {
                 builder.retain_variable(KEY_BITS[1]);
                 self.retain_for_next_pass(&mut builder, *pass);
             }
-            NextStep::Round(rows) => {
+            NextStep::Output(rows) => {
                 let planes = load_rows(&mut builder, self.get_last_table(), rows);
-                rounding.store_quotients(&mut builder, &planes[self.layout.index_bit_count..]);
+                output_stage.store_planes(&mut builder, &planes);
                 builder.retain_variable(KEY_BITS[1]);
             }
             NextStep::Release(rows) => {
                 let release =
-                    self.release_rows(self.get_last_table(), rows, rounding.quotient_bit_count);
+                    self.release_rows(self.get_last_table(), rows, output_stage.plane_count);
                 return Ok(Step::Release(release));
             }
         }
@@ -218,7 +218,7 @@ impl<'a> Tournament<'a> {
         }
     }
 
-    fn release_rows(&self, table: KeyTable, rows: &[u32], rounded_bit_count: usize) -> Release {
+    fn release_rows(&self, table: KeyTable, rows: &[u32], output_bit_count: usize) -> Release {
         let empty_table = KeyTable {
             key_bit_count: 0,
             ..table
@@ -226,7 +226,7 @@ impl<'a> Tournament<'a> {
         ReleaseFormat::new(self.parameters, &self.layout, self.context).release_rows(
             [empty_table, table],
             rows,
-            rounded_bit_count,
+            output_bit_count,
         )
     }
 

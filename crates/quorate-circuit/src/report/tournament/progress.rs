@@ -30,7 +30,7 @@ pub(super) enum NextStep {
         step: usize,
         partitions: Partitions,
     },
-    Round(Vec<u32>),
+    Output(Vec<u32>),
     Release(Vec<u32>),
 }
 
@@ -86,8 +86,8 @@ impl NextStep {
             selected = selection.get_top_rows().to_vec();
         }
         Ok(
-            match parameters.rounding_unit_hundredths > 1 && outputs.next().is_none() {
-                true => Self::Round(selected),
+            match parameters.has_output_stage() && outputs.next().is_none() {
+                true => Self::Output(selected),
                 false => Self::Release(selected),
             },
         )
@@ -106,7 +106,7 @@ impl NextStep {
             Self::Convert => return Some(predict_shuffle(0, 0)),
             Self::Shuffle { pass, .. } => (pass, 0),
             Self::Compare { pass, step, .. } => (pass, step + 1),
-            Self::Round(_) | Self::Release(_) => return None,
+            Self::Output(_) | Self::Release(_) => return None,
         };
         let pass = &shape.passes[index];
         if step < pass.get_planned_step_count() {
@@ -117,8 +117,9 @@ impl NextStep {
             });
         }
         match pass.is_last {
-            true => (parameters.rounding_unit_hundredths > 1)
-                .then(|| Self::Round(list_rows(pass.selected_count))),
+            true => parameters
+                .has_output_stage()
+                .then(|| Self::Output(list_rows(pass.selected_count))),
             false => Some(predict_shuffle(index + 1, pass.selected_count)),
         }
     }

@@ -1,0 +1,217 @@
+//! Subsets, groups and limits, and inputs that have the rows of another list.
+
+use std::sync::Arc;
+
+use quorate_circuit::report::{
+    ReportMapping, ReportParameters, ReportRow, ReportView, RowMap, SetReport, TopKAlgorithm,
+};
+use quorate_circuit::{Program, ProgramContext};
+use quorate_math::SharingParameters;
+use rand::Rng;
+
+use crate::job::Job;
+use crate::{DISTRIBUTIONS, Distribution, MAX_AMOUNT, TestResult};
+
+const BANK_COUNT: usize = 11;
+const ALGORITHMS: [TopKAlgorithm; 3] = [
+    TopKAlgorithm::Shuffle,
+    TopKAlgorithm::RadixSelect,
+    TopKAlgorithm::Tournament,
+];
+
+fn build_parameters(
+    rows: RowMap,
+    limit: Option<fn(usize) -> i64>,
+    top_count: usize,
+) -> ReportParameters {
+    let row_count = rows.get_output_row_count();
+    ReportParameters {
+        mapping: Some(Arc::new(ReportMapping {
+            bank_count: BANK_COUNT,
+            rows,
+            limits_hundredths: limit.map(|get_limit| (0..row_count).map(get_limit).collect()),
+        })),
+        ..ReportParameters::new(row_count, top_count)
+    }
+}
+
+fn build_job(parameters: ReportParameters, draw: Distribution, seed: u64) -> TestResult<Job> {
+    let mut job = Job::new(parameters, BANK_COUNT, 2, draw, seed)?;
+    let dealers = job
+        .get_program()
+        .create_context(SharingParameters::new(BANK_COUNT, 2)?)
+        .dealers;
+    job.set_dealers(dealers, 0);
+    Ok(job)
+}
+
+fn build_identity(row_count: usize) -> RowMap {
+    RowMap::new((0..row_count).map(Some), row_count)
+}
+
+/// Returns a map with one group of `size` rows, 10 of 2 and 10 single rows, which drops 10 rows.
+fn build_groups(size: usize) -> RowMap {
+    let targets = (0..30).map(|row| Some(row % 20)).chain([None; 10]);
+    RowMap::new(targets.chain(vec![Some(20); size]), 21)
+}
+
+#[test]
+fn every_algorithm_matches_the_cleartext_report() -> TestResult {
+    let subset = RowMap::new((0..90).map(|row| (row % 3 == 1).then_some(row / 3)), 30);
+    let limits: [Option<fn(usize) -> i64>; 3] = [
+        None,
+        Some(|row| row as i64 % 3 - 1),
+        Some(|row| [MAX_AMOUNT, -MAX_AMOUNT][row % 2]),
+    ];
+    let mut seed = 0;
+    for rows in [
+        build_identity(1),
+        build_identity(300),
+        subset,
+        build_groups(52),
+    ] {
+        for (limit, algorithm) in limits
+            .into_iter()
+            .flat_map(|limit| ALGORITHMS.map(|other| (limit, other)))
+        {
+            for (top_count, has_ranks_view) in [(7, false), (7, true), (1000, false)] {
+                let parameters = ReportParameters {
+                    algorithm,
+                    has_ranks_view,
+                    rounding_unit_hundredths: if has_ranks_view && limit.is_none() {
+                        1000
+                    } else {
+                        1
+                    },
+                    ..build_parameters(rows.clone(), limit, top_count)
+                };
+                for draw in DISTRIBUTIONS {
+                    seed += 1;
+                    build_job(parameters.clone(), draw, seed)?.verify_result()?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn views_do_not_depend_on_the_rows_that_are_not_above_their_limits() -> TestResult {
+    let draw: Distribution = |rng, row| {
+        if row == 40 {
+            5
+        } else {
+            rng.random_range(-1000..=0)
+        }
+    };
+    for algorithm in ALGORITHMS {
+        for has_ranks_view in [false, true] {
+            let parameters = ReportParameters {
+                algorithm,
+                has_ranks_view,
+                ..build_parameters(build_identity(100), Some(|_| 0), 9)
+            };
+            let [first, second] = [1, 2].map(|seed| {
+                let mut views = build_job(parameters.clone(), draw, seed)?.verify_result()?;
+                // Unless the parties sort, the keys are in the order of the shuffle.
+                if !has_ranks_view && algorithm != TopKAlgorithm::RadixSelect {
+                    views[0].sort_unstable();
+                }
+                TestResult::Ok(views)
+            });
+            assert_eq!(first?, second?, "{algorithm:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn parties_see_the_same_whether_all_rows_or_none_are_above_their_limits() -> TestResult {
+    for algorithm in ALGORITHMS {
+        let limits: [fn(usize) -> i64; 2] = [|_| -1, |_| MAX_AMOUNT];
+        let [all, none] = limits.map(|limit| {
+            let parameters = ReportParameters {
+                algorithm,
+                ..build_parameters(build_identity(500), Some(limit), 9)
+            };
+            let outcome = build_job(parameters, |rng, _| rng.random_range(0..1000), 1)?
+                .run_phase(quorate_circuit::Phase::Whole)?;
+            TestResult::Ok((outcome.revealed, outcome.views[0].len()))
+        });
+        assert_eq!(all?, none?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_group_that_could_overflow_is_refused() {
+    let error = build_parameters(build_groups(53), None, 5)
+        .validate_limits()
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("has 53 rows, expected at most 52"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_table_may_do_only_what_its_report_declares() {
+    let report = SetReport {
+        name: "plain".into(),
+        parameters: ReportParameters::new(2, 1),
+        recipients: Vec::new(),
+        filter: Vec::new(),
+        group_column: None,
+        limit_column: None,
+        table_digest: [0; 32],
+        table_size_bytes: 0,
+    };
+    for (targets, limits_hundredths, is_valid) in [
+        (vec![Some(0), Some(1)], None, true),
+        (vec![Some(0), None, Some(1)], None, false),
+        (vec![Some(0), Some(1), Some(1)], None, false),
+        (vec![Some(0), Some(2)], None, false),
+        (vec![Some(0), Some(1)], Some(vec![0, 0]), false),
+    ] {
+        let mapping = ReportMapping {
+            bank_count: BANK_COUNT,
+            rows: RowMap::new(targets, 2),
+            limits_hundredths,
+        };
+        assert_eq!(report.attach_mapping(mapping).is_ok(), is_valid);
+    }
+}
+
+#[test]
+fn an_input_of_another_list_is_mapped_before_the_sum() -> TestResult {
+    for algorithm in [TopKAlgorithm::Shuffle, TopKAlgorithm::RadixSelect] {
+        let parameters = ReportParameters {
+            algorithm,
+            ..ReportParameters::new(3, 2)
+        };
+        let inputs = [
+            (0, parameters.encode_input(&[1, 2, 50])?),
+            (2, parameters.encode_input(&[10, 900, 70])?),
+        ];
+        let context = ProgramContext {
+            input_maps: [(2, Arc::new(RowMap::new([Some(1), None, Some(0)], 3)))].into(),
+            ..ProgramContext::with_banks(1, [0, 2])
+        };
+        let views = quorate_circuit::cleartext::evaluate_cleartext(
+            &Program::Report(parameters.clone()),
+            &context,
+            &inputs.into(),
+        )?;
+        let expected = [(0, 71), (2, 50)].map(|(counterparty_index, total)| ReportRow {
+            counterparty_index,
+            total_hundredths: Some(total),
+        });
+        assert_eq!(
+            parameters.decode_output(ReportView::Totals, &views[0])?,
+            expected
+        );
+    }
+    Ok(())
+}
