@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use quorate_client::{ClientError, NetworkClient};
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 use tokio::sync::Semaphore;
 
 /// The most clients of banks that are connected at a time, which bounds the file descriptors.

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
+use quorate_api::request::JobState;
 use quorate_client::JobStatus;
-use quorate_protocol::directory::{JobId, JobState};
 
 use crate::jobs::CALL_TIMEOUT;
 use crate::measurement::Measurement;

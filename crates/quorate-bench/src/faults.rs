@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use quorate::cluster::{LinkChange, LinkSelection, LocalCluster};
-use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;

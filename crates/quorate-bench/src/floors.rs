@@ -1,7 +1,7 @@
 //! The lower bounds that the links and the machine put on the job time.
 
 use quorate::cluster::{Links, LocalCluster};
-use quorate_protocol::ids::MemberId;
+use quorate_types::ids::MemberId;
 
 use crate::usage::MEGA;
 

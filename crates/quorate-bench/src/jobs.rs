@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
+use quorate_api::job_id::JobId;
+use quorate_api::specification::find_suppliers;
 use quorate_client::{Job, JobResult, StoredInput};
-use quorate_protocol::directory::{JobId, find_suppliers};
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 
 use crate::clients::Clients;
 use crate::workload::Workload;

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use quorate_api::job_id::JobId;
 use quorate_circuit::custom::{Array, BankInput, CustomProgram, Input, ProgramBuilder};
 use quorate_circuit::{Program, ProgramError};
 use quorate_client::{JobParameters, JobResult};
-use quorate_protocol::directory::JobId;
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 use rand::Rng;
 
 use crate::workload::Workload;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tokio::task::block_in_place;

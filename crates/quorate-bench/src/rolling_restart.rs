@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quorate::cluster::{LocalCluster, Metrics};
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 
 use crate::faults::is_ready;
 use crate::measurement::Measurement;

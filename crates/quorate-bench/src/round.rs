@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use quorate_client::StoredInput;
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 
 use crate::clients::Clients;
 use crate::faults::Faults;

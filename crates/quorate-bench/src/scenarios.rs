@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

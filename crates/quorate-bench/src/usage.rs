@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorate::cluster::{LocalCluster, Metrics};
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 
 /// The unit of the CPU times in `/proc/PID/stat`.
 const CLOCK_TICKS_PER_SECOND: f64 = 100.0;

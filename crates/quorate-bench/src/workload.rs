@@ -1,11 +1,11 @@
 //! What a benchmark job computes, with its inputs and its expected result.
 
 use quorate::dataset::Dataset;
+use quorate_api::job_id::JobId;
 use quorate_circuit::Program;
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
-use quorate_protocol::directory::JobId;
 
 use crate::options::Options;
 

@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use quorate_client::AuditDocument;
-use quorate_protocol::ids::encode_value;
-use quorate_protocol::roster::Roster;
+use quorate_types::ids::encode_value;
+use quorate_types::roster::Roster;
 use tokio::runtime::Runtime;
 
 use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters};

@@ -3,7 +3,7 @@
 use quorate_circuit::custom::{BooleanCircuit, CustomProgram, generate_program};
 use quorate_circuit::{Program, ProgramContext};
 use quorate_files::CounterpartyList;
-use quorate_protocol::ids::encode_value;
+use quorate_types::ids::encode_value;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

@@ -3,10 +3,10 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use quorate_protocol::directory::{Request, RequestBody, Response, ResponseBody};
-use quorate_protocol::ids::{ClientId, MemberId};
+use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
 use quorate_protocol::message::Message;
-use quorate_protocol::signed::Signed;
+use quorate_types::ids::{ClientId, MemberId};
+use quorate_types::signed::Signed;
 
 use crate::Target;
 use crate::cluster::Cluster;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 
 /// Starts at the wall time, and follows no later step of it.
 pub(crate) struct Clock {

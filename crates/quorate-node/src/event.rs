@@ -1,10 +1,10 @@
 //! The inputs of the event loop.
 
-use quorate_protocol::directory::Request;
-use quorate_protocol::ids::{ClientId, PartyId};
+use quorate_api::request::Request;
 use quorate_protocol::message::Message;
 use quorate_protocol::message::TaskOutput;
 use quorate_transport::{InboundFrame, PartyEvent};
+use quorate_types::ids::{ClientId, PartyId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::Snapshot;

@@ -9,12 +9,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::entropy::Entropy;
-use quorate_protocol::ids::{Digest, PartyId};
 use quorate_protocol::party::{Party, PartyConfig};
 use quorate_protocol::storage::DiskCondition;
 use quorate_transport::PartyEndpoint;
 use quorate_transport::membership::{ConfigError, Membership};
+use quorate_types::entropy::Entropy;
+use quorate_types::ids::{Digest, PartyId};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -40,6 +40,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     let (config, membership) = NodeConfig::load_file(config_path)?;
     let (party, owner) = identify_party(config_path, &membership)?;
     let roster = membership.roster;
+    roster.install_display_names();
     process::configure_process()?;
     let _pid_lock = config
         .pid_file

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quorate_api::bundle::BundleError;
+use quorate_api::content_id::ContentId;
+use quorate_api::dealt_bundle::{DealtBundle, DealtHeader};
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::{Field, SharingParameters, check_degree, reconstruct_checked, share_vector};
-use quorate_protocol::bundle::BundleError;
-use quorate_protocol::content::ContentId;
-use quorate_protocol::dealing::{
-    DealtBundle, DealtHeader, Demand, PairwiseKeys, Section, Segment, SegmentId, ShareRecovery,
-};
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{Digest, PartyId, PartySet};
+use quorate_protocol::dealing::{Demand, Section, Segment, SegmentId, ShareRecovery};
 use quorate_protocol::register::ContinuityValue;
-use quorate_protocol::roster::Roster;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

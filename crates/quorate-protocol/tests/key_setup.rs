@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_math::{Field, SharingParameters, reconstruct_checked};
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{Digest, PartyId, PartySet};
 use quorate_protocol::key_setup::{KeySetup, Output};
-use quorate_protocol::roster::Roster;
-use quorate_protocol::time::Timestamp;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

@@ -7,26 +7,26 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::input_shares::{InputShares, mask_input};
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::report::ReportParameters;
 use quorate_circuit::stage::{InputId, InputSource};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
 use quorate_protocol::action::{Action, Outbox};
 use quorate_protocol::context::Context;
-use quorate_protocol::dealing::PairwiseKeys;
 use quorate_protocol::engine::{
     self, Assignment, Body, Engine, EngineConfig, EngineEvent, OpenJob, PreparationGrant,
     RandomnessSource,
 };
-use quorate_protocol::evaluation::{InputShares, mask_input};
-use quorate_protocol::ids::{Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
 use quorate_protocol::message::TaskOutput;
 use quorate_protocol::preparation::{Preparation, PreparationId};
 use quorate_protocol::register::ContinuityValue;
-use quorate_protocol::roster::Roster;
 use quorate_protocol::storage::StoredState;
-use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::roster::Roster;
+use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use quorate_protocol::action::Action;
-use quorate_protocol::ids::{Digest, PartyId, encode_value};
+use quorate_types::ids::{Digest, PartyId, encode_value};
 
 /// A hash chain over actions. Its clones share the state.
 #[derive(Clone, Debug, Default)]

@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use quorate_api::request::{Request, RequestBody, Response};
 use quorate_client::{Channel, ChannelEvent, Environment};
-use quorate_protocol::directory::{Request, RequestBody, Response};
-use quorate_protocol::ids::{ClientId, MemberId, PartyId, PartySet};
-use quorate_protocol::time::Timestamp;
+use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::ids::PartyId;
 use quorate_protocol::storage::{
     BlobName, DiskCondition, ReadError, ReadResult, RecordKey, StoredState, WriteError, WriteId,
 };
+use quorate_types::ids::PartyId;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 

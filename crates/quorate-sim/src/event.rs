@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::task::Waker;
 use std::time::Duration;
 
-use quorate_protocol::ids::PartyId;
-use quorate_protocol::time::Timestamp;
+use quorate_types::ids::PartyId;
+use quorate_types::time::Timestamp;
 
 use crate::network::NetworkEvent;
 use crate::process::ProcessEvent;

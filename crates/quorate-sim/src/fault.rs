@@ -1,7 +1,7 @@
 //! The faults that a simulation can start and end.
 
-use quorate_protocol::ids::{MemberId, PartyId, PartySet};
 use quorate_protocol::storage::DiskCondition;
+use quorate_types::ids::{MemberId, PartyId, PartySet};
 
 use crate::disk::DiskImage;
 use crate::history::{EventKind, FaultKind};

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId};
 use serde::{Deserialize, Serialize};
 
 /// Everything that the checkers know about one run.

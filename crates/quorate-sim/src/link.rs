@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::{SendTag, TrafficClass};
+use quorate_types::delivery::{SendTag, TrafficClass};
 
 /// The order in which the classes take turns while all of them have queued frames.
 const CLASS_ROTATION: [TrafficClass; 8] = {

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::Delivery;
-use quorate_protocol::ids::{ClientId, MemberId, PartyId};
+use quorate_types::delivery::Delivery;
+use quorate_types::ids::{ClientId, MemberId, PartyId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 

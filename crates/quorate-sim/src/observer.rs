@@ -3,15 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use quorate_api::dealt_bundle::DealtHeader;
+use quorate_api::plan::JobFailure;
+use quorate_api::request::{RequestBody, Response, ResponseBody};
+use quorate_api::transfer::BundleData;
 use quorate_math::{Field, reconstruct_vector};
-use quorate_protocol::dealing::{DealtHeader, SegmentId};
-use quorate_protocol::directory::{JobFailure, RequestBody, Response, ResponseBody};
+use quorate_protocol::dealing::SegmentId;
 use quorate_protocol::engine::{self, Body, PieceKind, StockBody, list_snapshot_names};
-use quorate_protocol::ids::{ClientId, Digest, PartyId, PartySet};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
-use quorate_protocol::time::Timestamp;
-use quorate_protocol::transfer::{Assembly, BundleData};
+use quorate_protocol::transfer::Assembly;
+use quorate_types::ids::{ClientId, Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use crate::config::PlantedBug;
 use crate::event::START_TIMESTAMP;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use quorate_circuit::report::AMOUNT_LIMIT_HUNDREDTHS;
-use quorate_protocol::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -3,7 +3,7 @@
 use aho_corasick::AhoCorasick;
 use quorate_circuit::report::AMOUNT_LIMIT_HUNDREDTHS;
 use quorate_files::format_amount;
-use quorate_protocol::ids::encode_value;
+use quorate_types::ids::encode_value;
 
 /// An amount in hundredths. If every bank submits it, its multiples are the partial sums.
 pub const PLANTED_AMOUNT: i64 = 731_942_658_103_577;

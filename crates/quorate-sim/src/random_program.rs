@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quorate_circuit::custom::{
     BankInput, CustomProgram, Input, Operation, OutputArray, generate_input, generate_program,
 };
-use quorate_protocol::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};

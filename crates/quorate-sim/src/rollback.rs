@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;

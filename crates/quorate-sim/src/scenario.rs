@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_circuit::report::TopKAlgorithm;
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 
 use crate::history::InputSeed;
 use crate::oracle::ReportShape;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_protocol::action::{Delivery, SendTag, TrafficClass};
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyStatistics;
-use quorate_protocol::roster::Roster;
+use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::roster::Roster;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

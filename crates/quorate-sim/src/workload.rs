@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_api::refusal::Refusal;
+use quorate_api::request::RequestBody;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_client::{
@@ -10,11 +12,10 @@ use quorate_client::{
     Series,
 };
 use quorate_files::{Counterparty, CounterpartyList};
-use quorate_protocol::directory::{Refusal, RequestBody};
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{Digest, MemberId};
-use quorate_protocol::roster::Roster;
-use quorate_protocol::time::Timestamp;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, MemberId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 
 use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
 use crate::event::START_TIMESTAMP;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::{Digest, PartyId, PartySet};
 use quorate_sim::checker::{Oracle, Property, check_history};
 use quorate_sim::history::{
     Event, EventKind, FaultKind, History, InputSeed, Submission, SubmitOutcome,
 };
+use quorate_types::ids::{Digest, PartyId, PartySet};
 
 const JOB: &str = "job";
 

@@ -4,11 +4,11 @@ mod common;
 
 use quorate_math::SharingParameters;
 use quorate_protocol::engine::{self, Body};
-use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_protocol::message::Message;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_types::ids::{PartyId, PartySet};
 use rayon::prelude::*;
 
 use self::common::{TestResult, select_parties, start_cluster};

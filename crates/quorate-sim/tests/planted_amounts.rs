@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::{PartyId, PartySet, encode_value};
 use quorate_sim::history::{FaultKind, InputSeed};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::planted::{CleartextSearcher, PLANTED_AMOUNT, generate_planted_amounts};
 use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation};
+use quorate_types::ids::{PartyId, PartySet, encode_value};
 
 const PARTY_COUNT: usize = 7;
 const COUNTERPARTY_COUNT: usize = 1500;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_sim::checker::Property;
 use quorate_sim::history::{FaultKind, InputSeed};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, PlantedBug, RunError, Simulation};
+use quorate_types::ids::{PartyId, PartySet};
 
 const PARTY_COUNT: usize = 4;
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use quorate_math::SharingParameters;
 use quorate_protocol::engine::EngineStatistics;
-use quorate_protocol::ids::PartySet;
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::history::{EventKind, FaultKind, InputSeed};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, Simulation, SubmissionScript};
+use quorate_types::ids::PartySet;
 
 use self::common::{TestResult, select_parties, start_cluster};
 

@@ -5,10 +5,10 @@ mod common;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_sim::history::{EventKind, FaultKind, SubmitOutcome};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript};
+use quorate_types::ids::{PartyId, PartySet};
 
 use self::common::{TestResult, select_parties, start_cluster};
 

@@ -9,8 +9,8 @@ use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Step;
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::Digest;
 use quorate_sim::random_program::RandomProgram;
+use quorate_types::ids::Digest;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -5,11 +5,11 @@ mod common;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::PartySet;
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_types::ids::PartySet;
 use rayon::prelude::*;
 
 use self::common::{TestResult, select_parties, start_cluster};

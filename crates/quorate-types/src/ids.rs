@@ -1,10 +1,15 @@
 //! Identifiers of parties, roster members and content.
 
 use std::fmt;
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
-/// Zero-based index of a party. Party 0 is displayed as `bank-01`.
+/// The names of the parties in the log, which is global to the process too.
+pub(crate) static DISPLAY_NAMES: OnceLock<Vec<String>> = OnceLock::new();
+
+/// Zero-based index of a party. Party 0 is displayed as `bank-01`, unless the process has called
+/// [`crate::roster::Roster::install_display_names`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartyId(pub u8);
 
@@ -17,7 +22,13 @@ impl PartyId {
 
 impl fmt::Display for PartyId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "bank-{:02}", self.to_index() + 1)
+        match DISPLAY_NAMES
+            .get()
+            .and_then(|names| names.get(self.to_index()))
+        {
+            Some(name) => formatter.write_str(name),
+            None => write!(formatter, "bank-{:02}", self.to_index() + 1),
+        }
     }
 }
 
@@ -121,7 +132,10 @@ impl fmt::Debug for PartySet {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_set()
-            .entries(self.iter().map(|party| party.to_index() + 1))
+            .entries(
+                self.iter()
+                    .map(|party| fmt::from_fn(move |output| write!(output, "{party}"))),
+            )
             .finish()
     }
 }

@@ -124,6 +124,17 @@ impl Roster {
         self.parameters
     }
 
+    /// Makes this process display every [`PartyId`] by its name in this roster. Only the first call
+    /// has an effect.
+    pub fn install_display_names(&self) {
+        crate::ids::DISPLAY_NAMES.get_or_init(|| {
+            self.members
+                .iter()
+                .map(|member| member.name.clone())
+                .collect()
+        });
+    }
+
     /// Returns all parties.
     pub fn get_parties(&self) -> PartySet {
         PartySet::with_all(self.parameters.party_count)

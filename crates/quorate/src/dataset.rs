@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use quorate_files::{AMOUNT_LIMIT_HUNDREDTHS, Report, format_amount};
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quorate_protocol::ids::PartyId;
 use quorate_sim::checker::{Property, check_history, measure_job_times};
 use quorate_sim::history::{DealingFault, EventKind, History, InputSeed, SubmitOutcome};
+use quorate_types::ids::PartyId;
 
 use super::programs::{FIRST_PROGRAM_CLASS, ShapeOracle};
 use super::recording::Recording;

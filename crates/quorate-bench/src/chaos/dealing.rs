@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use quorate_protocol::ids::PartySet;
 use quorate_sim::history::{DealingFault, EventKind};
+use quorate_types::ids::PartySet;
 
 use super::Run;
 

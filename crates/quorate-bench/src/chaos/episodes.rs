@@ -7,8 +7,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
-use quorate_protocol::ids::{MemberId, PartyId, PartySet};
 use quorate_sim::history::FaultKind::{self, *};
+use quorate_types::ids::{MemberId, PartyId, PartySet};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

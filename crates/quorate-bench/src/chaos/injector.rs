@@ -7,9 +7,9 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use quorate::cluster::{LinkChange, LinkSelection};
 use quorate_node::storage::StorageConfig;
-use quorate_protocol::ids::{MemberId, PartyId, PartySet};
 use quorate_sim::checker::RESUME_TIMEOUT;
 use quorate_sim::history::{EventKind, FaultKind};
+use quorate_types::ids::{MemberId, PartyId, PartySet};
 use rand::Rng;
 
 use super::{Run, disks};

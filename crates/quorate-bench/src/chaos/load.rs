@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
+use quorate_api::refusal::Refusal;
 use quorate_client::{ClientError, Job, JobId, JobParameters, JobState, NetworkClient};
-use quorate_protocol::directory::Refusal;
-use quorate_protocol::ids::{MemberId, PartyId};
 use quorate_sim::history::EventKind;
+use quorate_types::ids::{MemberId, PartyId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;

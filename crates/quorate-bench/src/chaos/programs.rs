@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use quorate::dataset::Dataset;
+use quorate_api::job_id::JobId;
 use quorate_circuit::{Program, ProgramContext};
 use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
-use quorate_protocol::directory::JobId;
-use quorate_protocol::ids::{Digest, PartyId};
 use quorate_sim::checker::Oracle;
 use quorate_sim::history::InputSeed;
 use quorate_sim::oracle::generate_amounts;
 use quorate_sim::planted::{PLANTED_AMOUNT, PLANTED_BITS};
 use quorate_sim::random_program::{RandomProgram, compute_outputs_digest};
+use quorate_types::ids::{Digest, PartyId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use quorate_api::refusal::Refusal;
 use quorate_client::{ClientError, InputReceipt, NetworkClient};
-use quorate_protocol::directory::Refusal;
-use quorate_protocol::ids::PartyId;
 use quorate_sim::history::{EventKind, InputSeed, Submission, SubmitOutcome};
+use quorate_types::ids::PartyId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};

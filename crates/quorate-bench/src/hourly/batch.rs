@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
 use quorate::dataset::{Dataset, DatasetFiles};
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 use rand::Rng;
 use tokio::time::{sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;

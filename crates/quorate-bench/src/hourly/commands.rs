@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use quorate::cluster::{DEFAULT_START_TIMEOUT, LatencyRange, LocalCluster};
 use quorate_files::{Report, ReportRow};
-use quorate_protocol::ids::{MemberId, PartyId};
+use quorate_types::ids::{MemberId, PartyId};
 use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate::cluster::LocalCluster;
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 use walkdir::WalkDir;
 
 use crate::floors;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use quorate_protocol::ids::Digest;
 use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
+use quorate_types::ids::Digest;
 
 use super::error::{StorageError, WithPath, to_write_error};
 use super::{FORMAT_VERSION, StorageConfig, StorageStatistics, files};

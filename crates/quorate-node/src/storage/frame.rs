@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use quorate_protocol::ids::{Digest, encode_value};
+use quorate_types::ids::{Digest, encode_value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -19,10 +19,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
-use quorate_protocol::ids::Digest;
 use quorate_protocol::storage::{
     BlobName, ReadResult, RecordKey, StoredState, WriteError, WriteId,
 };
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use blob_files::BlobFiles;

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use quorate_protocol::ids::Digest;
 use quorate_protocol::storage::RecordKey;
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::error::{StorageError, WithPath};

@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use flume::{Receiver, Sender};
-use quorate_protocol::ids::Digest;
 use quorate_protocol::storage::{DiskCondition, StoredState, WriteId};
+use quorate_types::ids::Digest;
 
 use super::error::{StorageError, WithPath, to_write_error};
 use super::record_log::{LogPosition, RecordLog};

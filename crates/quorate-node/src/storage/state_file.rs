@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::error::{StorageError, WithPath};

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::input_shares::{InputShares, mask_input};
 use quorate_circuit::InputKind;
 use quorate_circuit::stage::{InputId, Release, Stage};
 use quorate_math::{Field, PrssDealer, SharingParameters, reconstruct_checked, reconstruct_vector};
 use quorate_protocol::evaluation::{
-    CheckShare, Checkpoint, EvaluationError, InputShares, JobRandomness, StageEvaluator,
-    compute_release, mask_input,
+    CheckShare, Checkpoint, EvaluationError, JobRandomness, StageEvaluator, compute_release,
 };
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 use rand::CryptoRng;
 
 pub fn derive_randomness(

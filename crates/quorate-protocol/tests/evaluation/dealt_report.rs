@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Stage;
 use quorate_circuit::{Program, ProgramContext};
 use quorate_math::{SharingParameters, check_degree};
-use quorate_protocol::dealing::{PairwiseKeys, Segment, SegmentId};
+use quorate_protocol::dealing::{Segment, SegmentId};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, MaskShares, SegmentLayout};
-use quorate_protocol::ids::{Digest, PartySet};
 use quorate_protocol::register::ContinuityValue;
-use quorate_protocol::roster::Roster;
+use quorate_types::ids::{Digest, PartySet};
+use quorate_types::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

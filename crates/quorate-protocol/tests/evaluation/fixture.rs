@@ -9,7 +9,7 @@ use quorate_circuit::stage::{
     VariableId,
 };
 use quorate_math::{Field, MatrixShape, PermutationShape, PrssDealer, SharingParameters, Subset};
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

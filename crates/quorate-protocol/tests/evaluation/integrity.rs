@@ -6,7 +6,7 @@ use quorate_circuit::stage::{Encoding, Operation, Stage, Term, VariableId};
 use quorate_circuit::{Builder, InputKind};
 use quorate_math::{Field, MatrixShape, Subset, check_degree, reconstruct_vector};
 use quorate_protocol::evaluation::{CheckError, CheckShare, Checkpoint, verify_check};
-use quorate_protocol::ids::{Digest, encode_value};
+use quorate_types::ids::{Digest, encode_value};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

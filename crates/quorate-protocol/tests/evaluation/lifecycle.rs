@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quorate_math::Field;
 use quorate_protocol::evaluation::{Checkpoint, verify_check};
-use quorate_protocol::ids::encode_value;
+use quorate_types::ids::encode_value;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

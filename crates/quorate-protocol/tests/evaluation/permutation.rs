@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quorate_math::{Field, PrssDealer, PrssSeed, SharingParameters, list_subsets};
 use quorate_protocol::evaluation::verify_check;
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 
 use crate::cluster::{Cluster, derive_randomness};
 use crate::fixture::{NoHooks, PERMUTATION_SHAPE, build_permutation_stage};

@@ -7,7 +7,7 @@ use quorate_circuit::Builder;
 use quorate_circuit::stage::VariableId;
 use quorate_math::{Field, PrssDealer, SharingParameters};
 use quorate_protocol::evaluation::JobRandomness;
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_circuit::stage::{Operation, Stage};
 use quorate_protocol::evaluation::verify_check;
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

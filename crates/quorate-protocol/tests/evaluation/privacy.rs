@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_circuit::stage::{Encoding, Stage, Term};
 use quorate_math::{Field, PrssDealer, PrssSeed, SharingParameters, list_subsets};
-use quorate_protocol::ids::{Digest, encode_value};
+use quorate_types::ids::{Digest, encode_value};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

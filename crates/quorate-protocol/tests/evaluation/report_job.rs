@@ -8,7 +8,7 @@ use quorate_circuit::stage::{InputId, InputSource, Stage, Step};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, verify_check};
-use quorate_protocol::ids::Digest;
+use quorate_types::ids::Digest;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

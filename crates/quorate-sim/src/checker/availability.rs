@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 
 use crate::history::{EventKind, FaultKind, History};
 

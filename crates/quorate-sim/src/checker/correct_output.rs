@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 
 use super::Oracle;
 use super::job_record::{JobRecord, Jobs, SubmissionRecord};

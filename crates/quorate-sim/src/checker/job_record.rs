@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quorate_protocol::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId};
 
 use crate::history::{EventKind, History, Submission, SubmitOutcome};
 

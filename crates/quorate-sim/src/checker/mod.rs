@@ -12,7 +12,7 @@ mod unique_mask;
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId};
 use serde::Serialize;
 
 use crate::history::{History, InputSeed};

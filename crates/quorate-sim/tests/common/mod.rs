@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_sim::{ClusterConfig, RunError, Simulation};
+use quorate_types::ids::{PartyId, PartySet};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use quorate_protocol::ids::PartySet;
 use quorate_sim::history::{DealingFault, EventKind, FaultKind};
 use quorate_sim::{ClusterConfig, FaultId, JobScript, Simulation};
+use quorate_types::ids::PartySet;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::{

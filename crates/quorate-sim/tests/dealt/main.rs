@@ -11,10 +11,10 @@ use std::time::Duration;
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_math::SharingParameters;
 use quorate_protocol::engine::EngineStatistics;
-use quorate_protocol::ids::PartySet;
 use quorate_sim::history::{DealingFault, EventKind, History};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_types::ids::PartySet;
 use rayon::prelude::*;
 
 use self::common::{TestResult, start_cluster};

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use quorate_circuit::report::TopKAlgorithm;
-use quorate_protocol::ids::PartySet;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{JobScript, Simulation};
+use quorate_types::ids::PartySet;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::{PARTY_COUNT, TIMEOUT, build_config, expect_results, sweep_delays};

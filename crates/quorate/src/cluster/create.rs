@@ -9,12 +9,12 @@ use quorate_node::storage::{IntactReason, StorageConfig};
 use quorate_node::{NodeConfig, declare_storage_intact};
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::engine::EngineConfig;
-use quorate_protocol::entropy::Entropy;
-use quorate_protocol::roster::Roster;
 use quorate_transport::Links;
 use quorate_transport::membership::{
     IDENTITY_FILE_NAME, MembershipConfig, RosterFile, create_identity_file, create_toml_file,
 };
+use quorate_types::entropy::Entropy;
+use quorate_types::roster::Roster;
 
 use super::{
     CLIENT_CONFIG_FILE_NAME, ClusterError, ClusterOptions, LINKS_FILE_NAME, LocalCluster,

@@ -4,9 +4,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quorate_protocol::ids::PartyId;
 use quorate_transport::LinksError;
 use quorate_transport::membership::ConfigError;
+use quorate_types::ids::PartyId;
 
 /// Why an operation on a local cluster failed.
 #[derive(Debug, thiserror::Error)]

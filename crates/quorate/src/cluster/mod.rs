@@ -15,10 +15,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use quorate_node::NodeConfig;
-use quorate_protocol::ids::{MemberId, PartyId, PartySet};
-use quorate_protocol::roster::Roster;
 use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
 pub use quorate_transport::{LinkChange, LinkSelection, Links};
+use quorate_types::ids::{MemberId, PartyId, PartySet};
+use quorate_types::roster::Roster;
 
 pub use error::ClusterError;
 use error::WithPath;

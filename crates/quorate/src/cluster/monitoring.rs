@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::ids::PartyId;
+use quorate_types::ids::PartyId;
 
 use super::{ClusterError, LocalCluster};
 

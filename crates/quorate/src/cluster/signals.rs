@@ -4,7 +4,7 @@ use std::fs::{File, TryLockError};
 use std::io::{self, Read};
 use std::time::Duration;
 
-use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 

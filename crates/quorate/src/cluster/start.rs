@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 
 use super::monitoring::{fetch_page, wait_until};
 use super::{ClusterError, LocalCluster, WithPath};

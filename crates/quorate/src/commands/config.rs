@@ -7,12 +7,12 @@ use quorate::cluster::{CLIENT_CONFIG_FILE_NAME, PARTY_CONFIG_FILE_NAME};
 use quorate_client::{ClientConfig, Policy};
 use quorate_node::storage::StorageConfig;
 use quorate_protocol::directory::DirectoryConfig;
-use quorate_protocol::ids::PartyId;
-use quorate_protocol::roster::Roster;
 use quorate_transport::membership::{
     ConfigError, IDENTITY_FILE_NAME, MembershipConfig, ROSTER_FILE_NAME, RosterFile,
     create_toml_file, parse_address, read_toml_file,
 };
+use quorate_types::ids::PartyId;
+use quorate_types::roster::Roster;
 use serde::Serialize;
 
 use super::exit_status::UsageError;

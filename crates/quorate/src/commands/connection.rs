@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_client::{ClientError, NetworkClient};
-use quorate_protocol::time::Timestamp;
+use quorate_types::time::Timestamp;
 
 use super::progress_line::ProgressLine;
 

@@ -8,11 +8,11 @@ use anyhow::bail;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quorate::cluster::{ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
 use quorate::dataset::{Dataset, DatasetFiles};
+use quorate_api::job_id::JobId;
 use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters};
 use quorate_circuit::{Program, ProgramContext};
 use quorate_client::{JobParameters, NetworkClient, ReportOptions};
 use quorate_files::{CounterpartyList, Exposures, OutputFormat, Report};
-use quorate_protocol::directory::JobId;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 

@@ -3,14 +3,14 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
 use quorate_client::{AuditDocument, Job, NetworkClient, format_time};
 use quorate_files::{
     CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
     read_file_bytes,
 };
-use quorate_protocol::directory::JobId;
-use quorate_protocol::ids::Digest;
-use quorate_protocol::time::Timestamp;
+use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 

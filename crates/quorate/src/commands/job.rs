@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
+use quorate_api::job_id::JobId;
 use quorate_client::{
     AuditDocument, ClientError, JobDescription, JobStatus, JobSummary, ReportSummary, format_time,
 };
 use quorate_files::OutputFormat;
-use quorate_protocol::directory::JobId;
 use serde::Serialize;
 
 use super::audit::AuditFile;

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
 use quorate_client::{JobOptions, format_time};
 use quorate_files::parse_file;
-use quorate_protocol::directory::JobId;
 
 use super::connection::ConnectionOptions;
 use super::file_options::join_columns;

@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use quorate_protocol::entropy::Entropy;
-use quorate_protocol::identity::Identity;
-use quorate_protocol::roster::Member;
 use quorate_transport::membership::{
     ConfigError, IDENTITY_FILE_NAME, MemberFile, create_identity_file, create_toml_file,
     parse_address, read_identity_file,
 };
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::roster::Member;
 
 use super::exit_status::UsageError;
 use super::output::{print_progress, print_result};

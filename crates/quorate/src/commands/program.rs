@@ -10,8 +10,8 @@ use quorate_circuit::custom::{
 };
 use quorate_client::{ArraySummary, ProgramSummary};
 use quorate_files::{InputFile, InputOptions, OutputFormat, ProgramResult, parse_file};
-use quorate_protocol::ids::PartyId;
 use quorate_transport::membership::{RosterFile, read_toml_file};
+use quorate_types::ids::PartyId;
 
 use super::exit_status::UsageError;
 use super::output::print_result;

@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use quorate_math::SharingParameters;
-use quorate_protocol::roster::Roster;
 use quorate_transport::membership::{
     ConfigError, MemberFile, ROSTER_FILE_NAME, RosterFile, create_toml_file, parse_address,
     read_toml_file,
 };
+use quorate_types::roster::Roster;
 
 use super::exit_status::UsageError;
 use super::output::print_result;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use quorate::cluster::LocalCluster;
 use quorate::dataset::Dataset;
 use quorate_files::format_amount;
-use quorate_protocol::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -181,7 +181,7 @@ impl TestCluster {
         counterparty_count: usize,
         options: &str,
     ) -> TestJob<'_> {
-        let seed = quorate_protocol::ids::Digest::from_bytes(id.as_bytes()).to_prefix();
+        let seed = quorate_types::ids::Digest::from_bytes(id.as_bytes()).to_prefix();
         self.create_job(
             id,
             Dataset::generate_exposures(self.get_bank_count(), counterparty_count, seed),

@@ -3,20 +3,22 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_client::{
     Channel, ChannelEvent, Client, ClientError, Environment, InputReceipt, Job, JobParameters,
     JobResult, Policy, ReportOptions,
 };
 use quorate_files::{Counterparty, CounterpartyList};
 use quorate_math::SharingParameters;
-use quorate_protocol::directory::{DirectoryConfig, Refusal, RequestBody, ResponseBody};
+use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::engine::EngineConfig;
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{MemberId, PartyId, PartySet};
 use quorate_protocol::party::PartyConfig;
-use quorate_protocol::roster::Roster;
 use quorate_protocol::storage::BlobName;
-use quorate_protocol::time::Timestamp;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{MemberId, PartyId, PartySet};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

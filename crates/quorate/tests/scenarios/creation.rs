@@ -1,12 +1,13 @@
 //! Creating, listing and cancelling jobs.
 
+use quorate_api::plan::JobFailure;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::specification::SpecificationError;
 use quorate_circuit::Program;
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_client::{ClientError, JobState};
-use quorate_protocol::directory::{
-    JobFailure, Refusal, RequestBody, ResponseBody, SpecificationError,
-};
-use quorate_protocol::signed::Signed;
+use quorate_types::signed::Signed;
 
 use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep_seconds};
 

@@ -1,8 +1,8 @@
 //! How the cluster's status shows a party that has sent corrupted shares.
 
 use quorate_protocol::engine;
-use quorate_protocol::ids::{PartyId, PartySet};
 use quorate_protocol::message::Message;
+use quorate_types::ids::{PartyId, PartySet};
 
 use crate::cluster::{Cluster, sleep_seconds};
 use crate::world::Packet;

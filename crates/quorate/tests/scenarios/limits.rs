@@ -1,16 +1,15 @@
 //! Requests past a stated limit are refused, and the cluster keeps working.
 
 use bytes::Bytes;
+use quorate_api::content_id::ContentId;
+use quorate_api::limits::{MAX_ACTIVE_JOB_COUNT, MAX_BUNDLE_BYTES, MAX_TRANSFER_BYTES};
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::transfer::TransferRange;
 use quorate_circuit::custom::{self, Array, Input, Notation, Operation, Output};
 use quorate_client::JobState;
-use quorate_protocol::content::ContentId;
-use quorate_protocol::directory::limits::{
-    MAX_ACTIVE_JOB_COUNT, MAX_BUNDLE_BYTES, MAX_TRANSFER_BYTES,
-};
-use quorate_protocol::directory::{Refusal, RequestBody, ResponseBody};
-use quorate_protocol::ids::encode_value;
-use quorate_protocol::signed::Signed;
-use quorate_protocol::transfer::TransferRange;
+use quorate_types::ids::encode_value;
+use quorate_types::signed::Signed;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep_seconds};

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_client::JobState;
-use quorate_protocol::directory::{DirectoryConfig, Refusal, RequestBody, ResponseBody};
+use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::storage::BlobName;
 
 use crate::cluster::{

@@ -4,9 +4,11 @@ mod status;
 
 use std::sync::Arc;
 
+use quorate_api::plan::JobFailure;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_client::{ClientError, JobOptions, JobState};
 use quorate_files::{CounterpartyList, Exposures};
-use quorate_protocol::directory::{JobFailure, Refusal, RequestBody, ResponseBody};
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, get_total, sleep_seconds};
 

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use quorate_api::plan::{Closing, JobFailure};
+use quorate_api::refusal::Refusal;
 use quorate_client::{ClientError, Job, JobParameters, JobState, Series, format_time};
-use quorate_protocol::directory::{Closing, DirectoryConfig, JobFailure, Refusal};
-use quorate_protocol::time::Timestamp;
+use quorate_protocol::directory::DirectoryConfig;
+use quorate_types::time::Timestamp;
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, get_total, sleep_seconds};
 

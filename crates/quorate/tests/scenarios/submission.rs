@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::limits::MAX_REVISION_COUNT;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{InputProposal, RequestBody, ResponseBody};
+use quorate_api::statement::Signatures;
+use quorate_api::transfer::{BundleData, TransferId, TransferRange};
 use quorate_circuit::Program;
 use quorate_client::{ClientError, InputReceipt, Job, PolicyViolation};
-use quorate_protocol::directory::limits::MAX_REVISION_COUNT;
-use quorate_protocol::directory::{InputProposal, Refusal, RequestBody, ResponseBody, Signatures};
-use quorate_protocol::ids::{Digest, PartyId};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::BlobName;
-use quorate_protocol::transfer::{BundleData, TransferId, TransferRange};
+use quorate_types::ids::{Digest, PartyId};
 
 use crate::cluster::{
     Cluster, JOB_DEADLINE, build_parameters, build_values, get_refusal, get_total, sleep_seconds,

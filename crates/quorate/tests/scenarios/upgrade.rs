@@ -10,10 +10,10 @@ use quorate_client::{ClientConfig, Job, JobState};
 use quorate_files::{Exposures, format_amount};
 use quorate_node::NodeConfig;
 use quorate_node::storage::{Storage, StorageEvent};
-use quorate_protocol::ids::Digest;
 use quorate_protocol::party::PartyConfig;
-use quorate_protocol::time::Timestamp;
 use quorate_transport::membership::{Membership, read_toml_file};
+use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
 use crate::cluster::{Cluster, sleep_seconds};

@@ -5,14 +5,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::request::{Request, RequestBody, Response};
 use quorate_client::{Channel, ChannelEvent, Environment};
 use quorate_protocol::action::Action;
-use quorate_protocol::directory::{Request, RequestBody, Response};
-use quorate_protocol::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::{Party, PartyConfig};
 use quorate_protocol::storage::{BlobName, DiskCondition, ReadError, StoredState, WriteError};
-use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
+use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
+use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};

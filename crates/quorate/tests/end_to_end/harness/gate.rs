@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorate::cluster::{LinkChange, LinkSelection, Links};
 use quorate_client::{JobState, JobStatus, NetworkClient};
-use quorate_protocol::ids::PartySet;
+use quorate_types::ids::PartySet;
 use rand::seq::IteratorRandom;
 use tokio::runtime::Runtime;
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_client::{JobState, Series};
-use quorate_protocol::directory::limits::MAX_LISTED_JOB_COUNT;
 use quorate_protocol::storage::DiskCondition;
 
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};

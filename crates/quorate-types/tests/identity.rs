@@ -1,11 +1,11 @@
 //! Identities, rosters, signatures and sealing.
 
 use quorate_math::SharingParameters;
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{Digest, MemberId, encode_value};
-use quorate_protocol::roster::{Roster, RosterError};
-use quorate_protocol::sealing::{Sealed, SealingError};
-use quorate_protocol::signed::{Signable, Signed};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, MemberId, encode_value};
+use quorate_types::roster::{Roster, RosterError};
+use quorate_types::sealing::{Sealed, SealingError};
+use quorate_types::signed::{Signable, Signed};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::Serialize;

@@ -1,11 +1,11 @@
 //! Input bundles from the bank's client to the parties' shares.
 
+use quorate_api::bundle::{Bundle, BundleError, VerifiedHeader};
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::{Field, PRIME_MODULUS, SharingParameters, pack_bits, reconstruct_checked};
-use quorate_protocol::bundle::{Bundle, BundleError, VerifiedHeader};
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{Digest, PartyId};
-use quorate_protocol::roster::Roster;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
