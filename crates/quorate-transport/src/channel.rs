@@ -2,12 +2,12 @@
 //! serve it.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_types::delivery::Delivery;
+use quorate_types::delivery::{Delivery, RANGE_PRIORITY};
 use tokio::sync::Notify;
 
 use crate::lock_mutex;
@@ -73,9 +73,43 @@ struct ChannelState {
 pub(crate) struct Channel {
     state: Mutex<ChannelState>,
     drained: Notify,
+    is_reserved_locally: AtomicBool,
+    is_reserved_remotely: AtomicBool,
+    ignores_reservations: AtomicBool,
 }
 
 impl Channel {
+    /// Records whether this end has reserved its link. It then sends no bulk data but uploads and what
+    /// a client waits for.
+    pub(crate) fn set_local_reservation(&self, is_reserved: bool) {
+        self.set_flag(&self.is_reserved_locally, is_reserved);
+    }
+
+    /// Records whether the remote end has reserved its link. It then gets only what a client waits for.
+    pub(crate) fn set_remote_reservation(&self, is_reserved: bool) {
+        self.set_flag(&self.is_reserved_remotely, is_reserved);
+    }
+
+    pub(crate) fn is_reserved_locally(&self) -> bool {
+        self.is_reserved_locally.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_reserved_remotely(&self) -> bool {
+        self.is_reserved_remotely.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_ignores_reservations(&self, is_ignoring: bool) {
+        self.set_flag(&self.ignores_reservations, is_ignoring);
+    }
+
+    fn set_flag(&self, flag: &AtomicBool, value: bool) {
+        if flag.swap(value, Ordering::Relaxed) != value
+            && let Some(writer) = &lock_mutex(&self.state).writer
+        {
+            writer.0.notify_one();
+        }
+    }
+
     /// Starts to accept messages.
     pub(crate) fn open_queue(&self) {
         lock_mutex(&self.state).queue.get_or_insert_default();
@@ -135,6 +169,11 @@ impl Channel {
             return false;
         }
         if let Some(queue) = &mut state.queue {
+            queue.priority_limit = match self.is_reserved_remotely() {
+                _ if self.ignores_reservations.load(Ordering::Relaxed) => None,
+                true => Some(RANGE_PRIORITY - 1),
+                false => self.is_reserved_locally().then_some(RANGE_PRIORITY),
+            };
             queue.fill_batch(batch, limit_bytes);
         }
         state.is_writing = !batch.is_empty();

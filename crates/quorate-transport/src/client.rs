@@ -191,6 +191,7 @@ impl ClientState {
         let channel = &self.channels[party.to_index()];
         let connection = Connection {
             channel,
+            reserved_channel: None,
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,

@@ -40,6 +40,7 @@ struct Liveness {
     /// Silence does not count while the reader waits for the inbound budget.
     is_reader_blocked: bool,
     is_keepalive_due: bool,
+    has_announced_reservation: bool,
     /// The remote clock minus the local clock at the arrival of the last keepalive.
     clock_offset_us: Option<u32>,
 }
@@ -47,6 +48,8 @@ struct Liveness {
 /// What a connection shares with its endpoint.
 pub(crate) struct Connection<'a> {
     pub(crate) channel: &'a Channel,
+    /// The channel that the remote end's reservation of its link holds back.
+    pub(crate) reserved_channel: Option<&'a Channel>,
     pub(crate) writer: &'a WriterHandle,
     pub(crate) counters: &'a TrafficCounters,
     pub(crate) budget: &'a InboundBudget,
@@ -105,6 +108,9 @@ impl Connection<'_> {
     }
 
     fn handle_keepalive(&self, keepalive: Keepalive, liveness: &Mutex<Liveness>) {
+        if let Some(channel) = self.reserved_channel {
+            channel.set_remote_reservation(keepalive.is_link_reserved);
+        }
         let now_us = get_clock_us();
         if let Some(echo_us) = keepalive.echo_us {
             // Rounding can put the echo slightly ahead of the clock.
@@ -150,6 +156,10 @@ impl Connection<'_> {
 
     fn take_keepalive(&self, liveness: &Mutex<Liveness>) -> Option<Keepalive> {
         let mut liveness = lock_mutex(liveness);
+        let is_link_reserved = self.channel.is_reserved_locally();
+        let was_reserved =
+            std::mem::replace(&mut liveness.has_announced_reservation, is_link_reserved);
+        liveness.is_keepalive_due |= is_link_reserved != was_reserved;
         std::mem::take(&mut liveness.is_keepalive_due).then(|| {
             let sent_at_us = get_clock_us();
             let echo_us = liveness
@@ -158,6 +168,7 @@ impl Connection<'_> {
             Keepalive {
                 sent_at_us,
                 echo_us,
+                is_link_reserved,
             }
         })
     }

@@ -41,6 +41,8 @@ pub(crate) struct Keepalive {
     pub(crate) sent_at_us: u32,
     /// The last `sent_at_us` that the sender received, plus the time since it arrived.
     pub(crate) echo_us: Option<u32>,
+    /// Whether the sender has reserved its link for its bank.
+    pub(crate) is_link_reserved: bool,
 }
 
 impl Header {
@@ -57,9 +59,14 @@ impl Header {
             Self::Keepalive(Keepalive {
                 sent_at_us,
                 echo_us,
+                is_link_reserved,
             }) => (
                 3,
-                [sent_at_us, echo_us.is_some().into(), echo_us.unwrap_or(0)],
+                [
+                    sent_at_us,
+                    u32::from(echo_us.is_some()) | u32::from(is_link_reserved) << 1,
+                    echo_us.unwrap_or(0),
+                ],
             ),
         };
         output.put_u8(kind);
@@ -78,9 +85,10 @@ impl Header {
                 chunk_bytes,
             }),
             (2, [message_id, 0, 0]) => Ok(Self::Abort { message_id }),
-            (3, [sent_at_us, has_echo @ (0 | 1), echo_us]) => Ok(Self::Keepalive(Keepalive {
+            (3, [sent_at_us, flags @ 0..4, echo_us]) => Ok(Self::Keepalive(Keepalive {
                 sent_at_us,
-                echo_us: (has_echo == 1).then_some(echo_us),
+                echo_us: (flags & 1 != 0).then_some(echo_us),
+                is_link_reserved: flags & 2 != 0,
             })),
             (4, [0, 0, 0]) => Ok(Self::ConnectionLimit),
             _ => Err(ConnectionError::Violation("unknown frame header")),
@@ -102,6 +110,7 @@ mod tests {
         let keepalive = Header::Keepalive(Keepalive {
             sent_at_us: 5,
             echo_us: Some(9),
+            is_link_reserved: true,
         });
         for (header, expected) in [
             (chunk, [1, 7, 0, 0, 0, 2, 1, 0, 0, 3, 0, 0, 0]),
@@ -113,7 +122,7 @@ mod tests {
                 Header::ConnectionLimit,
                 [4, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
             ),
-            (keepalive, [3, 5, 0, 0, 0, 1, 0, 0, 0, 9, 0, 0, 0]),
+            (keepalive, [3, 5, 0, 0, 0, 3, 0, 0, 0, 9, 0, 0, 0]),
         ] {
             let mut encoded = Vec::new();
             header.encode_into(&mut encoded);

@@ -35,3 +35,7 @@ pub struct SendTag {
     /// The position within the group.
     pub sequence: u64,
 }
+
+/// The priority of uploaded ranges in [`TrafficClass::CatchUp`]. Only the data that a client waits for
+/// precedes them.
+pub const RANGE_PRIORITY: u64 = 1;

@@ -146,7 +146,7 @@ impl BundleData {
 
     /// Decodes `payload` without copying it.
     pub fn from_payload(payload: &Bytes) -> Option<Self> {
-        let (header, lists): (&[u8], Vec<Vec<&[u8]>>) = decode_lists(payload)?;
+        let (header, lists) = decode_lists(payload)?;
         let share_list = |list: Vec<_>| list.into_iter().map(|part| payload.slice_ref(part));
         Some(Self {
             header: payload.slice_ref(header),
@@ -163,8 +163,10 @@ impl BundleData {
     }
 }
 
+type PartLists<'a> = Vec<Vec<&'a [u8]>>;
+
 /// Checks each count before it allocates, since an empty part has one byte and its handle has 32.
-fn decode_lists(payload: &[u8]) -> Option<(&[u8], Vec<Vec<&[u8]>>)> {
+fn decode_lists(payload: &[u8]) -> Option<(&[u8], PartLists<'_>)> {
     let mut input = postcard::Deserializer::from_bytes(payload);
     let header = Deserialize::deserialize(&mut input).ok()?;
     let is_allowed = |count: &usize| *count <= crate::limits::MAX_BUNDLE_PART_COUNT;

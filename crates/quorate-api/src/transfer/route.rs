@@ -15,6 +15,8 @@ use super::outgoing::Outgoing;
 const PROBE_PARTY_COUNT: usize = 2;
 /// How long a probe continues after its last party has first answered.
 const PROBE_DURATION: Duration = Duration::from_millis(80);
+/// A probe that takes longer is competing with other traffic for a slow link.
+const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(400);
 /// A bundle of up to this size is too small to measure a rate with.
 const MAX_UNPROBED_BYTES: u64 = 32 << 10;
 /// A smaller sample of an incomplete copy may be a burst after a retransmission.
@@ -22,8 +24,8 @@ const MIN_SAMPLE_BYTES: u64 = 256 << 10;
 /// One copy that arrives at this rate selects direct copies.
 const FAST_COPY_MBIT: u64 = 64;
 /// Direct copies end when together they fall [`DIRECT_TOLERANCE`] behind this rate.
-const MIN_DIRECT_MBIT: u64 = 200;
-const DIRECT_TOLERANCE: Duration = Duration::from_millis(800);
+const MIN_DIRECT_MBIT: u64 = 100;
+const DIRECT_TOLERANCE: Duration = Duration::from_millis(1200);
 /// How long direct copies last once every forwarder has failed.
 const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// A link is saturated while a sample of [`MIN_SATURATION_DURATION`] is below this rate.
@@ -93,6 +95,7 @@ pub(super) struct RouteSelector {
     active_at: Option<Timestamp>,
     /// The end of the last freeze.
     resumed_at: Timestamp,
+    started_at: Timestamp,
 }
 
 impl RouteSelector {
@@ -106,6 +109,7 @@ impl RouteSelector {
             fast_copy_mbit: FAST_COPY_MBIT,
             saturated_until: Timestamp::default(),
             active_at: None,
+            started_at: now,
             resumed_at: Timestamp::default(),
         }
     }
@@ -113,7 +117,12 @@ impl RouteSelector {
     pub(super) fn is_link_saturated(&self, now: Timestamp) -> bool {
         let is_resuming = self.saturated_until > Timestamp::default()
             && now - self.resumed_at < SATURATION_HOLD_DURATION;
-        (now < self.saturated_until || is_resuming) && matches!(self.mode, Mode::Forwarding(_))
+        (now < self.saturated_until || is_resuming)
+            && match self.mode {
+                Mode::Direct { .. } => false,
+                Mode::Probing { .. } => now - self.started_at > MAX_FAST_PROBE_DURATION,
+                Mode::Forwarding(_) | Mode::Fallback(_) => true,
+            }
     }
 
     pub(super) fn record_answer(

@@ -54,6 +54,7 @@ type RequestKey = (Digest, u32);
 pub(super) struct Fetcher {
     blobs: BTreeMap<Digest, MissingBlob>,
     blob_count: u64,
+    fetched_bytes: u64,
     lost_blobs: BTreeSet<Digest>,
     delayed_blobs: BTreeSet<(Timestamp, Digest)>,
     requests: BTreeMap<RequestKey, Request>,
@@ -68,6 +69,7 @@ impl Default for Fetcher {
         Self {
             blobs: BTreeMap::new(),
             blob_count: 0,
+            fetched_bytes: 0,
             lost_blobs: BTreeSet::new(),
             delayed_blobs: BTreeSet::new(),
             requests: BTreeMap::new(),
@@ -84,6 +86,15 @@ impl Fetcher {
     /// Returns the number of missing blobs that are not lost.
     pub(super) fn get_missing_count(&self) -> usize {
         self.blobs.len() - self.lost_blobs.len()
+    }
+
+    pub(super) fn get_fetched_bytes(&self) -> u64 {
+        self.fetched_bytes
+    }
+
+    pub(super) fn is_fetching(&self, digest: Digest) -> bool {
+        (self.blobs.get(&digest)).is_some_and(|blob| blob.phase == Phase::Fetching)
+            && !self.is_lost(digest)
     }
 
     pub(super) fn is_lost(&self, digest: Digest) -> bool {
@@ -150,6 +161,7 @@ impl Fetcher {
         if !blob.data.add_chunk(index, data) {
             return None;
         }
+        self.fetched_bytes += size_bytes;
         blob.get_sources().record_chunk(peer);
         let complete = blob
             .data

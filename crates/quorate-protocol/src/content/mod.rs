@@ -181,6 +181,16 @@ impl Content {
             .is_none_or(|entry| entry.file == FileState::Absent && entry.unwritten_data.is_none())
     }
 
+    /// Returns the total size of the chunks that peers have delivered.
+    pub fn get_fetched_bytes(&self) -> u64 {
+        self.fetcher.get_fetched_bytes()
+    }
+
+    /// Returns whether the blob is being requested from peers that may hold it.
+    pub fn is_fetching(&self, digest: Digest) -> bool {
+        self.fetcher.is_fetching(digest)
+    }
+
     /// Leaves the link to the bank's clients until `time`: the party requests and serves only the
     /// blobs that a job or a client waits for.
     pub fn reserve_link_until(&mut self, time: Timestamp) {

@@ -9,6 +9,8 @@ use quorate_api::transfer::{
 };
 use quorate_api::transfer::{Output, Sender};
 
+use quorate_types::delivery::RANGE_PRIORITY;
+
 use super::incoming::Incoming;
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
@@ -25,8 +27,8 @@ const MAX_RESERVED_BYTES_PER_BANK: u64 = 64 << 20;
 const MAX_TRANSFER_COUNT_PER_BANK: usize = 2048;
 /// A bank's clients are admitted while they have less to send than this, or than in the last second.
 const MIN_ALLOWANCE_BYTES: u64 = 512 << 10;
-/// After relayed requests, which are small and which a client waits for.
-const RANGE_PRIORITY: u64 = 1;
+/// A saturated link delays heartbeats, so a peer counts as reachable for this long after it responded.
+const REACHABILITY_DURATION: Duration = Duration::from_secs(4);
 
 /// The sender of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +73,8 @@ pub struct Receiver {
     foreign_sender: Sender,
     /// The peers, nearest first.
     peer_order: Vec<PartyId>,
+    /// Indexed by party.
+    reachable_until: Vec<Timestamp>,
     complete_bundles: VecDeque<(TransferId, BundleData)>,
     next_sweep_at: Timestamp,
 }
@@ -89,6 +93,7 @@ impl Receiver {
             }),
             foreign_sender: Sender::new(Strategy::Direct),
             peer_order: parties.without_party(party).iter().collect(),
+            reachable_until: vec![Timestamp::default(); parameters.party_count],
             complete_bundles: VecDeque::new(),
             next_sweep_at: Timestamp::default(),
         }
@@ -213,6 +218,9 @@ impl Receiver {
 
     /// Runs the timers. `round_trip_times` is indexed by party.
     pub fn handle_tick(&mut self, context: &mut Context, round_trip_times: &[Option<Duration>]) {
+        for peer in context.responsive_peers.iter() {
+            self.reachable_until[peer.to_index()] = context.now + REACHABILITY_DURATION;
+        }
         if context.now >= self.next_sweep_at {
             self.next_sweep_at = context.now + SWEEP_INTERVAL;
             // Among equally near peers each party prefers its successors, which spreads the load.
@@ -412,7 +420,7 @@ impl Receiver {
             .get(id)
             .map(|transfer| transfer.build_status(sender.get_progress(id)));
         TransferStatus {
-            can_forward: context.responsive_peers.len() + 1 >= self.quorum_size
+            can_forward: self.list_reachable_peers(context).len() + 1 >= self.quorum_size
                 && (is_own || !self.is_link_saturated(context.now)),
             queued_bytes: u64::from(is_own) * sender.get_queued_bytes(id),
             activity_bytes: bank.received_bytes + u64::from(is_own) * sender.get_confirmed_bytes(),
@@ -421,15 +429,24 @@ impl Receiver {
     }
 
     fn flush_senders(&mut self, context: &mut Context) {
+        if self.own_sender.is_idle() && self.foreign_sender.is_idle() {
+            return;
+        }
+        let peers = self.list_reachable_peers(context);
         for sender in [&mut self.own_sender, &mut self.foreign_sender] {
-            if !sender.is_idle() {
-                let mut peers = self.peer_order.clone();
-                peers.retain(|&peer| context.responsive_peers.contains(peer));
-                for output in sender.poll_outputs(context.now, &peers) {
-                    perform_output(context, output);
-                }
+            for output in sender.poll_outputs(context.now, &peers) {
+                perform_output(context, output);
             }
         }
+    }
+
+    /// Returns the responsive peers, nearest first, and then those that have responded recently.
+    fn list_reachable_peers(&self, context: &Context) -> Vec<PartyId> {
+        let (mut peers, silent_peers): (Vec<_>, Vec<_>) =
+            (self.peer_order.iter()).partition(|&&peer| context.responsive_peers.contains(peer));
+        let is_reachable = |peer: &PartyId| context.now < self.reachable_until[peer.to_index()];
+        peers.extend(silent_peers.into_iter().filter(is_reachable));
+        peers
     }
 
     fn get_transfer(&mut self, id: &TransferId) -> Option<&mut Incoming> {

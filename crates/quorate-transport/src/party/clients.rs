@@ -66,6 +66,7 @@ impl Clients {
         };
         let connection = Connection {
             channel: &channel,
+            reserved_channel: None,
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,

@@ -30,6 +30,9 @@ const MAX_PENDING_HANDSHAKES: usize = 2048;
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// About the share of the parties that a quorum can do without.
+const MAX_RESERVING_PERCENT: usize = 37;
+
 /// An event of a [`PartyEndpoint`].
 #[derive(Debug)]
 pub enum PartyEvent {
@@ -153,6 +156,25 @@ impl PartyEndpoint {
         for peer in self.select_peers(receivers) {
             peer.get_channel(Lane::Bulk)
                 .cancel_messages(group, &sequences);
+        }
+    }
+
+    /// While the link is reserved, this party and its peers hold back the bulk messages between them,
+    /// except for this party's uploads and the data that clients wait for. Call it on every tick: all
+    /// reservations are ignored while the parties without one may be too few for a quorum.
+    pub fn set_link_reserved(&self, is_reserved: bool) {
+        let peers = &self.shared.peers;
+        let reserving_peers = peers
+            .iter()
+            .filter(|peer| peer.get_channel(Lane::Bulk).is_reserved_remotely());
+        let reserving_count = reserving_peers.count() + usize::from(is_reserved);
+        let is_ignoring = 100 * reserving_count > MAX_RESERVING_PERCENT * peers.len();
+        for peer in peers {
+            peer.get_channel(Lane::Bulk)
+                .set_ignores_reservations(is_ignoring);
+            for lane in [Lane::Control, Lane::Bulk] {
+                peer.get_channel(lane).set_local_reservation(is_reserved);
+            }
         }
     }
 

@@ -108,6 +108,7 @@ impl Peer {
     ) -> ConnectionError {
         let connection = Connection {
             channel: self.get_channel(lane),
+            reserved_channel: (lane == Lane::Control).then(|| self.get_channel(Lane::Bulk)),
             writer: &self.activate_connection(state, lane, dialer),
             counters: &self.counters,
             budget: &state.peer_budgets[lane as usize],

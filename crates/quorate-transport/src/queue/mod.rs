@@ -24,6 +24,7 @@ const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES + (64 << 20);
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
 
 const CONTROL_CLASS: usize = 0;
+const CATCH_UP_CLASS: usize = 2;
 
 /// The shares in percent of control, live, catch-up and repair traffic. Control messages have strict
 /// priority, so their weight applies to overflow only.
@@ -70,6 +71,8 @@ pub(crate) struct SendQueue {
     /// The size of each started and unfinished message, by class and rank.
     partial_messages: BTreeMap<(usize, Rank), usize>,
     aborted_ids: Vec<u32>,
+    /// If set, bulk messages wait, except for catch-up traffic with at most this priority value.
+    pub(crate) priority_limit: Option<u64>,
 }
 
 impl SendQueue {
@@ -92,7 +95,7 @@ impl SendQueue {
                 tag,
             } => match class {
                 TrafficClass::Live => (1, priority, tag),
-                TrafficClass::CatchUp => (2, priority, tag),
+                TrafficClass::CatchUp => (CATCH_UP_CLASS, priority, tag),
                 TrafficClass::Repair => (3, priority, tag),
             },
         };
@@ -186,8 +189,14 @@ impl SendQueue {
     }
 
     fn select_message(&self) -> Option<(usize, Rank)> {
+        let is_allowed = |class, (priority, _): Rank| match self.priority_limit {
+            Some(limit) if class != CONTROL_CLASS => class == CATCH_UP_CLASS && priority <= limit,
+            _ => true,
+        };
         let (class, queue) = (self.classes.iter().enumerate())
-            .filter(|(_, queue)| !queue.messages.is_empty())
+            .filter(|(class, queue)| {
+                (queue.messages.keys().next()).is_some_and(|&rank| is_allowed(*class, rank))
+            })
             .min_by_key(|(class, queue)| (*class != CONTROL_CLASS, queue.virtual_time))?;
         let (&rank, message) = queue.messages.first_key_value()?;
         let is_within_reassembly_limit = self.partial_messages.len() < MAX_PARTIAL_MESSAGES

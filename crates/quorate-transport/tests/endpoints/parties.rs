@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_transport::{PartyEndpoint, TransportError};
-use quorate_types::delivery::Delivery;
+use quorate_types::delivery::{Delivery, RANGE_PRIORITY, TrafficClass};
 use quorate_types::ids::{PartyId, PartySet};
 
 use crate::harness::{Cluster, build_bulk_delivery};
@@ -115,4 +115,41 @@ async fn a_member_without_a_party_cannot_start_one() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let result = PartyEndpoint::start_listening(Cluster::new(2).build_config(2), listener, drop);
     assert!(matches!(result, Err(TransportError::NotParty)));
+}
+
+#[tokio::test]
+async fn a_reserved_link_carries_only_uploads_and_control_messages_until_it_is_released() {
+    let cluster = Cluster::new(3);
+    let [mut reserved, mut peer, _other] = cluster.start_parties().await;
+    let upload = Delivery::Bulk {
+        class: TrafficClass::CatchUp,
+        priority: RANGE_PRIORITY,
+        tag: None,
+    };
+    let list = Delivery::Bulk {
+        class: TrafficClass::CatchUp,
+        priority: 0,
+        tag: None,
+    };
+    reserved.endpoint.set_link_reserved(true);
+    reserved.send_message(1, "vote", Delivery::Control);
+    assert_eq!(peer.receive_message().await.1, "vote");
+    reserved.send_message(1, "share", build_bulk_delivery(0));
+    reserved.send_message(1, "upload", upload);
+    assert_eq!(peer.receive_message().await.1, "upload");
+    peer.send_message(0, "share", build_bulk_delivery(0));
+    peer.send_message(0, "list", list);
+    assert_eq!(reserved.receive_message().await.1, "list");
+    reserved.endpoint.set_link_reserved(false);
+    for party in [&mut reserved, &mut peer] {
+        assert_eq!(party.receive_message().await.1, "share");
+    }
+
+    // Without these two, the other parties are no quorum.
+    peer.endpoint.set_link_reserved(true);
+    peer.send_message(0, "vote", Delivery::Control);
+    assert_eq!(reserved.receive_message().await.1, "vote");
+    reserved.endpoint.set_link_reserved(true);
+    reserved.send_message(1, "share", build_bulk_delivery(0));
+    assert_eq!(peer.receive_message().await.1, "share");
 }
