@@ -28,9 +28,9 @@ Counterparties: TypeAlias = File | DataFrame | Mapping[Any, str] | Iterable[str]
 Exposures: TypeAlias = (
     File | DataFrame | Mapping[Any, Any] | Iterable[tuple[Any, Any]] | npt.NDArray[Any]
 )
-CounterpartyTable: TypeAlias = File | list[tuple[str, str, str | None]]
 # The text of each cell, and whether it is the digits of a number.
 Cells: TypeAlias = list[tuple[str, bool]]
+CounterpartyTable: TypeAlias = File | list[tuple[str, str, str | None]] | list[tuple[str, Cells]]
 ExposureTable: TypeAlias = File | tuple[list[str] | None, Cells] | list[tuple[str, Cells]]
 Columns: TypeAlias = list[tuple[str, list[Any]]]
 
@@ -63,6 +63,18 @@ def convert_counterparties(table: Any) -> CounterpartyTable:
         )
         for key, name, group_id in rows
     ]
+
+
+def convert_set_list(table: Any) -> CounterpartyTable:
+    """Returns a path or a file's content unchanged, and any other list with all its columns."""
+    if isinstance(table, str | os.PathLike | bytes):
+        return table
+    if hasattr(table, "columns"):
+        columns = _list_columns(table)
+    else:
+        rows: Any = convert_counterparties(table)
+        columns = [(_ID_COLUMN, [row[0] for row in rows]), ("name", [row[1] for row in rows])]
+    return [(heading, list(map(_format_cell, cells))) for heading, cells in columns]
 
 
 def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:

@@ -6,6 +6,7 @@ import os
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from pathlib import Path
 from typing import Any, Self, Unpack, cast
 
 from quorate import _native
@@ -15,6 +16,7 @@ from quorate._tables import (
     File,
     convert_counterparties,
     convert_exposures,
+    convert_set_list,
 )
 from quorate.errors import InvalidInputError, QuorateError
 from quorate.program import BankArrays, Program, decode_outputs
@@ -77,12 +79,13 @@ class Client:
         timeout: Duration | None = None,
         **options: Unpack[ReportOptions],
     ) -> None:
-        """Creates a concentration report, or a series of them.
+        """Creates a concentration report or a set of `reports`, or a series of them.
 
         `counterparties` is the path or the content of a file, a data frame with the columns of
         that file, a mapping from IDs to names, or a list of IDs.
         """
-        table = convert_counterparties(counterparties)
+        is_set = options.get("reports") is not None
+        table = (convert_set_list if is_set else convert_counterparties)(counterparties)
         encoded = _encode_options(options)
         self._get_client().create_report(job_id, table, encoded, self._format_timeout(timeout))
 
@@ -164,15 +167,23 @@ class Client:
         return cast("AuditDocument", json.loads(receipt))
 
     def get_report(
-        self, job_id: str, *, wait: bool = True, timeout: Duration | None = None
+        self,
+        job_id: str,
+        *,
+        report: str | None = None,
+        wait: bool = True,
+        timeout: Duration | None = None,
     ) -> Report:
-        """Returns the result of a report, or raises `UnfinishedError`."""
-        rows, fields = self._get_client().get_report(job_id, wait, self._format_timeout(timeout))
+        """Returns a report, or the one of a set that `report` names, or raises `UnfinishedError`."""
+        rows, fields = self._get_client().get_report(
+            job_id, report, wait, self._format_timeout(timeout)
+        )
         report_rows = [
             ReportRow(rank, counterparty_id, name, None if total is None else Decimal(total))
-            for rank, counterparty_id, name, total in rows
+            for rank, counterparty_id, name, total, _ in rows
         ]
-        return Report(rows=report_rows, **json.loads(fields))
+        limits = {row[1]: Decimal(row[4]) for row in rows if row[4] is not None}
+        return Report(rows=report_rows, limits=limits, **json.loads(fields))
 
     def get_outputs(
         self, job_id: str, *, wait: bool = True, timeout: Duration | None = None
@@ -234,10 +245,24 @@ def _format_time(name: str, time: datetime | str | None) -> str | None:
     return time.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
+def _format_reports(reports: Any) -> str:
+    """Returns the TOML text of a report set."""
+    if not isinstance(reports, str | os.PathLike):
+        return "report=" + json.dumps(
+            list(reports), ensure_ascii=False, separators=(",", "="), default=operator.index
+        )
+    try:
+        return Path(reports).read_text(encoding="utf-8")
+    except (OSError, UnicodeError) as error:
+        raise InvalidInputError(f"reports: {error}") from error
+
+
 def _encode_options(options: Mapping[str, object]) -> str:
     """Spells each option as the command line does."""
     encoded: dict[str, Any] = dict(options)
     for name, value in encoded.items():
+        if name == "reports" and value is not None:
+            encoded[name] = _format_reports(value)
         if value is None or isinstance(value, str):
             continue
         if name in _DURATION_OPTIONS:

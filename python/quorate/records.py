@@ -1,6 +1,7 @@
 """What the client takes and returns. Dictionaries match the JSON of the command line."""
 
-from collections.abc import Mapping
+import os
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from decimal import Decimal
@@ -57,6 +58,8 @@ class ReportOptions(JobOptions, TableOptions, total=False):
     all_totals: bool
     round_to: int | Decimal | str
     floor: bool
+    # The path of a report set's TOML file, or one mapping per `[[report]]` table.
+    reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
 
 class JobStatus(TypedDict):
@@ -116,6 +119,8 @@ class Report(Result):
     """The result of a concentration report. `pandas.DataFrame(report.rows)` makes a table."""
 
     rows: list[ReportRow] = field(repr=False)
+    # The limit of each row by its ID, in a report of the totals above their limits.
+    limits: dict[str, Decimal] = field(default_factory=dict, repr=False)
 
 
 @dataclass(frozen=True)

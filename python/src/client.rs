@@ -18,8 +18,8 @@ use crate::program::{EncodedOutput, Program, encode_outputs};
 use crate::runtime::{run_blocking, wait_for_future};
 use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
 
-/// The rank, the ID, the name and the total.
-type ReportRow = (usize, String, String, Option<String>);
+/// The rank, the ID, the name, the total and the limit.
+type ReportRow = (usize, String, String, Option<String>, Option<String>);
 /// The job ID, and the time that the amounts refer to.
 type JobSelector = (String, Option<String>);
 /// A timeout, and whether it is the default, which progress extends.
@@ -208,7 +208,7 @@ impl Client {
         should_wait: bool,
         timeout: &str,
     ) -> PyResult<(Vec<EncodedOutput>, String)> {
-        self.fetch_result(python, id, should_wait, timeout, |result| {
+        self.fetch_result(python, (id, None), should_wait, timeout, |result| {
             result.to_outputs().map(encode_outputs)
         })
     }
@@ -218,13 +218,20 @@ impl Client {
         &self,
         python: Python<'_>,
         id: &str,
+        report: Option<String>,
         should_wait: bool,
         timeout: &str,
     ) -> PyResult<(Vec<ReportRow>, String)> {
-        self.fetch_result(python, id, should_wait, timeout, |result| {
+        self.fetch_result(python, (id, report), should_wait, timeout, |result| {
             let rows = result.to_report()?.rows.into_iter().map(|row| {
                 let total = row.total_exposure.map(format_amount);
-                (row.rank, row.counterparty_id, row.name, total)
+                (
+                    row.rank,
+                    row.counterparty_id,
+                    row.name,
+                    total,
+                    row.limit.map(format_amount),
+                )
             });
             Ok(rows.collect())
         })
@@ -309,7 +316,7 @@ impl Client {
     fn fetch_result<T: Send + 'static>(
         &self,
         python: Python<'_>,
-        id: &str,
+        (id, report): (&str, Option<String>),
         should_wait: bool,
         timeout: &str,
         decode_result: impl FnOnce(&JobResult) -> Result<T, ClientError> + Send + 'static,
@@ -317,7 +324,9 @@ impl Client {
         let id = parse_job_id(id)?;
         let (decoded, result) =
             self.run_operation(python, timeout, async move |client, deadline| {
-                let result = client.get_result_by_id(&id, should_wait, deadline).await?;
+                let result = client
+                    .get_named_result(&id, report.as_deref(), should_wait, deadline)
+                    .await?;
                 run_blocking(move || Ok((decode_result(&result)?, result))).await
             })?;
         let certificate =

@@ -8,8 +8,8 @@ use quorate_api::refusal::Refusal;
 use quorate_circuit::custom::CustomProgram;
 use quorate_client::{ClientError, Job, JobOptions, NetworkClient};
 use quorate_files::{
-    Counterparty, CounterpartyList, Exposures, FileError, InputFile, InputOptions, MemoryColumn,
-    TableSource, parse_file,
+    Counterparty, CounterpartyList, Exposures, FileError, InputFile, InputOptions, ListFile,
+    MemoryColumn, TableSource, parse_file,
 };
 
 use crate::program::{EncodedInput, decode_input};
@@ -25,6 +25,7 @@ pub(crate) enum CounterpartyTable {
     Content(PyBackedBytes),
     File(PathBuf),
     Rows(Vec<(String, String, Option<String>)>),
+    Frame(Vec<MemoryColumn>),
 }
 
 #[derive(FromPyObject)]
@@ -54,16 +55,16 @@ pub(crate) fn matches_column(heading: &str, name: &str) -> bool {
 }
 
 impl CounterpartyTable {
-    pub(crate) fn parse_list(
-        self,
-        options: &mut JobOptions,
-    ) -> Result<CounterpartyList, FileError> {
+    pub(crate) fn parse_list(self, options: &mut JobOptions) -> Result<ListFile, FileError> {
         match self {
             Self::Content(bytes) => options.parse_list(TABLE_NAME, &bytes),
             Self::File(path) => parse_file(&path, |name, bytes| options.parse_list(name, bytes)),
+            Self::Frame(columns) => {
+                options.parse_list_source(TABLE_NAME, TableSource::Columns(&columns))
+            }
             Self::Rows(rows) => {
                 let build_row = |(id, name, group_id)| Counterparty { id, name, group_id };
-                CounterpartyList::new(rows.into_iter().map(build_row).collect())
+                CounterpartyList::new(rows.into_iter().map(build_row).collect()).map(ListFile::from)
             }
         }
     }

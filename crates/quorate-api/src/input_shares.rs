@@ -13,7 +13,7 @@ use quorate_math::{PrssDealer, PrssKeys};
 const MASK_BLOCK_BYTES: usize = 64 << 10;
 
 /// Shares of an input part, expanded on demand.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct InputShares {
     masked: WireVector,
     /// The keys and the stream of the mask. Without them, `masked` holds the shares.

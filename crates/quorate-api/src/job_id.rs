@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_JOB_NAME_BYTES;
 
-/// Identifies a job or a series (`report`), or one occurrence of a series (`report@17`).
+/// Identifies a job or a series (`report`), or one occurrence of a series (`report@17`). The suffix `/3` names
+/// the report with that index in a set.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct JobId {
     name: String,
     occurrence: Option<u32>,
+    report: Option<u8>,
 }
 
 /// A string is not a job ID.
@@ -29,11 +31,25 @@ impl JobId {
         self.occurrence
     }
 
-    /// Returns the ID with the same name and another `occurrence`.
+    /// Returns the ID with the same name and another `occurrence`, without a report.
     pub fn with_occurrence(&self, occurrence: Option<u32>) -> Self {
         Self {
             name: self.name.clone(),
             occurrence,
+            report: None,
+        }
+    }
+
+    /// Returns the index of the report in its set, if the ID names one.
+    pub fn get_report(&self) -> Option<u8> {
+        self.report
+    }
+
+    /// Returns the ID of the report with index `report` in the same set, or that of the set.
+    pub fn with_report(&self, report: Option<u8>) -> Self {
+        Self {
+            report,
+            ..self.clone()
         }
     }
 
@@ -63,7 +79,12 @@ impl FromStr for JobId {
             && name.bytes().all(is_allowed)
             && occurrence != Some(0);
         let name = name.to_owned();
-        (is_valid.then_some(Self { name, occurrence })).ok_or_else(build_error)
+        (is_valid.then_some(Self {
+            name,
+            occurrence,
+            report: None,
+        }))
+        .ok_or_else(build_error)
     }
 }
 
@@ -72,14 +93,23 @@ impl fmt::Display for JobId {
         match self.occurrence {
             Some(occurrence) => write!(formatter, "{}@{occurrence}", self.name),
             None => formatter.write_str(&self.name),
-        }
+        }?;
+        self.report
+            .map_or(Ok(()), |index| write!(formatter, "/{index}"))
     }
 }
 
+/// Unlike [`FromStr`], which parses what users write, it accepts the index of a report.
 impl TryFrom<String> for JobId {
     type Error = JobIdError;
     fn try_from(text: String) -> Result<Self, JobIdError> {
-        text.parse()
+        match text
+            .split_once('/')
+            .and_then(|(id, index)| Some((id, index.parse().ok()?)))
+        {
+            Some((id, index)) => Ok(id.parse::<Self>()?.with_report(Some(index))),
+            None => text.parse(),
+        }
     }
 }
 

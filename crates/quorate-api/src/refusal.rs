@@ -68,4 +68,7 @@ pub enum Refusal {
     /// The upload is not durable.
     #[error("the upload was not saved: {0}")]
     Storage(String),
+    /// A set has no result of its own.
+    #[error("job {0} is a report set; name one of its reports")]
+    ReportRequired(JobId),
 }

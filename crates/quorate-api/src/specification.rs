@@ -1,5 +1,6 @@
 //! What a job computes, for whom and when.
 
+mod reports;
 mod series;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+pub use self::reports::{decode_table, derive_report_digest, get_table_id};
 pub use self::series::Series;
 use self::series::{Alignment, deserialize_series, serialize_series};
 use crate::content_id::ContentId;
@@ -161,7 +163,7 @@ impl Specification {
     /// Checks everything that does not need the program's content.
     pub fn validate_fields(&self, roster: &Roster) -> Result<(), SpecificationError> {
         let ensure = |condition: bool, error| if condition { Ok(()) } else { Err(error) };
-        let has_no_occurrence = self.id.get_occurrence().is_none();
+        let has_no_occurrence = self.id == self.id.with_occurrence(None);
         ensure(has_no_occurrence, SpecificationError::OccurrenceId)?;
         check_size("program", self.program, MAX_PROGRAM_BYTES)?;
         if let Some(list) = self.counterparties {
@@ -210,6 +212,9 @@ impl Specification {
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         if let Program::Custom(custom) = &program {
             check_bank_names(custom, roster)?;
+        }
+        if let Program::ReportSet(set) = &program {
+            (set.reports.iter()).try_for_each(|report| self.check_report(roster, report))?;
         }
         if self.suppliers != find_suppliers(&program, roster) {
             let cause = "the banks with an input are not those of the specification";
@@ -268,7 +273,8 @@ fn is_view_allowed(
             let name = custom.get_recipients().get(view);
             name.and_then(|name| roster.find_by_name(name)) == Some(member)
         }
-        Program::ReportSet(_) => false,
+        // Each report is checked with its own recipients.
+        Program::ReportSet(_) => true,
         // A bank gets ranks without totals: a total with two holders tells each the other's amount.
         Program::Report(parameters) => {
             let is_bank = roster.get_party(member).is_some();

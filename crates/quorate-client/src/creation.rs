@@ -13,7 +13,7 @@ use quorate_api::specification::{
     Definition, JobInstance, Recipient, Series, Specification, find_suppliers,
 };
 use quorate_circuit::Program;
-use quorate_files::CounterpartyList;
+use quorate_files::{CounterpartyList, ResolvedReport};
 use quorate_types::ids::{MemberId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
@@ -26,6 +26,7 @@ use crate::exchange::Exchange;
 use crate::job::Job;
 use crate::policy::Policy;
 use crate::report;
+use crate::report_set::build_set;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
 const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
@@ -40,6 +41,8 @@ pub struct JobParameters {
     pub program: Program,
     /// The counterparty list of a report.
     pub counterparties: Option<Arc<CounterpartyList>>,
+    /// Makes the job a set of these reports. `program` is then the report that has their defaults.
+    pub reports: Arc<[ResolvedReport]>,
     /// The roster names of the recipients. If empty, the creator is the only one. A user's program
     /// names its own recipients, so this must be empty for it.
     pub recipients: Vec<String>,
@@ -63,6 +66,7 @@ impl JobParameters {
             id,
             program,
             counterparties: None,
+            reports: Arc::default(),
             recipients: Vec::new(),
             deadline: DEFAULT_DEADLINE,
             min_bank_count: None,
@@ -101,6 +105,15 @@ impl JobParameters {
         let mut members =
             (self.recipients.iter().map(find_member)).collect::<Result<Vec<_>, _>>()?;
         members.extend(members.is_empty().then_some(creator));
+        let mut tables = Vec::new();
+        if let Program::Report(defaults) = &self.program
+            && !self.reports.is_empty()
+        {
+            let (set, blobs) = build_set(roster, &self.reports, defaults, &members)?;
+            let recipients = set.reports.iter().flat_map(|report| &report.recipients);
+            members = recipients.map(|&index| MemberId(index as u16)).collect();
+            (self.program, tables) = (Program::ReportSet(set), blobs);
+        }
         members.sort();
         members.dedup();
         let assign_view = |member| Recipient {
@@ -151,7 +164,7 @@ impl JobParameters {
         Ok((
             specification,
             validated,
-            std::iter::once(program).chain(list).collect(),
+            std::iter::once(program).chain(list).chain(tables).collect(),
         ))
     }
 }

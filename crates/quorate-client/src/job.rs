@@ -229,7 +229,7 @@ impl<E: Environment> Client<E> {
         Ok(data)
     }
 
-    async fn download_content(
+    pub(crate) async fn download_content(
         &self,
         job: &JobId,
         content: ContentId,

@@ -5,7 +5,9 @@ use std::time::{Duration, SystemTime};
 use quorate_api::job_id::JobId;
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
-use quorate_files::{CounterpartyList, FileError, parse_amount};
+use quorate_files::{
+    FileError, InputOptions, ListFile, ReportDefinition, TableSource, parse_amount,
+};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Deserializer};
 
@@ -51,6 +53,8 @@ pub struct JobOptions {
     pub round_to: Option<String>,
     /// A report counts each bank's negative net amounts as zero.
     pub floor: bool,
+    /// Makes a report set. It is the TOML text of the `[[report]]` tables, which name columns of the list.
+    pub reports: Option<String>,
     /// The sheet of a workbook that has the counterparty list.
     pub sheet: Option<String>,
     /// The list file's own headings, as in `counterparty_id=LEI,name=Legal Name`.
@@ -58,21 +62,37 @@ pub struct JobOptions {
 }
 
 impl JobOptions {
-    /// Parses the content of a list file, and consumes the options `sheet` and `column`.
-    pub fn parse_list(
-        &mut self,
-        file_name: &str,
-        bytes: &[u8],
-    ) -> Result<CounterpartyList, FileError> {
-        CounterpartyList::parse_table(file_name, bytes, self.sheet.take(), self.column.take())
+    /// Parses the content of a list file, and consumes the options `reports`, `sheet` and `column`.
+    pub fn parse_list(&mut self, file_name: &str, bytes: &[u8]) -> Result<ListFile, FileError> {
+        self.parse_list_source(file_name, TableSource::Bytes(bytes))
     }
 
-    /// Returns the concentration report `id` over `list`.
+    /// Like [`Self::parse_list`], for any table.
+    pub fn parse_list_source(
+        &mut self,
+        file_name: &str,
+        source: TableSource<'_>,
+    ) -> Result<ListFile, FileError> {
+        let definitions = (self.reports.take())
+            .map(|text| ReportDefinition::parse_file("reports", text.as_bytes()))
+            .transpose()?;
+        let options = InputOptions {
+            sheet: self.sheet.take(),
+            column: self.column.take(),
+            ..InputOptions::default()
+        };
+        ListFile::parse_table(file_name, source, &options, definitions.unwrap_or_default())
+    }
+
+    /// Returns the concentration report or the report set `id` over `list`.
     pub fn build_report(
         self,
         id: JobId,
-        list: CounterpartyList,
+        list: impl Into<ListFile>,
     ) -> Result<JobParameters, ClientError> {
+        if self.reports.is_some() {
+            return Err(build_error("reports", "it needs the list as a file"));
+        }
         if self.all_totals && self.top.is_some() {
             return Err(build_error("top", "it cannot be combined with all_totals"));
         }

@@ -7,7 +7,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::specification::SpecificationError;
 use quorate_circuit::Program;
 use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView};
-use quorate_files::{CounterpartyList, Exposures, Groups, Report, ReportRow};
+use quorate_files::{CounterpartyList, Exposures, Groups, ListFile, Report, ReportRow};
 use quorate_types::time::Timestamp;
 
 use crate::creation::JobParameters;
@@ -43,18 +43,21 @@ impl Default for ReportOptions {
 }
 
 impl JobParameters {
-    /// Returns a concentration report with one row per group of `list`.
+    /// Returns a concentration report with one row per group of `list`, or the set of its reports.
     pub fn new_report(
         id: JobId,
-        list: CounterpartyList,
+        list: impl Into<ListFile>,
         options: &ReportOptions,
     ) -> Result<Self, ClientError> {
+        let ListFile { list, reports } = list.into();
         let top_count = if options.has_all_totals {
             MAX_COUNTERPARTY_COUNT
         } else {
             options.top_count
         };
-        let row_count = find_groups(&list).map_or(list.len(), |groups| groups.ids.len());
+        let row_count = find_groups(&list)
+            .filter(|_| reports.is_empty())
+            .map_or(list.len(), |groups| groups.ids.len());
         let parameters = ReportParameters {
             rounding_unit_hundredths: options.rounding_unit_hundredths,
             is_floored: options.is_floored,
@@ -65,6 +68,7 @@ impl JobParameters {
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         Ok(Self {
             counterparties: Some(Arc::new(list)),
+            reports: reports.into(),
             ..Self::new(id, Program::Report(parameters))
         })
     }
@@ -87,7 +91,7 @@ impl Job {
     }
 
     fn sum_groups(&self, exposures: &Exposures) -> Result<Vec<i64>, ClientError> {
-        let (_, list, groups) = self.get_report_parts()?;
+        let (list, groups) = self.get_input_rows()?;
         let amounts = exposures.compute_net_amounts(list)?;
         let Some(groups) = groups else {
             return Ok(amounts);
@@ -111,9 +115,13 @@ impl Job {
             .collect()
     }
 
-    fn get_report_parts(
-        &self,
-    ) -> Result<(&ReportParameters, &CounterpartyList, Option<Groups>), ClientError> {
+    /// Returns the list, and its groups if a bank adds them up before it submits.
+    fn get_input_rows(&self) -> Result<(&CounterpartyList, Option<Groups>), ClientError> {
+        if let (Program::ReportSet(set), Some(list)) = (&*self.program, &self.counterparties)
+            && list.len() == set.counterparty_count
+        {
+            return Ok((list, None));
+        }
         if let (Program::Report(parameters), Some(list)) = (&*self.program, &self.counterparties) {
             let groups = find_groups(list);
             if groups
@@ -121,7 +129,7 @@ impl Job {
                 .map_or(list.len(), |groups| groups.ids.len())
                 == parameters.counterparty_count
             {
-                return Ok((parameters, list, groups));
+                return Ok((list, groups));
             }
         }
         Err(ClientError::InvalidCounterparties(self.get_id()))
@@ -131,23 +139,43 @@ impl Job {
 impl JobResult {
     /// Decodes the result of a concentration report.
     pub fn to_report(&self) -> Result<Report, ClientError> {
-        let (parameters, list, groups) = self.job.get_report_parts()?;
+        let (list, groups) = self.job.get_input_rows()?;
+        let build_error = || ClientError::InvalidCounterparties(self.job.get_id());
+        let list_labels = groups.map_or(Vec::new(), |groups| build_group_labels(list, groups));
+        let (parameters, labels) = match (&self.set_report, &*self.job.program) {
+            (Some(report), _) if report.parameters.get_input_row_count() == list.len() => {
+                (&report.parameters, &report.group_labels)
+            }
+            (None, Program::Report(parameters)) => (parameters, &list_labels),
+            _ => return Err(build_error()),
+        };
+        let mut sources = Vec::from_iter(0..parameters.counterparty_count);
+        for (source, target) in parameters
+            .mapping
+            .iter()
+            .flat_map(|mapping| mapping.rows.iter_pairs())
+        {
+            sources[target] = source;
+        }
+        if sources.len() > list.len() {
+            return Err(build_error());
+        }
         let has_totals = self.view == ReportView::Totals.get_index();
         let view = if has_totals {
             ReportView::Totals
         } else {
             ReportView::Ranks
         };
-        let labels = groups.map(|groups| build_group_labels(list, groups));
+
         let rows = parameters
             .decode_output(view, &self.output)?
             .into_iter()
             .zip(1..)
             .map(|(row, rank)| {
-                let (counterparty_id, name) = match &labels {
-                    Some(labels) => labels[row.counterparty_index].clone(),
+                let (counterparty_id, name) = match labels.get(row.counterparty_index) {
+                    Some(label) => label.clone(),
                     None => {
-                        let counterparty = list.get_counterparty(row.counterparty_index);
+                        let counterparty = list.get_counterparty(sources[row.counterparty_index]);
                         (counterparty.id.to_owned(), counterparty.name.to_owned())
                     }
                 };
@@ -156,10 +184,14 @@ impl JobResult {
                     counterparty_id,
                     name,
                     total_exposure: row.total_hundredths.map(i128::from),
+                    limit: parameters
+                        .get_limits()
+                        .map(|limits| limits[row.counterparty_index].into()),
                 }
             });
         Ok(Report {
             job_id: self.job.get_id().to_string(),
+            report: self.set_report.as_ref().map(|report| report.name.clone()),
             currency: self.job.instance.get_specification().currency.clone(),
             as_of: self.job.instance.get_as_of_time().map(format_time),
             rows: rows.collect(),

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Participation, Plan};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
-use quorate_api::specification::JobInstance;
+use quorate_api::specification::{JobInstance, derive_report_digest};
 use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify_statement};
 use quorate_math::Field;
 use quorate_types::identity::Signature;
@@ -22,6 +23,7 @@ use crate::error::ClientError;
 use crate::exchange::Exchange;
 use crate::job::Job;
 use crate::reconstruction::reconstruct_robustly;
+use crate::report_set::LoadedReport;
 
 /// How long a request that does not wait listens for a share after the first `Unfinished`.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -47,6 +49,7 @@ pub struct JobResult {
     pub stale_banks: Vec<String>,
     /// The banks without an input.
     pub absent_banks: Vec<String>,
+    pub(crate) set_report: Option<Arc<LoadedReport>>,
 }
 
 impl fmt::Debug for JobResult {
@@ -72,7 +75,7 @@ struct OpenedShare {
 }
 
 /// The part of a [`JobResult`] that comes from the parties' shares.
-struct ReconstructedView {
+pub(crate) struct ReconstructedView {
     view: usize,
     output: Zeroizing<Vec<u8>>,
     certificate: ResultCertificate,
@@ -110,10 +113,11 @@ impl<E: Environment> Client<E> {
         Ok(self.build_result(job.clone(), view))
     }
 
-    fn build_result(&self, job: Job, reconstructed: ReconstructedView) -> JobResult {
+    pub(crate) fn build_result(&self, job: Job, reconstructed: ReconstructedView) -> JobResult {
         let plan = &reconstructed.certificate.plan;
         JobResult {
             job,
+            set_report: None,
             view: reconstructed.view,
             output: reconstructed.output,
             included_banks: get_bank_names(&self.roster, plan.get_included_banks()),
@@ -129,13 +133,25 @@ impl<E: Environment> Client<E> {
         should_wait: bool,
         deadline: Timestamp,
     ) -> Result<ReconstructedView, ClientError> {
+        self.reconstruct_report_view(job, None, should_wait, deadline)
+            .await
+    }
+
+    /// Reconstructs the result of `job`, or that of its report with the index `report`.
+    pub(crate) async fn reconstruct_report_view(
+        &self,
+        job: &JobInstance,
+        report: Option<u8>,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<ReconstructedView, ClientError> {
         let id = job.get_id();
         let view = job.get_specification().find_view(self.member);
         let view = view.ok_or_else(|| Refusal::NotRecipient(id.clone()))?;
         let mut exchange = Exchange::start_request(
             self,
             "waiting for the result",
-            RequestBody::GetResult(id.clone()),
+            RequestBody::GetResult(id.with_report(report)),
             deadline,
         );
         let mut shares: Vec<OpenedShare> = Vec::new();
@@ -151,7 +167,7 @@ impl<E: Environment> Client<E> {
             };
             match exchange.receive_answer_before(time).await? {
                 Some((party, ResponseBody::ResultShare(share))) => {
-                    let Some(opened) = self.open_share(job, view, party, &share) else {
+                    let Some(opened) = self.open_share(job, report, view, party, &share) else {
                         tracing::warn!(%party, "a result share is corrupted");
                         continue;
                     };
@@ -191,6 +207,7 @@ impl<E: Environment> Client<E> {
     fn open_share(
         &self,
         job: &JobInstance,
+        report: Option<u8>,
         view: usize,
         party: PartyId,
         share: &ResultShare,
@@ -203,7 +220,12 @@ impl<E: Environment> Client<E> {
             &share.signature,
         )
         .ok()?;
-        let context = ResultShare::compute_sealing_context(plan, share.attempt, view, party);
+        let context = ResultShare::compute_sealing_context(
+            derive_report_digest(plan, report),
+            share.attempt,
+            view,
+            party,
+        );
         let elements = share.share.open_ciphertext(&self.identity, context).ok()?;
         let key = ShareKey {
             plan,

@@ -1,11 +1,14 @@
 //! The specification of a job, with names and readable units.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 use quorate_api::specification::JobInstance;
 use quorate_circuit::Program;
+use quorate_circuit::report::SetReport;
 use quorate_files::format_amount;
+use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
@@ -53,12 +56,50 @@ pub struct ReportSummary {
     pub counterparty_count: usize,
     /// The number of groups, if the list has any.
     pub group_count: Option<usize>,
-    /// The number of rows of the result.
+    /// The number of rows of the result, or the most of all reports of a set together.
     pub result_row_count: usize,
     /// Totals are multiples of this amount.
     pub rounding_unit: String,
     /// Whether each bank's negative net amounts count as zero.
     pub is_floored: bool,
+    /// The reports of a set.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub reports: Vec<SetReportSummary>,
+}
+
+/// One report of a set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct SetReportSummary {
+    /// Its name.
+    pub name: String,
+    /// The most rows that it releases.
+    pub top: usize,
+    /// The values that select its rows, by column.
+    #[serde(rename = "where", skip_serializing_if = "BTreeMap::is_empty")]
+    pub filter: BTreeMap<String, String>,
+    /// The column that groups the rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<String>,
+    /// The column of the limits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub above: Option<String>,
+    /// The members that get it.
+    pub recipients: Vec<String>,
+}
+
+impl SetReportSummary {
+    fn new(roster: &Roster, report: &SetReport) -> Self {
+        Self {
+            name: report.name.clone(),
+            top: report.parameters.get_result_row_count(),
+            filter: report.filter.iter().cloned().collect(),
+            group_by: report.group_column.clone(),
+            above: report.limit_column.clone(),
+            recipients: (report.recipients.iter())
+                .map(|&index| get_member_name(roster, MemberId(index as u16)))
+                .collect(),
+        }
+    }
 }
 
 /// The specification of a job with the options of its program.
@@ -102,12 +143,30 @@ impl Job {
     pub fn build_description(&self, roster: &Roster) -> JobDescription {
         JobDescription {
             job: JobSummary::new(roster, &self.instance),
-            report: self.summarize_report(),
+            report: self.summarize_report(roster),
         }
     }
 
-    /// Returns the options of the job, if it is a concentration report.
-    pub fn summarize_report(&self) -> Option<ReportSummary> {
+    /// Returns the options of the job, if it is a concentration report or a set.
+    pub fn summarize_report(&self, roster: &Roster) -> Option<ReportSummary> {
+        if let Program::ReportSet(set) = &*self.program {
+            let units = set
+                .reports
+                .iter()
+                .map(|report| report.parameters.rounding_unit_hundredths);
+            return Some(ReportSummary {
+                counterparty_count: set.counterparty_count,
+                group_count: None,
+                result_row_count: set.count_result_rows(),
+                rounding_unit: format_amount(units.min()?.into()),
+                is_floored: set.is_floored,
+                reports: set
+                    .reports
+                    .iter()
+                    .map(|report| SetReportSummary::new(roster, report))
+                    .collect(),
+            });
+        }
         let (Program::Report(parameters), Some(list)) = (&*self.program, &self.counterparties)
         else {
             return None;
@@ -118,6 +177,7 @@ impl Job {
             result_row_count: parameters.get_result_row_count(),
             rounding_unit: format_amount(parameters.rounding_unit_hundredths.into()),
             is_floored: parameters.is_floored,
+            reports: Vec::new(),
         })
     }
 }

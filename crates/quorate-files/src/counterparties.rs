@@ -27,7 +27,7 @@ const MAX_NAME_BYTES: usize = 2048;
 
 pub(crate) const ID_COLUMN: Column = Column::new_required("counterparty_id", ColumnType::Id);
 
-const COLUMNS: [Column; 3] = [
+pub(crate) const COLUMNS: [Column; 3] = [
     ID_COLUMN,
     Column::new_optional("name", ColumnType::Text),
     Column::new_optional("group_id", ColumnType::Id),
@@ -108,9 +108,19 @@ impl CounterpartyList {
             column,
             ..InputOptions::default()
         };
+        Self::parse_source(file_name, TableSource::Bytes(bytes), &options)
+    }
+
+    pub(crate) fn parse_source(
+        file_name: &str,
+        source: TableSource<'_>,
+        options: &InputOptions,
+    ) -> Result<Self, FileError> {
         let (mut list, mut lines) = (Self::EMPTY, Vec::new());
-        list.text.reserve(bytes.len());
-        read_table(TableSource::Bytes(bytes), &COLUMNS, &options, |row| {
+        if let TableSource::Bytes(bytes) = source {
+            list.text.reserve(bytes.len());
+        }
+        read_table(source, &COLUMNS, options, |row| {
             // The rows of a workbook can share one long name.
             check_limit(
                 "the text of the list in bytes",

@@ -207,6 +207,9 @@ pub enum FileErrorKind {
     /// A row does not fit the inputs that a program declares, or one is missing.
     #[error("{0}")]
     ProgramInput(String),
+    /// The definition of a report set is invalid, or does not fit the list.
+    #[error("{0}")]
+    ReportSet(String),
     /// A list has no counterparty.
     #[error("the counterparty list is empty")]
     EmptyList,

@@ -8,6 +8,7 @@ mod counterparties;
 mod error;
 mod exposures;
 mod input_file;
+mod list_columns;
 mod net_table;
 mod options;
 mod output;
@@ -15,6 +16,7 @@ mod program_input;
 mod program_result;
 mod qualifiers;
 mod report;
+mod report_set;
 mod table;
 
 pub use amount::{
@@ -29,6 +31,7 @@ pub use output::escape_terminal_text;
 pub use program_input::parse_program_input;
 pub use program_result::ProgramResult;
 pub use report::{OutputFormat, Report, ReportRow, UnknownFormatError};
+pub use report_set::{ListFile, ReportDefinition, ResolvedReport};
 pub use table::{
     MAX_FILE_BYTES, MAX_ROW_COUNT, MemoryColumn, TableLayout, TableSource, matches_column,
     parse_file, read_file_bytes,

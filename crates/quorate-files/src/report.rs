@@ -52,6 +52,12 @@ pub struct ReportRow {
     /// The total in hundredths, or `None` for a recipient that gets ranks only.
     #[serde(serialize_with = "serialize_total")]
     pub total_exposure: Option<i128>,
+    /// The limit in hundredths, in a report of the totals above their limits.
+    #[serde(
+        serialize_with = "serialize_total",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub limit: Option<i128>,
 }
 
 fn serialize_total<S: Serializer>(total: &Option<i128>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -63,6 +69,9 @@ fn serialize_total<S: Serializer>(total: &Option<i128>, serializer: S) -> Result
 pub struct Report {
     /// The job, with the occurrence of a series.
     pub job_id: String,
+    /// The name of the report in its set.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub report: Option<String>,
     /// The ISO 4217 code of the totals.
     pub currency: Option<String>,
     /// The time that the totals refer to, in RFC 3339.
@@ -104,8 +113,13 @@ impl Report {
         self.write_rows(has_names, [&self.absent_banks, &self.stale_banks])
     }
 
+    fn has_limits(&self) -> bool {
+        self.rows.iter().any(|row| row.limit.is_some())
+    }
+
     fn write_rows(&self, has_names: bool, missing_banks: [&[String]; 2]) -> String {
         let mut header = COLUMN_NAMES.to_vec();
+        header.extend(self.has_limits().then_some("limit"));
         header.extend(has_names.then_some("name"));
         let rows = self.rows.iter().map(|row| {
             let cells = [
@@ -113,7 +127,9 @@ impl Report {
                 escape_formula(&row.counterparty_id),
                 format_total(row).into(),
             ];
-            (cells.into_iter()).chain(has_names.then(|| escape_formula(&row.name)))
+            (cells.into_iter())
+                .chain(row.limit.map(|limit| format_amount(limit).into()))
+                .chain(has_names.then(|| escape_formula(&row.name)))
         });
         write_result_csv(&header, rows, missing_banks)
     }
@@ -121,21 +137,29 @@ impl Report {
     /// The name comes last, so that wide characters in it do not shift other columns.
     fn render_table(&self) -> String {
         let [rank, id, total] = COLUMN_NAMES;
-        let mut rows = vec![[rank, id, total, "name"].map(str::to_owned)];
+        let limit = if self.has_limits() { "  limit" } else { "" };
+        let mut rows = vec![[rank, id, total, limit, "name"].map(str::to_owned)];
         rows.extend(self.rows.iter().map(|row| {
             let [id, name] =
                 [&row.counterparty_id, &row.name].map(|text| escape_terminal_text(text));
-            [row.rank.to_string(), id, format_total(row), name]
+            let limit = row.limit.map(|limit| format!("  {}", format_amount(limit)));
+            [
+                row.rank.to_string(),
+                id,
+                format_total(row),
+                limit.unwrap_or_default(),
+                name,
+            ]
         }));
-        let [rank_width, id_width, total_width] = [0, 1, 2].map(|column| {
+        let [rank_width, id_width, total_width, limit_width] = [0, 1, 2, 3].map(|column| {
             rows.iter()
                 .map(|row| row[column].chars().count())
                 .max()
                 .unwrap_or(0)
         });
         let mut table = String::new();
-        for [rank, id, total, name] in rows {
-            table += format!("{rank:>rank_width$}  {id:<id_width$}  {total:>total_width$}  {name}")
+        for [rank, id, total, limit, name] in rows {
+            table += format!("{rank:>rank_width$}  {id:<id_width$}  {total:>total_width$}{limit:>limit_width$}  {name}")
                 .trim_end();
             table.push('\n');
         }
@@ -176,9 +200,11 @@ mod tests {
             counterparty_id: id.to_owned(),
             name: name.to_owned(),
             total_exposure,
+            limit: None,
         };
         Report {
             job_id: "daily".to_owned(),
+            report: None,
             currency: Some("EUR".to_owned()),
             as_of: None,
             rows: vec![

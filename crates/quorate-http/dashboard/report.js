@@ -11,6 +11,8 @@ const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximu
 
 /** The selected job's ID and what has been loaded for it. Both documents are immutable. */
 let selection = {};
+/** The report of a set that was chosen last. Another occurrence opens with the same one. */
+let chosenReportName;
 
 /** Groups the digits of an exact decimal without converting it to floating point. */
 function formatAmount(amount) {
@@ -60,10 +62,11 @@ function createChart(rows) {
   return createElement("div.chart", {}, bars);
 }
 
-async function downloadCsv(id) {
-  const response = await fetchResponse(buildJobPath(id, "result?format=csv&names=true"), DOWNLOAD_TIMEOUT_SECONDS);
+async function downloadCsv(id, report) {
+  const query = new URLSearchParams({ format: "csv", names: true, ...(report && { report }) });
+  const response = await fetchResponse(buildJobPath(id, `result?${query}`), DOWNLOAD_TIMEOUT_SECONDS);
   const href = URL.createObjectURL(await response.blob());
-  createElement("a", { href, download: `${id}.csv` }).click();
+  createElement("a", { href, download: report ? `${id}-${report}.csv` : `${id}.csv` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60000);
 }
 
@@ -73,6 +76,9 @@ function listQualifiers(result, options) {
     options.rounding_unit !== "0.01" && `Totals are rounded to multiples of ${formatAmount(options.rounding_unit)}.`,
     options.is_floored && "Totals are floored: each bank's negative net amounts count as zero.",
     options.group_count !== null && "Totals are grouped: each row adds up connected counterparties.",
+    options.where && `Only rows with ${Object.entries(options.where).map((pair) => pair.join(" = ")).join(" and ")}.`,
+    options.group_by && `Totals are grouped by ${options.group_by}.`,
+    options.above && `Only totals above ${options.above}, ranked by the excess.`,
     result.stale_banks.length > 0 && `Stale inputs were carried forward for ${result.stale_banks.join(", ")}.`,
     result.absent_banks.length > 0 && `Totals exclude ${result.absent_banks.join(", ")}.`,
   ];
@@ -94,12 +100,14 @@ function createReport(id, result, options) {
       createElement("td.text", { title: row.name }, row.name),
       createElement("td.text.muted", { title: row.counterparty_id }, row.counterparty_id),
       createElement("td.number", {}, formatAmount(row.total_exposure)),
+      row.limit ? createElement("td.number.muted", {}, formatAmount(row.limit)) : [],
     );
   const [table, count] = [createElement("div.scroll"), createElement("small")];
   const showRows = (query) => {
     const isMatch = (row) => [row.name, row.counterparty_id].some((text) => normalizeText(text).includes(query));
     const matches = query ? rows.filter(isMatch) : rows;
-    const headings = [">Rank", "Name", options.group_count === null ? "ID" : "Group ID", ">Total exposure"];
+    const idHeading = options.group_count !== null || options.group_by ? "Group ID" : "ID";
+    const headings = [">Rank", "Name", idHeading, ">Total exposure", ...(options.above ? [">Limit"] : [])];
     table.replaceChildren(createTable(headings, matches.slice(0, TABLE_ROW_COUNT).map(createRow)));
     const truncation = matches.length > TABLE_ROW_COUNT ? `; the first ${TABLE_ROW_COUNT} are shown` : "";
     count.textContent = (query ? `${matches.length} of ` : "") + formatCount(rows.length, "row") + truncation;
@@ -109,7 +117,7 @@ function createReport(id, result, options) {
   const searchLabel = "Search by name or ID";
   const error = createNote("", "error");
   const showError = ({ message }) => (error.textContent = `The export failed: ${message}.`);
-  const onclick = () => downloadCsv(id).then(() => (error.textContent = ""), showError);
+  const onclick = () => downloadCsv(id, result.report).then(() => (error.textContent = ""), showError);
   const heading = createElement(
     "h2",
     {},
@@ -126,6 +134,29 @@ function createReport(id, result, options) {
   return [heading, error, note, createElement("div.columns", {}, table, chart)];
 }
 
+/** Returns a menu of the `reports` of a set, and an area that shows the chosen one. */
+function createReportChoice(id, reports, options) {
+  const area = createElement("div");
+  const showChoice = async () => {
+    const report = reports[menu.selectedIndex];
+    chosenReportName = report.name;
+    area.replaceChildren(createNote("Loading…"));
+    let content;
+    try {
+      const path = buildJobPath(id, `result?${new URLSearchParams({ report: report.name, wait: true })}`);
+      content = createReport(id, await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS), { ...options, ...report });
+    } catch (error) {
+      const retry = createElement("button", { type: "button", onclick: showChoice }, "Retry");
+      content = [createNote(`The report cannot be loaded: ${error.message}.`, "error"), retry];
+    }
+    if (menu.value === report.name) area.replaceChildren(...content);
+  };
+  const items = reports.map(({ name }) => createElement("option", { selected: name === chosenReportName }, name));
+  const menu = createElement("select", { id: "report-name", onchange: showChoice }, items);
+  showChoice();
+  return [createElement("p", {}, createElement("label", {}, "Report ", menu)), area];
+}
+
 /** Returns the content of the report area. */
 async function loadReport(job, specification, organization) {
   if (!specification.job.recipients.includes(organization.name)) {
@@ -134,6 +165,8 @@ async function loadReport(job, specification, organization) {
   if (!specification.report) {
     return [createNote("This job runs a user program. Fetch its outputs with “quorate job result” or the API.")];
   }
+  const reports = specification.report.reports?.filter(({ recipients }) => recipients.includes(organization.name));
+  if (reports) return createReportChoice(job.id, reports, specification.report);
   const result = await fetchJson(buildJobPath(job.id, "result"), DOWNLOAD_TIMEOUT_SECONDS);
   return createReport(job.id, result, specification.report);
 }
@@ -168,7 +201,7 @@ export async function renderSelectedJob(job, newerJob, organization) {
     current.specification ??= await fetchJson(buildJobPath(job.id, "specification"), DOWNLOAD_TIMEOUT_SECONDS);
     if (job.state === "finished" && job.has_quorum === false) {
       content = [createNote("The report cannot be loaded until a quorum is back.", "error")];
-    } else if (job.state === "finished") {
+    } else if (job.state === "finished" || (current.specification.report?.reports && job.state !== "collecting")) {
       content = await loadReport(job, current.specification, organization);
       current.hasReport = true;
     }

@@ -12,7 +12,8 @@ use http_body_util::BodyExt;
 use quorate_circuit::custom::CustomProgram;
 use quorate_client::JobOptions;
 use quorate_files::{
-    Counterparty, CounterpartyList, Exposures, InputFile, InputOptions, MAX_FILE_BYTES, TableSource,
+    Counterparty, CounterpartyList, Exposures, InputFile, InputOptions, ListFile, MAX_FILE_BYTES,
+    TableSource,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -140,7 +141,7 @@ impl Upload {
     pub(crate) fn parse_counterparties(
         &self,
         options: &mut JobOptions,
-    ) -> Result<CounterpartyList, ApiError> {
+    ) -> Result<ListFile, ApiError> {
         if !self.is_json {
             return Ok(options.parse_list(FILE_NAME, &self.bytes)?);
         }
@@ -150,7 +151,7 @@ impl Upload {
             name: row.name,
             group_id: row.group_id,
         });
-        Ok(CounterpartyList::new(counterparties.collect())?)
+        Ok(CounterpartyList::new(counterparties.collect())?.into())
     }
 
     pub(crate) fn parse_exposures(&self, options: &InputOptions) -> Result<Exposures, ApiError> {

@@ -199,6 +199,7 @@ fn parse_report(json: &[u8]) -> anyhow::Result<Report> {
             rank: row.rank,
             counterparty_id: row.counterparty_id,
             name: String::new(),
+            limit: None,
             // A total has two decimal places, and may exceed the range of one amount.
             total_exposure: Some(row.total_exposure.replace('.', "").parse()?),
         })
@@ -225,6 +226,7 @@ mod tests {
                 rank,
                 counterparty_id: format!("CP{rank}"),
                 name: String::new(),
+                limit: None,
                 total_exposure: Some(total),
             });
         let report = Report {

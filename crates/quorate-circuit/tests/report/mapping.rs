@@ -36,10 +36,10 @@ fn build_parameters(
 }
 
 fn build_job(parameters: ReportParameters, draw: Distribution, seed: u64) -> TestResult<Job> {
-    let mut job = Job::new(parameters, BANK_COUNT, 2, draw, seed)?;
+    let mut job = Job::new(parameters, BANK_COUNT, 3, draw, seed)?;
     let dealers = job
         .get_program()
-        .create_context(SharingParameters::new(BANK_COUNT, 2)?)
+        .create_context(SharingParameters::new(BANK_COUNT, 3)?)
         .dealers;
     job.set_dealers(dealers, 0);
     Ok(job)

@@ -112,9 +112,26 @@ pub(crate) fn read_table<const N: usize>(
     source: TableSource<'_>,
     columns: &[Column; N],
     options: &InputOptions,
+    visit_row: impl FnMut(&Row<'_, N>) -> Result<(), FileErrorKind>,
+) -> Result<TableSummary<N>, LineError> {
+    read_table_with_headings(
+        source,
+        columns,
+        options.parse_headings(columns)?,
+        options,
+        visit_row,
+    )
+}
+
+/// Like [`read_table`], with `headings` instead of the option `column`.
+pub(crate) fn read_table_with_headings<const N: usize>(
+    source: TableSource<'_>,
+    columns: &[Column; N],
+    headings: [Option<String>; N],
+    options: &InputOptions,
     mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), FileErrorKind>,
 ) -> Result<TableSummary<N>, LineError> {
-    let schema = Schema::new(columns, options.parse_headings(columns)?);
+    let schema = Schema::new(columns, headings);
     let visit_row = |row: &Row<'_, N>| {
         let longest_bytes = row
             .cells

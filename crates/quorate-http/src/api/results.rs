@@ -27,6 +27,8 @@ pub(super) enum ResultFormat {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ResultQuery {
+    /// The name of the report, if the job is a set.
+    report: Option<String>,
     /// Waits for an unfinished job, up to the timeout.
     wait: bool,
     /// Takes the newest occurrence of the series that has a result.
@@ -44,6 +46,9 @@ pub(super) struct ResultQuery {
 struct ReportResult {
     /// The job, with the occurrence.
     job_id: String,
+    /// The name of the report in its set.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    report: Option<String>,
     /// The ISO 4217 code of the totals.
     currency: Option<String>,
     /// The time that the totals refer to.
@@ -73,6 +78,9 @@ struct ResultRow {
     name: String,
     /// A decimal with 2 decimal places, or null for a recipient that is a bank.
     total_exposure: Option<String>,
+    /// The limit, in a report of the totals above their limits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    limit: Option<String>,
 }
 
 impl ReportResult {
@@ -81,10 +89,12 @@ impl ReportResult {
             rank: row.rank,
             counterparty_id: row.counterparty_id,
             name: row.name,
+            limit: row.limit.map(format_amount),
             total_exposure: row.total_exposure.map(format_amount),
         });
         Self {
             job_id: report.job_id,
+            report: report.report,
             currency: report.currency,
             as_of: report.as_of,
             rows: rows.collect(),
@@ -134,7 +144,9 @@ pub(super) async fn fetch_result(
     if query.last_finished {
         id = client.find_last_finished(&id, deadline).await?;
     }
-    let result = client.get_result_by_id(&id, query.wait, deadline).await?;
+    let result = client
+        .get_named_result(&id, query.report.as_deref(), query.wait, deadline)
+        .await?;
     let certificate = AuditDocument::from_certificate(client.get_roster(), &result.certificate);
     Ok((result, certificate))
 }

@@ -60,6 +60,9 @@ pub struct JobQuery {
 pub struct ResultCommand {
     /// The job; the ID of a series names the occurrence that opened last or, with --wait, opens within 5 s
     id: JobId,
+    /// The report of a set
+    #[arg(long, value_name = "NAME")]
+    report: Option<String>,
     /// Wait for an unfinished job, up to the timeout
     #[arg(long)]
     wait: bool,
@@ -145,7 +148,9 @@ impl ResultCommand {
             if self.last_finished {
                 id = client.find_last_finished(&id, deadline).await?;
             }
-            let result = client.get_result_by_id(&id, self.wait, deadline).await?;
+            let result = client
+                .get_named_result(&id, self.report.as_deref(), self.wait, deadline)
+                .await?;
             let (text, notes) = if result.job.get_custom_program().is_some() {
                 let outputs = result.to_program_result()?;
                 (outputs.render_text(self.format), outputs.list_notes())

@@ -1,11 +1,11 @@
 //! `quorate job create`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 use quorate_client::{JobOptions, format_time};
-use quorate_files::parse_file;
+use quorate_files::{FileError, ReportDefinition, parse_file};
 
 use super::connection::ConnectionOptions;
 use super::file_options::join_columns;
@@ -63,6 +63,9 @@ struct ReportArguments {
     /// The list's own heading of a column, as in counterparty_id=LEI; may be repeated
     #[arg(long = "column", value_name = "NAME=HEADING")]
     columns: Vec<String>,
+    /// Make a set of the reports in this TOML file, from one input per bank
+    #[arg(long, value_name = "FILE")]
+    reports: Option<PathBuf>,
     /// Number of rows of the result [default: 200]
     #[arg(long, value_name = "K")]
     top: Option<usize>,
@@ -75,6 +78,14 @@ struct ReportArguments {
     /// Count each bank's negative net amounts as zero
     #[arg(long)]
     floor: bool,
+}
+
+/// Returns the text of the file that defines a report set. Errors name the file.
+pub(super) fn read_reports(path: &Path) -> Result<String, FileError> {
+    parse_file(path, |name, bytes| {
+        ReportDefinition::parse_file(name, bytes)?;
+        Ok(String::from_utf8_lossy(bytes).into_owned())
+    })
 }
 
 impl CreateCommand {
@@ -93,6 +104,12 @@ impl CreateCommand {
             all_totals: self.report.all_totals,
             round_to: self.report.round_to,
             floor: self.report.floor,
+            reports: self
+                .report
+                .reports
+                .as_deref()
+                .map(read_reports)
+                .transpose()?,
             sheet: self.report.sheet,
             column: join_columns(&self.report.columns),
         };

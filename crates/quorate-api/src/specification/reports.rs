@@ -1,0 +1,64 @@
+//! What parties and clients derive from one report of a set.
+
+use quorate_circuit::Program;
+use quorate_circuit::report::{ReportMapping, SetReport};
+
+use super::{Specification, SpecificationError, is_view_allowed};
+use crate::content_id::ContentId;
+use quorate_types::ids::Digest;
+use quorate_types::roster::Roster;
+
+/// Returns the job or plan digest of the report with `index`, from that of its set.
+pub fn derive_report_digest(digest: Digest, index: Option<u8>) -> Digest {
+    index.map_or(digest, |index| {
+        Digest::from_value("quorate v1 report of a set", &(digest, index))
+    })
+}
+
+/// Returns the blob with the rows and limits of `report`.
+pub fn get_table_id(report: &SetReport) -> ContentId {
+    ContentId {
+        digest: Digest(report.table_digest),
+        size_bytes: report.table_size_bytes,
+    }
+}
+
+/// Returns the validated program of `report`, and the rest of its `table`, which parties do not read.
+pub fn decode_table<'a>(
+    roster: &Roster,
+    report: &SetReport,
+    table: &'a [u8],
+) -> Result<(Program, &'a [u8]), SpecificationError> {
+    let (mapping, rest) = postcard::take_from_bytes::<ReportMapping>(table)
+        .map_err(|error| SpecificationError::Program(error.to_string()))?;
+    (report.attach_mapping(mapping).map(Program::Report))
+        .and_then(|program| {
+            program
+                .validate_cluster(roster.get_parameters())
+                .map(|()| (program, rest))
+        })
+        .map_err(|error| SpecificationError::Program(error.to_string()))
+}
+
+impl Specification {
+    /// Checks that each recipient of `report` is one of the job, and is entitled to its view.
+    pub(super) fn check_report(
+        &self,
+        roster: &Roster,
+        report: &SetReport,
+    ) -> Result<(), SpecificationError> {
+        super::check_size(
+            "table of a report",
+            get_table_id(report),
+            super::MAX_COUNTERPARTY_LIST_BYTES,
+        )?;
+        let program = Program::Report(report.parameters.clone());
+        let is_entitled = |&member: &usize| {
+            (self.recipients.iter()).any(|entry| {
+                usize::from(entry.member.0) == member && is_view_allowed(&program, roster, entry)
+            })
+        };
+        (report.recipients.iter().all(is_entitled).then_some(()))
+            .ok_or(SpecificationError::Recipients)
+    }
+}

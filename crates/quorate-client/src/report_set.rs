@@ -1,0 +1,168 @@
+//! Builds report sets, and fetches their reports.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_api::content_id::ContentId;
+use quorate_api::job_id::JobId;
+use quorate_api::refusal::Refusal;
+use quorate_api::specification::{SpecificationError, decode_table, get_table_id};
+use quorate_circuit::Program;
+use quorate_circuit::report::{ReportMapping, ReportParameters, ReportSet, SetReport};
+use quorate_files::ResolvedReport;
+use quorate_types::ids::{MemberId, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+
+use crate::client::Client;
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::job::Job;
+use crate::result::JobResult;
+
+/// One report of a set, with its table.
+pub(crate) struct LoadedReport {
+    pub(crate) name: String,
+    pub(crate) parameters: ReportParameters,
+    /// The ID and the name of each group, or nothing if the rows are counterparties.
+    pub(crate) group_labels: Vec<(String, String)>,
+}
+
+/// Returns the set of `reports` and their tables. A report takes what it does not define from
+/// `defaults` and `default_recipients`.
+pub(crate) fn build_set(
+    roster: &Roster,
+    reports: &[ResolvedReport],
+    defaults: &ReportParameters,
+    default_recipients: &[MemberId],
+) -> Result<(ReportSet, Vec<Bytes>), ClientError> {
+    let build_report = |report: &ResolvedReport| {
+        let definition = report.definition.clone();
+        let find_member = |name: String| {
+            roster
+                .find_by_name(&name)
+                .ok_or(ClientError::UnknownRecipient(name))
+        };
+        let mut members =
+            (definition.recipients.into_iter().map(find_member)).collect::<Result<Vec<_>, _>>()?;
+        if members.is_empty() {
+            members = default_recipients.to_vec();
+        }
+        members.sort();
+        members.dedup();
+        let mapping = ReportMapping {
+            bank_count: roster.get_parties().len(),
+            rows: report.rows.clone(),
+            limits_hundredths: report.limits_hundredths.clone(),
+        };
+        let table = Bytes::from(encode_value(&(&mapping, &report.group_labels)));
+        let mut parameters = ReportParameters {
+            counterparty_count: report.rows.get_output_row_count(),
+            top_count: definition.top.unwrap_or(defaults.top_count),
+            has_ranks_view: members
+                .iter()
+                .any(|&member| roster.get_party(member).is_some()),
+            mapping: Some(Arc::new(mapping)),
+            ..defaults.clone()
+        };
+        (parameters.validate_limits()).map_err(|error| {
+            SpecificationError::Program(format!("report {:?}: {error}", definition.name))
+        })?;
+        parameters.select_algorithm(roster.get_parameters());
+        parameters.mapping = None;
+        let table_id = ContentId::from_bytes(&table);
+        let report = SetReport {
+            name: definition.name,
+            parameters,
+            recipients: members.iter().map(|member| member.0.into()).collect(),
+            filter: definition.filter.into_iter().collect(),
+            group_column: definition.group_by,
+            limit_column: definition.above,
+            table_digest: table_id.digest.0,
+            table_size_bytes: table_id.size_bytes,
+        };
+        Ok((Arc::new(report), table))
+    };
+    let (reports, tables) = reports
+        .iter()
+        .map(build_report)
+        .collect::<Result<_, ClientError>>()?;
+    let set = ReportSet {
+        counterparty_count: defaults.counterparty_count,
+        is_floored: defaults.is_floored,
+        reports,
+    };
+    Ok((set, tables))
+}
+
+impl Job {
+    /// Returns the report `name` of a set with its index. A set of one report needs no name.
+    fn find_report(&self, name: Option<&str>) -> Result<(u8, Arc<SetReport>), ClientError> {
+        let build_error =
+            |cause| ClientError::InvalidOption("report", format!("job {} {cause}", self.get_id()));
+        let Program::ReportSet(set) = &*self.program else {
+            return Err(build_error("is not a report set".to_owned()));
+        };
+        let is_named =
+            |report: &SetReport| name.map_or(set.reports.len() == 1, |name| report.name == name);
+        ((0..)
+            .zip(set.reports.iter().cloned())
+            .find(|(_, report)| is_named(report)))
+        .ok_or_else(|| {
+            let names = Vec::from_iter(set.reports.iter().map(|report| report.name.as_str()));
+            build_error(format!(
+                "is a report set; expected one of {}",
+                names.join(", ")
+            ))
+        })
+    }
+}
+
+impl<E: Environment> Client<E> {
+    /// Like [`Self::get_result_by_id`]. Of a set, it returns the report `name` as soon as that is ready.
+    pub async fn get_named_result(
+        &self,
+        id: &JobId,
+        name: Option<&str>,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<JobResult, ClientError> {
+        if name.is_none() {
+            match self.get_result_by_id(id, should_wait, deadline).await {
+                Err(ClientError::Refused(Refusal::ReportRequired(_))) => {}
+                outcome => return outcome,
+            }
+        }
+        let (party, instance) = self.read_instance(id, should_wait, deadline).await?;
+        let job = self.download_job(party, instance, deadline).await?;
+        let (index, report) = job.find_report(name)?;
+        if !report.recipients.contains(&self.member.0.into()) {
+            return Err(Refusal::NotRecipient(job.get_id()).into());
+        }
+        let load_report = async {
+            let id = job.get_id().with_report(Some(index));
+            let table = self
+                .download_content(&id, get_table_id(&report), party, deadline)
+                .await?;
+            let roster = self.roster.clone();
+            let decode_report = move || match decode_table(&roster, &report, &table) {
+                Ok((Program::Report(parameters), labels)) => Some(LoadedReport {
+                    name: report.name.clone(),
+                    parameters,
+                    group_labels: postcard::from_bytes(labels).ok()?,
+                }),
+                _ => None,
+            };
+            (self.environment.run_blocking(decode_report).await)
+                .ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))
+        };
+        let (view, report) = tokio::try_join!(
+            self.reconstruct_report_view(&job.instance, Some(index), should_wait, deadline),
+            load_report
+        )?;
+        Ok(JobResult {
+            set_report: Some(Arc::new(report)),
+            ..self.build_result(job, view)
+        })
+    }
+}

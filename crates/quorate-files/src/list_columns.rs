@@ -1,0 +1,120 @@
+//! Further columns of a counterparty list's file, which only the creator of a report set reads.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, DecimalParser, Rounding};
+use crate::counterparties::{COLUMNS, CounterpartyList, ID_COLUMN};
+use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::options::InputOptions;
+use crate::table::{
+    Cell, Column, ColumnType, TableSource, matches_column, read_table_with_headings,
+};
+
+/// A limit applies to the total of up to 100 banks.
+const MAX_LIMIT_HUNDREDTHS: i64 = 100 * AMOUNT_LIMIT_HUNDREDTHS;
+
+/// The cell of one counterparty.
+pub(crate) struct ListCell {
+    pub(crate) line: usize,
+    pub(crate) text: String,
+    is_number: bool,
+}
+
+/// Reads each column once.
+pub(crate) struct ListColumns<'a> {
+    list: &'a CounterpartyList,
+    source: TableSource<'a>,
+    options: &'a InputOptions,
+    text_columns: BTreeMap<String, Rc<Vec<ListCell>>>,
+}
+
+impl<'a> ListColumns<'a> {
+    /// `list` must have been read from `source` with `options`.
+    pub(crate) fn new(
+        list: &'a CounterpartyList,
+        source: TableSource<'a>,
+        options: &'a InputOptions,
+    ) -> Self {
+        Self {
+            list,
+            source,
+            options,
+            text_columns: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the cells of the column `name`, as they are displayed.
+    pub(crate) fn read_text(&mut self, name: &str) -> Result<Rc<Vec<ListCell>>, LineError> {
+        if !self.text_columns.contains_key(name) {
+            let cells = self.read_cells(name, ColumnType::Id)?;
+            self.text_columns.insert(name.to_owned(), Rc::new(cells));
+        }
+        Ok(self.text_columns[name].clone())
+    }
+
+    /// Returns the line of each cell of the column `name`, and its hundredths unless it is empty.
+    pub(crate) fn read_limits(&self, name: &str) -> Result<Vec<(usize, Option<i64>)>, LineError> {
+        let cells = self.read_cells(name, ColumnType::Number)?;
+        let parse_limit = |parser: &mut DecimalParser, cell: &ListCell| {
+            let cause = match parser.parse_cell(cell.line, Cell::new(&cell.text, cell.is_number), 2)
+            {
+                _ if cell.text.is_empty() => return Ok((cell.line, None)),
+                Ok(limit) if limit.abs() < MAX_LIMIT_HUNDREDTHS => {
+                    return Ok((cell.line, Some(limit)));
+                }
+                Ok(_) => "is not below 10^15 in absolute value".to_owned(),
+                Err(cause) => cause.to_string(),
+            };
+            let cause = format!(
+                "{name:?} has {:?}, which {cause}",
+                truncate_cell(&cell.text)
+            );
+            Err(FileErrorKind::ReportSet(cause).attach_line(cell.line))
+        };
+        let mut parser = DecimalParser::new(Rounding::NoiseOnly);
+        // A later cell may show what an earlier `1,234` means.
+        for cell in &cells {
+            if parse_limit(&mut parser, cell).is_ok() && parser.has_proven_mark() {
+                break;
+            }
+        }
+        cells
+            .iter()
+            .map(|cell| parse_limit(&mut parser, cell))
+            .collect()
+    }
+
+    fn read_cells(&self, name: &str, column_type: ColumnType) -> Result<Vec<ListCell>, LineError> {
+        let headings = self.options.parse_headings(&COLUMNS)?;
+        let position = COLUMNS
+            .iter()
+            .position(|column| matches_column(name, column.name));
+        let heading = position
+            .and_then(|position| headings[position].clone())
+            .unwrap_or_else(|| name.to_owned());
+        let [id_heading, ..] = headings;
+        let is_id = matches_column(&heading, id_heading.as_deref().unwrap_or(ID_COLUMN.name));
+        let columns = [ID_COLUMN, Column::new_required("of a report", column_type)];
+        let headings = [
+            id_heading,
+            Some(if is_id { String::new() } else { heading }),
+        ];
+        let mut cells = Vec::with_capacity(self.list.len());
+        let mut ids = self.list.iter_counterparties().map(|row| row.id);
+        let build_error =
+            || FileErrorKind::ReportSet(format!("the rows of {name:?} are not those of the list"));
+        read_table_with_headings(self.source, &columns, headings, self.options, |row| {
+            let cell = row.cells[usize::from(!is_id)];
+            cells.push(ListCell {
+                line: row.line,
+                text: cell.text.to_owned(),
+                is_number: cell.is_number,
+            });
+            (ids.next() == Some(row.cells[0].text))
+                .then_some(())
+                .ok_or_else(build_error)
+        })?;
+        ids.next().map_or(Ok(cells), |_| Err(build_error().into()))
+    }
+}
