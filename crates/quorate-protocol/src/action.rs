@@ -79,6 +79,9 @@ pub enum Action {
     Compute(Task),
 }
 
+/// The priority of short tasks that a client waits for.
+pub(crate) const CLIENT_PRIORITY: u64 = 0;
+
 /// A deterministic computation.
 pub struct Task {
     /// The lowest value runs first.

@@ -1,5 +1,13 @@
-//! The proof that the registers of a job have decided its plan.
+//! The registers that a job's plan is a function of, and the proof that they have decided it.
 
+mod slot;
+
+use std::sync::Arc;
+
+use quorate_api::plan::{Closing, Plan};
+use quorate_api::specification::JobInstance;
+
+pub(crate) use self::slot::{Candidate, Certainty, ProposalState, Slot};
 use crate::ids::Digest;
 
 /// Names a plan whose closing and slots are all decided. No other plan of its job can be decided.
@@ -7,11 +15,6 @@ use crate::ids::Digest;
 pub struct DecidedPlan(Digest);
 
 impl DecidedPlan {
-    /// Takes the digest of a plan that was built from decided register values only.
-    pub(crate) fn from_decided_digest(digest: Digest) -> Self {
-        Self(digest)
-    }
-
     /// Returns a value for a test that has no registers.
     #[cfg(test)]
     pub fn from_test_digest(digest: Digest) -> Self {
@@ -21,5 +24,40 @@ impl DecidedPlan {
     /// Returns the digest of the plan.
     pub fn get_digest(&self) -> Digest {
         self.0
+    }
+}
+
+/// A probable or decided plan.
+#[derive(Clone)]
+pub(crate) struct HashedPlan {
+    pub digest: Digest,
+    pub value: Arc<Plan>,
+    pub decision: Option<DecidedPlan>,
+}
+
+impl HashedPlan {
+    /// Returns the plan if `closing` and every slot end with a value of this `certainty`.
+    pub fn from_registers(
+        job: &JobInstance,
+        closing: &Candidate<Closing>,
+        slots: &[Slot],
+        certainty: Certainty,
+    ) -> Option<Self> {
+        let is_decided = certainty == Certainty::Decided;
+        let ends = slots.iter().map(|slot| slot.find_end(certainty));
+        if (is_decided && !closing.is_decided) || !ends.clone().all(|end| end.is_closed) {
+            return None;
+        }
+        let value = Arc::new(Plan {
+            job: job.clone(),
+            closing: closing.value,
+            inputs: ends.map(|end| end.record.cloned()).collect(),
+        });
+        let digest = value.compute_digest();
+        Some(Self {
+            digest,
+            value,
+            decision: is_decided.then_some(DecidedPlan(digest)),
+        })
     }
 }

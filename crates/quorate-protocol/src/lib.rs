@@ -8,6 +8,7 @@ pub mod decided_plan;
 pub mod directory;
 pub mod engine;
 pub mod evaluation;
+mod inputs;
 pub mod key_setup;
 pub mod message;
 pub mod party;
@@ -16,6 +17,8 @@ pub mod preparation;
 mod read_retries;
 pub mod register;
 mod retry;
+mod runs;
+mod service;
 pub mod storage;
 pub mod transfer;
 

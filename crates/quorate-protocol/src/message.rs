@@ -4,9 +4,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::action::{AllComponents, Delivery, Envelopes};
+use crate::directory::{DecodedProgram, ExpiredGroups};
 use crate::ids::{PartyId, encode_value};
+use crate::inputs::{InputOutput, RepairMessage};
 use crate::peers::LinkReport;
-use crate::{content, directory, engine, preparation, register, transfer};
+use crate::runs::LostInputs;
+use crate::service::{RelayMessage, ServiceOutput};
+use crate::{content, engine, key_setup, preparation, register, transfer};
 
 /// The first byte of a frame.
 const FORMAT_VERSION: u8 = 1;
@@ -15,7 +19,7 @@ const FORMAT_VERSION: u8 = 1;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Job specifications, keys and replicated content.
-    Directory(directory::Message),
+    Directory(DirectoryMessage),
     /// Job execution.
     Engine(engine::Message),
     /// Write-once registers.
@@ -26,10 +30,39 @@ pub enum Message {
     Forward(Forward),
 }
 
+/// A message about jobs, their inputs or their keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DirectoryMessage {
+    /// Replication of blobs.
+    Content(content::Message),
+    /// Generation of PRSS keys.
+    KeySetup(key_setup::Message),
+    /// The register groups whose retention has ended by the sender's clock and settings.
+    Expired(ExpiredGroups),
+    /// A client's request or its response.
+    Relay(RelayMessage),
+    /// A bank's bundle on its way to the parties.
+    Transfer(transfer::Message),
+    /// Recovery of explicit input shares.
+    Repair(RepairMessage),
+    /// The sender has found that the inputs of these banks to a due job are lost.
+    LostInputs(LostInputs),
+    /// Who holds which dealers' bundles.
+    Preparation(preparation::Message),
+}
+
 /// The output of a task, by the module that started it.
 pub enum TaskOutput {
+    /// A task of the content store.
+    Content(Box<content::TaskOutput>),
+    /// A task of a dealer.
+    Preparation(Box<preparation::TaskOutput>),
     /// A task of the job directory.
-    Directory(directory::TaskOutput),
+    Program(Box<DecodedProgram>),
+    /// A task of the input store.
+    Input(Box<InputOutput>),
+    /// A task for a client's request.
+    Service(Box<ServiceOutput>),
     /// A task of the execution engine.
     Engine(engine::TaskOutput),
 }
@@ -51,19 +84,25 @@ macro_rules! implement_from {
 }
 
 implement_from!(Message {
-    content::Message => |message| Self::Directory(directory::Message::Content(message)),
-    directory::Message => Self::Directory,
+    content::Message => |message| Self::Directory(DirectoryMessage::Content(message)),
+    key_setup::Message => |message| Self::Directory(DirectoryMessage::KeySetup(message)),
+    ExpiredGroups => |message| Self::Directory(DirectoryMessage::Expired(message)),
+    RelayMessage => |message| Self::Directory(DirectoryMessage::Relay(message)),
+    transfer::Message => |message| Self::Directory(DirectoryMessage::Transfer(message)),
+    RepairMessage => |message| Self::Directory(DirectoryMessage::Repair(message)),
+    LostInputs => |message| Self::Directory(DirectoryMessage::LostInputs(message)),
+    preparation::Message => |message| Self::Directory(DirectoryMessage::Preparation(message)),
     engine::Message => Self::Engine,
-    preparation::Message => |message| Self::Directory(directory::Message::Preparation(message)),
     register::Message => Self::Register,
-    transfer::Message => |message| Self::Directory(directory::Message::Transfer(message)),
 });
 
 implement_from!(TaskOutput {
-    content::TaskOutput => |output| Self::Directory(directory::TaskOutput::from(output)),
-    directory::TaskOutput => Self::Directory,
+    content::TaskOutput => |output| Self::Content(Box::new(output)),
+    preparation::TaskOutput => |output| Self::Preparation(Box::new(output)),
+    DecodedProgram => |output| Self::Program(Box::new(output)),
+    InputOutput => |output| Self::Input(Box::new(output)),
+    ServiceOutput => |output| Self::Service(Box::new(output)),
     engine::TaskOutput => Self::Engine,
-    preparation::TaskOutput => |output| Self::Directory(directory::TaskOutput::from(output)),
 });
 
 /// A message that other parties pass on.

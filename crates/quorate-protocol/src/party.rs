@@ -1,4 +1,6 @@
-//! One party: the job directory, the execution engine and the routing between them and the peers.
+//! One party: its components, and the routing between them and the peers.
+
+mod components;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,11 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 
+use self::components::Components;
 use crate::action::{Action, Delivery, Outbox, TaskOutput};
 use crate::context::Context;
 use crate::dealing::SegmentId;
-use crate::directory::{Directory, DirectoryConfig, Request};
-use crate::engine::{Engine, EngineConfig, EngineStatistics};
+use crate::directory::{DirectoryConfig, Request};
+use crate::engine::{EngineConfig, EngineStatistics};
 use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet};
@@ -21,6 +24,7 @@ use crate::peers::Router;
 use crate::peers::{ClockMonitor, ClockOffset};
 use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
+use crate::service::Requester;
 use crate::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
 
@@ -68,8 +72,7 @@ pub struct Party {
     peers: PartySet,
     router: Router,
     clocks: ClockMonitor,
-    directory: Directory,
-    engine: Engine,
+    components: Components,
     outbox: Outbox,
     read_retries: ReadRetries,
     /// The copies of a message or of a cancellation for receivers that need a relay.
@@ -87,13 +90,7 @@ impl Party {
         now: Timestamp,
         entropy: impl Into<Entropy>,
     ) -> Self {
-        let PartyConfig {
-            party,
-            roster,
-            identity,
-            engine,
-            directory,
-        } = config;
+        let (party, roster) = (config.party, config.roster.clone());
         let peers = roster.get_parties().without_party(party);
         let mut outbox = Outbox::default();
         let clocks = ClockMonitor::new(party, roster.get_parameters().threshold);
@@ -110,15 +107,7 @@ impl Party {
             peers,
             router: Router::new(party, roster.get_parameters(), now),
             clocks,
-            engine: Engine::new(engine, roster.clone(), identity.clone(), &stored),
-            directory: Directory::new(
-                &mut context,
-                directory,
-                roster,
-                identity,
-                &stored,
-                entropy.into(),
-            ),
+            components: Components::new(&mut context, config, &stored, entropy.into()),
             outbox,
             read_retries: ReadRetries::default(),
             forwarded_actions: VecDeque::new(),
@@ -146,15 +135,15 @@ impl Party {
 
     /// Applies a request from an authenticated client.
     pub fn handle_request(&mut self, now: Timestamp, client: ClientId, request: Request) {
-        self.run_handler(now, |context, directory, engine| {
-            directory.handle_request(context, engine, client, request)
+        self.run_handler(now, |context, components| {
+            components.handle_request(context, Requester::new(client, request.id), request.body)
         });
     }
 
     /// Drops the pending requests of a connection.
     pub fn handle_client_closed(&mut self, now: Timestamp, client: ClientId) {
-        self.run_handler(now, |context, directory, engine| {
-            directory.handle_client_closed(context, engine, client)
+        self.run_handler(now, |_, components| {
+            components.service.handle_client_closed(client)
         });
     }
 
@@ -191,19 +180,19 @@ impl Party {
         self.read_retries.start_due_reads(now, &mut self.outbox);
         let changes = self.router.update_routes(now);
         (self.clocks).compare_clocks(now, self.router.list_clock_offsets(now));
-        self.directory.links.clock_error_seconds = self.clocks.get_host_error_seconds();
-        self.directory.links.direct_peers = self.router.get_heard_parties(now);
-        self.engine.set_relaying(self.router.get_relaying(now));
+        let links = &mut self.components.service.get_host_mut().links;
+        links.clock_error_seconds = self.clocks.get_host_error_seconds();
+        links.direct_peers = self.router.get_heard_parties(now);
+        (self.components.resources.engine).set_relaying(self.router.get_relaying(now));
         for peer in changes.rerouted_peers.iter() {
             self.reset_link(now, peer);
         }
-        self.run_handler(now, |context, directory, engine| {
+        self.run_handler(now, |context, components| {
             for peer in (changes.returned_peers - changes.rerouted_peers).iter() {
-                directory.handle_peer_returned(context, engine, peer);
-                engine.handle_peer_returned(context, peer);
+                components.handle_peer_returned(context, peer);
+                (components.resources.engine).handle_peer_returned(context, peer);
             }
-            directory.handle_tick(context, engine);
-            engine.handle_tick(context);
+            components.handle_tick(context);
         });
         self.outbox.has_control_message_for(self.peers)
     }
@@ -211,38 +200,38 @@ impl Party {
     /// Sets the round-trip time to each party.
     pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
         self.router.set_round_trip_times(&round_trip_times);
-        self.engine.set_round_trip_times(round_trip_times.clone());
-        self.directory.links.round_trip_times = round_trip_times;
+        (self.components.resources.engine).set_round_trip_times(round_trip_times.clone());
+        self.components
+            .service
+            .get_host_mut()
+            .links
+            .round_trip_times = round_trip_times;
     }
 
     /// Sets the error that a write would get now. It is only reported to clients.
     pub fn set_disk_error(&mut self, error: Option<WriteError>) {
-        self.directory.disk_error = error;
+        self.components.service.get_host_mut().disk_error = error;
     }
 
     /// Applies the outcome of a write.
     pub fn handle_written(&mut self, now: Timestamp, id: WriteId, outcome: Result<(), WriteError>) {
-        self.run_handler(now, |context, directory, engine| {
-            if !engine.handle_written(context, id, &outcome) {
-                directory.handle_written(context, engine, id, &outcome);
-            }
+        self.run_handler(now, |context, components| {
+            components.handle_written(context, id, &outcome)
         });
     }
 
     /// Applies the result of a read, and repeats a read that failed.
     pub fn handle_read(&mut self, now: Timestamp, name: BlobName, result: ReadResult) {
         self.read_retries.record_result(now, name, &result);
-        self.run_handler(now, |context, directory, engine| match name {
-            BlobName::Content(digest) => directory.handle_read(context, engine, digest, result),
-            BlobName::Checkpoint(plan) => engine.handle_read(context, plan, result),
+        self.run_handler(now, |context, components| {
+            components.handle_read(context, name, result)
         });
     }
 
     /// Applies the output of a task.
     pub fn handle_computed(&mut self, now: Timestamp, output: TaskOutput) {
-        self.run_handler(now, |context, directory, engine| match output {
-            TaskOutput::Directory(output) => directory.handle_computed(context, engine, output),
-            TaskOutput::Engine(output) => engine.handle_computed(context, output),
+        self.run_handler(now, |context, components| {
+            components.handle_computed(context, output)
         });
     }
 
@@ -279,29 +268,36 @@ impl Party {
     /// Returns the further memory that the jobs that are collecting inputs will take once they are
     /// due. A job needs about as much memory to run as its inputs have on disk.
     pub fn estimate_upcoming_bytes(&self) -> usize {
-        (self.directory.get_collected_bytes()).min(self.engine.get_free_budget_bytes() / 4 * 3)
+        let resources = &self.components.resources;
+        let free_bytes = resources.engine.get_free_budget_bytes();
+        (resources.directory.get_collected_bytes()).min(free_bytes / 4 * 3)
     }
 
     /// Returns the current attempt of `plan`, and the dealt segment that it has consumed last.
     pub fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
-        self.engine.get_consumed_segment(plan)
+        (self.components.resources.engine).get_consumed_segment(plan)
     }
 
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
     pub fn get_used_preparation(&self, plan: Digest) -> Option<Digest> {
-        self.engine.get_used_preparation(plan)
+        (self.components.resources.engine).get_used_preparation(plan)
     }
 
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         PartyStatistics {
-            is_ready: self.directory.is_ready(),
+            is_ready: self.components.resources.directory.is_ready(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             forwarded_bytes: self.forwarded_bytes,
             clock_error_seconds: self.clocks.get_host_error_seconds(),
-            faulty_parties: self.engine.get_faulty_parties(),
-            engine: self.engine.get_statistics(),
+            faulty_parties: (self.components.resources.engine).get_faulty_parties(),
+            engine: (self.components.resources.engine).get_statistics(),
         }
+    }
+
+    /// Returns the first violated invariant of any component. The time is linear in the number of jobs.
+    pub fn check_invariants(&self) -> Result<(), String> {
+        self.components.check_invariants()
     }
 
     fn advance_time(&mut self, now: Timestamp) {
@@ -311,15 +307,11 @@ impl Party {
                 "the event loop was stalled"
             );
             self.timers_resume_at.get_or_insert(now + THAW_GRACE_PERIOD);
-            self.engine.handle_thaw(now);
+            (self.components.resources.engine).handle_thaw(now);
         }
     }
 
-    fn run_handler(
-        &mut self,
-        now: Timestamp,
-        handle: impl FnOnce(&mut Context, &mut Directory, &mut Engine),
-    ) {
+    fn run_handler(&mut self, now: Timestamp, handle: impl FnOnce(&mut Context, &mut Components)) {
         self.advance_time(now);
         let responsive_peers = self.router.get_responsive_peers();
         let mut context = Context {
@@ -330,31 +322,21 @@ impl Party {
             responsive_peers,
             outbox: &mut self.outbox,
         };
-        handle(&mut context, &mut self.directory, &mut self.engine);
-        while let Some(event) = self.engine.poll_event() {
-            self.directory
-                .handle_engine_event(&mut context, &mut self.engine, event);
-        }
+        handle(&mut context, &mut self.components);
+        self.components.process_engine_events(&mut context);
     }
 
     fn deliver_message(&mut self, now: Timestamp, sender: PartyId, message: Message) {
-        self.run_handler(now, |context, directory, engine| match message {
-            Message::Directory(message) => {
-                directory.handle_message(context, engine, sender, message)
-            }
-            Message::Register(message) => {
-                directory.handle_register_message(context, engine, sender, message)
-            }
-            Message::Engine(message) => engine.handle_message(context, sender, message),
-            Message::Heartbeat(_) | Message::Forward(_) => {}
+        self.run_handler(now, |context, components| {
+            components.handle_message(context, sender, message)
         });
     }
 
     /// Lets the modules repeat what `peer` may have lost.
     fn reset_link(&mut self, now: Timestamp, peer: PartyId) {
-        self.run_handler(now, |context, directory, engine| {
-            directory.handle_peer_returned(context, engine, peer);
-            engine.handle_link_reset(context, peer);
+        self.run_handler(now, |context, components| {
+            components.handle_peer_returned(context, peer);
+            (components.resources.engine).handle_link_reset(context, peer);
         });
     }
 

@@ -4,11 +4,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use bytes::Bytes;
 use quorate_protocol::action::Task;
-use quorate_protocol::directory::{self, Response, ResponseBody, ResultShare};
+use quorate_protocol::directory::{Response, ResponseBody, ResultShare};
 use quorate_protocol::identity::Identity;
 use quorate_protocol::ids::{PartyId, encode_value};
-use quorate_protocol::message::Message;
 use quorate_protocol::message::TaskOutput;
+use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_protocol::sealing::Sealed;
 use quorate_protocol::storage::ReadResult;
 use quorate_protocol::{content, engine};
@@ -55,7 +55,7 @@ fn corrupt_payload(message: &mut Message, random: &mut ChaCha8Rng) {
             payload: data,
             ..
         })
-        | Message::Directory(directory::Message::Content(content::Message::Data(_, data))) => {
+        | Message::Directory(DirectoryMessage::Content(content::Message::Data(_, data))) => {
             flip_bit(data, BLOB_PROBABILITY, random);
         }
         Message::Engine(engine::Message::Job { payload, .. }) => {

@@ -172,6 +172,10 @@ impl Simulation {
             }
             ProcessEvent::Computed(output) => party.handle_computed(now, output),
         }
+        let party = self.machines[id.to_index()].party.as_ref();
+        if let Some(Err(violation)) = party.map(Party::check_invariants) {
+            panic!("{id:?} at {now:?}: {violation}");
+        }
         while let Some(action) = self.machines[id.to_index()]
             .party
             .as_mut()

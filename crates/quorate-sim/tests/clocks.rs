@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use quorate_math::SharingParameters;
 use quorate_protocol::ids::PartyId;
-use quorate_protocol::message::Message;
-use quorate_protocol::{directory, key_setup};
+use quorate_protocol::key_setup;
+use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript};
@@ -80,7 +80,7 @@ fn keys_rotate_during_one_clock_error_and_after_an_error_of_all_clocks() -> Test
         let epochs = Rc::new(RefCell::new(BTreeSet::new()));
         let requested_epochs = Rc::clone(&epochs);
         simulation.set_message_filter(move |_, message| {
-            if let Message::Directory(directory::Message::KeySetup(key_setup::Message::Request {
+            if let Message::Directory(DirectoryMessage::KeySetup(key_setup::Message::Request {
                 epoch,
             })) = message
             {

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use super::*;
+use crate::action;
 use crate::action::Outbox;
 use crate::ids::PartySet;
 use crate::time::TICK_INTERVAL;
-use crate::{action, directory};
 
 struct Harness {
     content: Content,
@@ -50,7 +50,9 @@ impl Harness {
                 Action::Send {
                     receivers,
                     message:
-                        crate::message::Message::Directory(directory::Message::Content(message)),
+                        crate::message::Message::Directory(crate::message::DirectoryMessage::Content(
+                            message,
+                        )),
                     ..
                 } => {
                     let peer = receivers.iter().next().unwrap();
@@ -65,10 +67,10 @@ impl Harness {
                 Action::DeleteBlob(_) => self.deletion_count += 1,
                 Action::WriteBlob { id, .. } => self.content.handle_written(context, id, &Ok(())),
                 Action::Compute(task) => match (task.run)() {
-                    action::TaskOutput::Directory(output) => {
-                        self.content.handle_computed(context, output.into_content());
+                    action::TaskOutput::Content(output) => {
+                        self.content.handle_computed(context, *output);
                     }
-                    _ => panic!("expected a directory task"),
+                    _ => panic!("expected a content task"),
                 },
                 _ => {}
             }

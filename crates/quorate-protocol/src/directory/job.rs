@@ -1,19 +1,17 @@
-//! What a party knows about one job.
+//! What a party knows about one job. Only the directory changes it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
+use quorate_api::specification::JobInstance;
 use quorate_circuit::Program;
 
-use super::job_id::JobRegister;
-use super::plan::{Closing, JobFailure, Plan, SlotValue};
-use super::slot::{Candidate, Certainty, Slot};
-use super::specification::JobInstance;
-use super::upload_quota::UploadQuota;
+use super::JobRegister;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
-use crate::decided_plan::DecidedPlan;
+use crate::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
 use crate::ids::{Digest, PartyId};
 use crate::preparation::{Claim, PreparedProgram};
 use crate::time::Timestamp;
@@ -21,50 +19,37 @@ use crate::time::Timestamp;
 /// How long a client's upload may still be in flight before the party fetches the blob itself.
 const REPAIR_DELAY: Duration = Duration::from_secs(5);
 
-pub(super) struct Job {
-    pub(super) instance: JobInstance,
-    pub(super) digest: Digest,
-    pub(super) slots: Vec<Slot>,
-    pub(super) closing: Option<Candidate<Closing>>,
-    /// Whether this party has stopped proposing inputs and cancellations.
-    pub(super) is_closing: bool,
-    /// The registers for which this party has proposed the closing default.
-    pub(super) defaulted_registers: BTreeSet<JobRegister>,
-    /// Whether the registers refused a closing default, for lack of capacity.
-    pub(super) has_refused_default: bool,
-    /// The decided plan.
-    pub(super) plan: Option<HashedPlan>,
-    /// The plan that the engine has, which is tentative until it equals `plan`.
-    pub(super) started_plan: Option<HashedPlan>,
-    pub(super) is_started_final: bool,
-    /// The decided claim of the latest attempt that has one.
-    pub(super) claim: Option<Claim>,
-    pub(super) program: Option<Arc<Program>>,
-    /// `program`, if it is known and a plan may need dealers.
-    pub(super) prepared_program: Option<PreparedProgram>,
-    pub(super) failure: Option<JobFailure>,
-    pub(super) ended_at: Option<Timestamp>,
-    /// The views that the engine is computing.
-    pub(super) requested_views: BTreeSet<usize>,
-    /// Per bank, the bundles that were stored for it while the job was open.
-    pub(super) upload_quotas: Vec<UploadQuota>,
-    referenced_blobs: BTreeSet<Digest>,
-    pub(super) referenced_bytes: u64,
-}
-
+/// The lifecycle of a job at one party. A job only moves to a later variant.
 #[derive(Clone)]
-pub(super) struct HashedPlan {
-    pub(super) digest: Digest,
-    pub(super) value: Arc<Plan>,
+enum JobPhase {
+    Collecting,
+    /// This party has stopped proposing inputs and cancellations.
+    Closing(Defaults),
+    Running(HashedPlan),
+    /// With the monotonic time of the end.
+    Ended(HashedPlan, Timestamp),
 }
 
-impl From<Plan> for HashedPlan {
-    fn from(plan: Plan) -> Self {
-        Self {
-            digest: plan.compute_digest(),
-            value: Arc::new(plan),
-        }
-    }
+/// This party's proposals of the values that end a job's registers.
+#[derive(Clone, Default)]
+pub(super) struct Defaults {
+    pub proposed_registers: BTreeSet<JobRegister>,
+    /// Whether the registers refused one, for lack of capacity.
+    pub has_refusal: bool,
+}
+
+pub struct Job {
+    pub instance: JobInstance,
+    pub digest: Digest,
+    phase: JobPhase,
+    slots: Vec<Slot>,
+    closing: Option<Candidate<Closing>>,
+    claim: Option<Claim>,
+    program: Option<(Arc<Program>, Option<PreparedProgram>)>,
+    /// An invalid program sets it before the job ends.
+    failure: Option<JobFailure>,
+    referenced_blobs: BTreeSet<Digest>,
+    referenced_bytes: u64,
 }
 
 impl Job {
@@ -74,30 +59,113 @@ impl Job {
         instance: JobInstance,
         bank_count: usize,
     ) -> Self {
-        let blobs = instance.get_specification().iter_content();
+        let blobs = Vec::from_iter(instance.get_specification().iter_content());
         let mut job = Self {
             digest: instance.compute_digest(),
             instance,
+            phase: JobPhase::Collecting,
             slots: vec![Slot::default(); bank_count],
             closing: None,
-            is_closing: false,
-            defaulted_registers: BTreeSet::new(),
-            has_refused_default: false,
-            plan: None,
-            started_plan: None,
-            is_started_final: false,
             claim: None,
             program: None,
-            prepared_program: None,
             failure: None,
-            ended_at: None,
-            requested_views: BTreeSet::new(),
-            upload_quotas: vec![UploadQuota::default(); bank_count],
             referenced_blobs: BTreeSet::new(),
             referenced_bytes: 0,
         };
-        job.reference_blobs(now, content, blobs);
+        job.reference_blobs(now, content, blobs.into_iter());
         job
+    }
+
+    pub fn is_collecting(&self) -> bool {
+        matches!(self.phase, JobPhase::Collecting)
+    }
+
+    pub fn is_closing(&self) -> bool {
+        matches!(self.phase, JobPhase::Closing(_))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.phase, JobPhase::Ended(..))
+    }
+
+    /// Returns the decided plan.
+    pub(crate) fn get_plan(&self) -> Option<&HashedPlan> {
+        match &self.phase {
+            JobPhase::Collecting | JobPhase::Closing(_) => None,
+            JobPhase::Running(plan) | JobPhase::Ended(plan, _) => Some(plan),
+        }
+    }
+
+    pub fn get_end_time(&self) -> Option<Timestamp> {
+        match self.phase {
+            JobPhase::Ended(_, time) => Some(time),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_slots(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    /// Returns the decided claim of the latest attempt that has one.
+    pub fn get_claim(&self) -> Option<&Claim> {
+        self.claim.as_ref()
+    }
+
+    pub fn get_program(&self) -> Option<Arc<Program>> {
+        Some(self.program.as_ref()?.0.clone())
+    }
+
+    /// Returns the program if it is known and a plan may need dealers.
+    pub fn get_prepared_program(&self) -> Option<&PreparedProgram> {
+        self.program.as_ref()?.1.as_ref()
+    }
+
+    pub fn get_failure(&self) -> Option<&JobFailure> {
+        self.failure.as_ref()
+    }
+
+    pub(super) fn get_referenced_bytes(&self) -> usize {
+        self.referenced_bytes as usize
+    }
+
+    /// Returns the probable or decided closing.
+    pub fn get_closing(&self) -> Option<Closing> {
+        Some(self.closing.as_ref()?.value)
+    }
+
+    pub fn get_decided_closing(&self) -> Option<Closing> {
+        let closing = self.closing.as_ref()?;
+        closing.is_decided.then_some(closing.value)
+    }
+
+    /// Returns whether the job has stopped collecting inputs at time `now`.
+    pub fn should_close(&self, now: Timestamp) -> bool {
+        let has_input = |bank: PartyId| {
+            let slot = self.slots.get(bank.to_index());
+            slot.is_none_or(|slot| slot.find_end(Certainty::Probable).fresh_count > 0)
+        };
+        now >= self.instance.get_deadline()
+            || self.get_decided_closing().is_some()
+            || self
+                .instance
+                .get_specification()
+                .suppliers
+                .iter()
+                .all(has_input)
+    }
+
+    /// Returns the plan if every register that it depends on has a value of this `certainty`.
+    pub(crate) fn build_plan(&self, certainty: Certainty) -> Option<HashedPlan> {
+        let closing = self.closing.as_ref()?;
+        HashedPlan::from_registers(&self.instance, closing, &self.slots, certainty)
+    }
+
+    /// Returns the referenced blobs of input bundles.
+    pub fn iter_input_blobs(&self) -> impl Iterator<Item = Digest> {
+        let specification = self.instance.get_specification();
+        (self.referenced_blobs.iter().copied())
+            .filter(|digest| !specification.iter_content().any(|id| id.digest == *digest))
     }
 
     /// Records the decided or probable `value` of the closing register or of a slot.
@@ -119,7 +187,7 @@ impl Job {
                 let value = postcard::from_bytes(value)?;
                 self.closing = Some(Candidate { value, is_decided });
             }
-            JobRegister::Slot { bank, position } if self.plan.is_none() => {
+            JobRegister::Slot { bank, position } if self.get_plan().is_none() => {
                 let value: SlotValue = postcard::from_bytes(value)?;
                 if let Some(record) = value.get_record() {
                     self.reference_blobs(now, content, record.bundle.iter_content());
@@ -133,50 +201,54 @@ impl Job {
         Ok(())
     }
 
-    pub(super) fn get_decided_plan(&self) -> Option<DecidedPlan> {
-        Some(DecidedPlan::from_decided_digest(self.plan.as_ref()?.digest))
-    }
-
-    pub(super) fn get_decided_closing(&self) -> Option<Closing> {
-        let closing = self.closing.as_ref()?;
-        closing.is_decided.then_some(closing.value)
-    }
-
-    /// Returns whether the job has stopped collecting inputs at time `now`.
-    pub(super) fn should_close(&self, now: Timestamp) -> bool {
-        let has_input = |bank: PartyId| {
-            let slot = self.slots.get(bank.to_index());
-            slot.is_none_or(|slot| slot.find_end(Certainty::Probable).fresh_count > 0)
-        };
-        now >= self.instance.get_deadline()
-            || self.get_decided_closing().is_some()
-            || self
-                .instance
-                .get_specification()
-                .suppliers
-                .iter()
-                .all(has_input)
-    }
-
-    /// Returns the plan if every register that it depends on has a value of this `certainty`.
-    pub(super) fn build_plan(&self, certainty: Certainty) -> Option<Plan> {
-        let closing = match certainty {
-            Certainty::Decided => self.get_decided_closing()?,
-            Certainty::Probable => self.closing.as_ref()?.value,
-        };
-        let ends = self.slots.iter().map(|slot| slot.find_end(certainty));
-        if !ends.clone().all(|end| end.is_closed) {
-            return None;
+    pub(super) fn get_defaults(&mut self) -> Option<&mut Defaults> {
+        match &mut self.phase {
+            JobPhase::Closing(defaults) => Some(defaults),
+            _ => None,
         }
-        Some(Plan {
-            job: self.instance.clone(),
-            closing,
-            inputs: ends.map(|end| end.record.cloned()).collect(),
-        })
     }
 
-    /// Sets the decided plan, and releases the bundles that are not in it.
-    pub(super) fn fix_plan(&mut self, context: &mut Context, content: &mut Content, plan: Plan) {
+    /// Moves a job without a decided plan to the phase that the time and its registers imply.
+    pub(super) fn advance_phase(&mut self, context: &mut Context, content: &mut Content) {
+        if let Some(plan) = self.build_plan(Certainty::Decided) {
+            self.release_unplanned_blobs(context, content, &plan.value);
+            self.phase = JobPhase::Running(plan);
+        } else if let Some(defaults) = self.get_defaults() {
+            defaults.has_refusal = false;
+        } else if self.should_close(context.get_confirmed_time()) {
+            self.phase = JobPhase::Closing(Defaults::default());
+        }
+    }
+
+    pub(super) fn set_program(&mut self, program: Arc<Program>, prepared: Option<PreparedProgram>) {
+        self.program = Some((program, prepared));
+    }
+
+    pub(super) fn reject_program(&mut self, cause: String) {
+        self.failure = Some(JobFailure::Execution(cause));
+    }
+
+    /// Records the outcome of the decided plan. A repeated call keeps the time of the first.
+    pub(super) fn record_outcome(&mut self, now: Timestamp, failure: Option<JobFailure>) {
+        self.failure = failure;
+        if let JobPhase::Running(plan) = &self.phase {
+            self.phase = JobPhase::Ended(plan.clone(), now);
+        }
+    }
+
+    pub(super) fn release_blobs(self, context: &mut Context, content: &mut Content) {
+        for digest in self.referenced_blobs {
+            content.remove_reference(context, digest);
+        }
+    }
+
+    /// Releases the bundles that are not in the decided `plan`.
+    fn release_unplanned_blobs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        plan: &Plan,
+    ) {
         let specification_blobs = self.instance.get_specification().iter_content();
         let specification_digests: BTreeSet<_> = specification_blobs.map(|id| id.digest).collect();
         let bundles = plan.inputs.iter().flatten().map(|record| &record.bundle);
@@ -194,23 +266,6 @@ impl Job {
             }
             is_kept
         });
-        self.plan = Some(plan.into());
-        self.is_closing = true;
-        self.defaulted_registers.clear();
-        self.upload_quotas.clear();
-    }
-
-    /// Returns the referenced blobs of input bundles.
-    pub(super) fn iter_input_blobs(&self) -> impl Iterator<Item = Digest> {
-        let specification = self.instance.get_specification();
-        (self.referenced_blobs.iter().copied())
-            .filter(|digest| !specification.iter_content().any(|id| id.digest == *digest))
-    }
-
-    pub(super) fn release_blobs(self, context: &mut Context, content: &mut Content) {
-        for digest in self.referenced_blobs {
-            content.remove_reference(context, digest);
-        }
     }
 
     fn reference_blobs(

@@ -5,19 +5,19 @@ pub use quorate_api::job_id::{JobId, JobIdError};
 use crate::register::RegisterKey;
 
 /// The first byte of the register group of every job.
-pub(super) const GROUP_PREFIX: &[u8] = b"j";
+pub(crate) const GROUP_PREFIX: &[u8] = b"j";
 const DEFINITION_INDEX: u32 = 0;
 const CLOSING_INDEX: u32 = 1;
 const FIRST_SLOT_INDEX: u32 = 2;
 const SLOTS_PER_POSITION: u32 = 128;
 /// The plan is a function of the registers before this index.
-pub(super) const FIRST_PREPARATION_INDEX: u32 = 1 << 30;
+pub(crate) const FIRST_PREPARATION_INDEX: u32 = 1 << 30;
 /// The registers from this index on belong to the engine.
-pub(super) const FIRST_ENGINE_INDEX: u32 = 1 << 31;
+pub(crate) const FIRST_ENGINE_INDEX: u32 = 1 << 31;
 
 /// One register of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum JobRegister {
+pub(crate) enum JobRegister {
     /// Decides the signed [`super::Definition`]. An occurrence uses that of its series.
     Definition,
     /// Decides the [`super::Closing`].
@@ -29,7 +29,7 @@ pub(super) enum JobRegister {
 }
 
 /// Maps a job to its register group and keys.
-pub(super) trait JobRegisters: Sized {
+pub(crate) trait JobRegisters: Sized {
     fn to_group(&self) -> Vec<u8>;
     fn from_group(group: &[u8]) -> Option<Self>;
     fn to_register_key(&self, register: JobRegister) -> RegisterKey;
@@ -59,7 +59,7 @@ impl JobRegisters for JobId {
 }
 
 impl JobRegister {
-    pub(super) fn from_index(index: u32) -> Self {
+    pub(crate) fn from_index(index: u32) -> Self {
         match index {
             DEFINITION_INDEX => Self::Definition,
             CLOSING_INDEX => Self::Closing,

@@ -10,35 +10,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_math::PrssKeys;
 
-use super::Message;
-use super::plan::JobFailure;
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::entropy::Entropy;
-use crate::identity::Identity;
 use crate::ids::PartyId;
 use crate::key_setup::{self, KeySetup, Output};
-use crate::message;
 use crate::register::{RegisterKey, Registers};
-use crate::roster::Roster;
 use crate::time::Timestamp;
+use quorate_api::plan::JobFailure;
 
 const GROUP_PREFIX: &[u8] = b"k";
 
-pub(super) struct KeyEpochs {
-    setup: KeySetup,
+pub struct KeyEpochs {
+    /// `None` if jobs need no PRSS keys.
+    setup: Option<KeySetup>,
+    rotation_period: Option<Duration>,
     installed_at: BTreeMap<u64, Timestamp>,
 }
 
 impl KeyEpochs {
-    pub(super) fn new(
-        party: PartyId,
-        roster: Arc<Roster>,
-        identity: Arc<Identity>,
-        entropy: Entropy,
-    ) -> Self {
+    pub fn new(setup: Option<KeySetup>, rotation_period: Option<Duration>) -> Self {
         Self {
-            setup: KeySetup::new(party, roster, identity, entropy),
+            setup,
+            rotation_period,
             installed_at: BTreeMap::new(),
         }
     }
@@ -49,8 +42,13 @@ impl KeyEpochs {
         }
     }
 
-    pub(super) fn get_latest_epoch(&self) -> Option<u64> {
-        self.setup.get_latest_epoch()
+    pub fn get_latest_epoch(&self) -> Option<u64> {
+        self.setup.as_ref()?.get_latest_epoch()
+    }
+
+    /// Returns the key epoch of new plans, which is 0 without PRSS.
+    pub(super) fn find_plan_epoch(&self) -> Option<u64> {
+        (self.setup.as_ref()).map_or(Some(0), KeySetup::get_latest_epoch)
     }
 
     /// Returns the keys of `epoch`, or `None` if this party has not learned them yet.
@@ -63,30 +61,30 @@ impl KeyEpochs {
             Some(_) => Err(JobFailure::Execution(format!(
                 "key epoch {epoch} was deleted"
             ))),
-            None => Ok(self.setup.get_keys(epoch)),
+            None => Ok(self.setup.as_ref().and_then(|setup| setup.get_keys(epoch))),
         }
     }
 
     pub(super) fn handle_message(&mut self, peer: PartyId, message: key_setup::Message) {
-        self.setup.handle_message(peer, message);
+        if let Some(setup) = &mut self.setup {
+            setup.handle_message(peer, message);
+        }
     }
 
-    pub(super) fn handle_tick(&mut self, context: &Context, rotation_period: Option<Duration>) {
-        match self.find_missing_epoch(context, rotation_period) {
-            Some(epoch) => self.setup.request_epoch(context.now, epoch),
-            None => self.setup.cancel_request(),
+    pub(super) fn handle_tick(&mut self, context: &Context) {
+        let missing_epoch = self.find_missing_epoch(context);
+        if let Some(setup) = &mut self.setup {
+            match missing_epoch {
+                Some(epoch) => setup.request_epoch(context.now, epoch),
+                None => setup.cancel_request(),
+            }
+            setup.handle_tick(context.now, context.responsive_peers);
         }
-        self.setup
-            .handle_tick(context.now, context.responsive_peers);
     }
 
     /// Returns the epoch that must replace the latest one now, if any.
-    fn find_missing_epoch(
-        &self,
-        context: &Context,
-        rotation_period: Option<Duration>,
-    ) -> Option<u64> {
-        let current_epoch = rotation_period.map_or(0, |period| {
+    fn find_missing_epoch(&self, context: &Context) -> Option<u64> {
+        let current_epoch = self.rotation_period.map_or(0, |period| {
             let seconds = (context.get_wall_time() - Timestamp::default()).as_secs();
             seconds - seconds % period.as_secs().max(1)
         });
@@ -95,7 +93,7 @@ impl KeyEpochs {
             Some((&latest_epoch, _)) if latest_epoch == current_epoch => None,
             // The clocks were ahead when that epoch was decided.
             Some((&latest_epoch, &installed_at)) if latest_epoch > current_epoch => {
-                (context.now - installed_at >= rotation_period?)
+                (context.now - installed_at >= self.rotation_period?)
                     .then_some(latest_epoch.saturating_add(1))
             }
             _ => Some(current_epoch),
@@ -109,10 +107,10 @@ impl KeyEpochs {
         key: &RegisterKey,
         value: &Bytes,
     ) -> bool {
-        let Some(epoch) = decode_group(&key.group) else {
+        let (Some(epoch), Some(setup)) = (decode_group(&key.group), &mut self.setup) else {
             return false;
         };
-        if let Err(error) = self.setup.install_epoch(epoch, value) {
+        if let Err(error) = setup.install_epoch(epoch, value) {
             tracing::error!(epoch, %error, "the PRSS keys of an epoch do not open");
             return false;
         }
@@ -122,20 +120,17 @@ impl KeyEpochs {
     }
 
     pub(super) fn handle_deletion(&mut self, group: &[u8]) {
-        if let Some(epoch) = decode_group(group) {
-            self.setup.remove_epoch(epoch);
+        if let (Some(epoch), Some(setup)) = (decode_group(group), &mut self.setup) {
+            setup.remove_epoch(epoch);
             self.installed_at.remove(&epoch);
         }
     }
 
     pub(super) fn flush_outputs(&mut self, context: &mut Context, registers: &mut Registers) {
-        while let Some(output) = self.setup.poll_output() {
+        while let Some(output) = self.setup.as_mut().and_then(KeySetup::poll_output) {
             match output {
                 Output::Send { receivers, message } => {
-                    let message = message::Message::Directory(Message::KeySetup(message));
-                    context
-                        .outbox
-                        .send_message(receivers, message, Delivery::Control);
+                    (context.outbox).send_message(receivers, message.into(), Delivery::Control);
                 }
                 Output::Propose { epoch, value } => {
                     let key = RegisterKey::new(&encode_group(epoch), 0);

@@ -3,18 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use quorate_api::plan::Closing;
 use serde::{Deserialize, Serialize};
 
-use super::job::Job;
-use super::job_id::JobId;
-use super::job_id::JobRegisters;
-use super::plan::Closing;
-use super::{Directory, Message};
+use super::{Directory, Job, JobRegisters};
 use crate::action::Delivery;
+use crate::content::Content;
 use crate::context::Context;
-use crate::engine::{Engine, list_snapshot_names};
 use crate::ids::{Digest, PartyId, encode_value};
-use crate::message;
 use crate::peers::ClockOffset;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
@@ -32,7 +28,13 @@ const MAX_RESULT_GRACE_PERIOD: Duration = Duration::from_secs(3600);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Tombstone(pub(super) Closing);
 
-pub(super) struct Retention {
+/// The register groups whose retention has ended by the sender's clock and settings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpiredGroups(BTreeSet<Vec<u8>>);
+
+#[derive(Default)]
+pub(crate) struct Retention {
+    period: Duration,
     next_scan_at: Timestamp,
     /// Since when the party has been synchronized and in contact with a quorum, without a clock step.
     connected_since: Option<Timestamp>,
@@ -45,76 +47,55 @@ pub(super) struct Retention {
 }
 
 impl Retention {
-    pub(super) fn new(stored: &StoredState) -> Self {
+    pub fn new(period: Duration, stored: &StoredState) -> Self {
         let plans = stored.blobs.iter().filter_map(|name| match name {
             BlobName::Checkpoint(plan) => Some(*plan),
             _ => None,
         });
         Self {
-            next_scan_at: Timestamp::default(),
-            connected_since: None,
-            clock_offset: ClockOffset::default(),
-            has_pinned_stored_blobs: false,
+            period,
             stored_plans: plans.collect(),
-            announcements: BTreeMap::new(),
+            ..Self::default()
         }
     }
 
-    pub(super) fn record_announcement(
-        &mut self,
-        now: Timestamp,
-        peer: PartyId,
-        groups: BTreeSet<Vec<u8>>,
-    ) {
-        if groups.len() <= MAX_ANNOUNCED_GROUP_COUNT {
-            self.announcements.insert(peer, (now, groups));
+    pub fn record_announcement(&mut self, now: Timestamp, peer: PartyId, groups: ExpiredGroups) {
+        if groups.0.len() <= MAX_ANNOUNCED_GROUP_COUNT {
+            self.announcements.insert(peer, (now, groups.0));
         }
     }
-}
 
-impl Directory {
-    pub(super) fn get_tombstone(&self, id: &JobId) -> Option<Tombstone> {
-        postcard::from_bytes(self.registers.get_tombstone(&id.to_group())?).ok()
-    }
-
-    pub(super) fn apply_retention(&mut self, context: &mut Context, engine: &mut Engine) {
+    /// Returns the monotonic time one grace period ago, if a scan is due.
+    pub fn poll_scan(&mut self, context: &Context, directory: &Directory) -> Option<Timestamp> {
         let now = context.now;
         let offset = context.wall_clock.offset;
-        let has_stepped =
-            std::mem::replace(&mut self.retention.clock_offset, offset).differs_from(offset);
-        if has_stepped || !(self.registers.is_synced() && self.has_quorum(context)) {
-            self.retention.connected_since = None;
-            return;
+        let has_stepped = std::mem::replace(&mut self.clock_offset, offset).differs_from(offset);
+        if has_stepped || !(directory.is_synced() && directory.has_quorum(context)) {
+            self.connected_since = None;
+            return None;
         }
-        let grace_period = self.config.retention.min(MAX_GRACE_PERIOD);
-        let connected_since = *self.retention.connected_since.get_or_insert(now);
-        if now
-            < self
-                .retention
-                .next_scan_at
-                .max(connected_since + grace_period)
-        {
-            return;
+        let grace_period = self.period.min(MAX_GRACE_PERIOD);
+        let connected_since = *self.connected_since.get_or_insert(now);
+        if now < self.next_scan_at.max(connected_since + grace_period) {
+            return None;
         }
-        self.retention.next_scan_at = now + SCAN_INTERVAL;
-        let cutoff = Timestamp::default() + (now - (Timestamp::default() + grace_period));
-        if !(self.dealt_inputs.as_ref()).is_some_and(|inputs| inputs.is_loading(&self.content)) {
-            self.sweep_blobs(context, offset.to_wall_time(cutoff));
-        }
-        self.remove_orphaned_checkpoints(context, engine);
-        let mut deletions = self.find_expired_jobs(context);
-        let key_groups = self
-            .keys
-            .find_expired_groups(&self.find_used_epochs(), cutoff);
-        deletions.extend(key_groups.into_iter().map(|group| (group, Vec::new())));
-        deletions.truncate(MAX_ANNOUNCED_GROUP_COUNT);
-        self.delete_agreed_groups(context, deletions);
+        self.next_scan_at = now + SCAN_INTERVAL;
+        Some(Timestamp::default() + (now - (Timestamp::default() + grace_period)))
     }
 
     /// Announces this party's expired groups, and deletes those that t peers have announced too.
     /// A deletion spreads to every party, so one wrong clock or setting must not cause it.
-    fn delete_agreed_groups(&mut self, context: &mut Context, deletions: Vec<(Vec<u8>, Vec<u8>)>) {
-        let announcements = &mut self.retention.announcements;
+    pub fn delete_agreed_groups(
+        &mut self,
+        context: &mut Context,
+        directory: &mut Directory,
+        cutoff: Timestamp,
+    ) {
+        let mut deletions = self.find_expired_jobs(context, directory);
+        let key_groups = (directory.keys).find_expired_groups(&find_used_epochs(directory), cutoff);
+        deletions.extend(key_groups.into_iter().map(|group| (group, Vec::new())));
+        deletions.truncate(MAX_ANNOUNCED_GROUP_COUNT);
+        let announcements = &mut self.announcements;
         announcements
             .retain(|_, (received_at, _)| context.now - *received_at <= ANNOUNCEMENT_LIFETIME);
         let mut undeleted_groups = BTreeSet::new();
@@ -122,66 +103,70 @@ impl Directory {
             let supporters = announcements
                 .values()
                 .filter(|(_, groups)| groups.contains(&group));
-            if supporters.count() < self.roster.get_parameters().threshold {
+            if supporters.count() < directory.roster.get_parameters().threshold {
                 undeleted_groups.insert(group);
-            } else if let Err(error) = self.registers.delete_group(group.into(), tombstone.into()) {
+            } else if let Err(error) = directory
+                .registers
+                .delete_group(group.into(), tombstone.into())
+            {
                 tracing::warn!(%error, "a deletion was refused");
             }
         }
         if !undeleted_groups.is_empty() {
-            let message = message::Message::Directory(Message::Expired(undeleted_groups));
+            let message = ExpiredGroups(undeleted_groups).into();
             context
                 .outbox
                 .send_message(context.responsive_peers, message, Delivery::Control);
         }
     }
 
-    /// Removes the checkpoints of jobs that were deleted before the engine got their plans again.
-    fn remove_orphaned_checkpoints(&mut self, context: &mut Context, engine: &mut Engine) {
-        let mut plans = std::mem::take(&mut self.retention.stored_plans);
-        for plan in self.jobs.values().filter_map(|job| job.plan.as_ref()) {
-            for name in list_snapshot_names(plan.digest) {
-                plans.remove(&name);
-            }
-        }
-        for plan in plans {
-            engine.remove_job(context, plan);
-        }
+    /// Returns the checkpoints that were on disk at start, on the first call.
+    pub fn take_stored_plans(&mut self) -> BTreeSet<Digest> {
+        std::mem::take(&mut self.stored_plans)
     }
 
     /// An uploaded bundle is pinned until the deadline of its job. The horizon stays before the
     /// deadline of every job without a plan, so a storage receipt holds until the plan is decided.
-    fn sweep_blobs(&mut self, context: &mut Context, cutoff: Timestamp) {
-        let open_jobs = self.open_jobs.iter().filter_map(|id| self.jobs.get(id));
-        let deadlines = open_jobs.map(|job| job.instance.get_deadline());
+    pub fn sweep_blobs(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        content: &mut Content,
+        cutoff: Timestamp,
+    ) {
+        let cutoff = context.wall_clock.offset.to_wall_time(cutoff);
+        let deadlines = (directory.iter_open_jobs()).map(|(_, job)| job.instance.get_deadline());
         // Pins are not durable: a blob from before the start may belong to any open job.
-        if !std::mem::replace(&mut self.retention.has_pinned_stored_blobs, true) {
-            (self.content).pin_unreferenced(
+        if !std::mem::replace(&mut self.has_pinned_stored_blobs, true) {
+            content.pin_unreferenced(
                 deadlines
                     .clone()
                     .fold(context.get_wall_time(), Timestamp::max),
             );
         }
-        self.content
-            .sweep_blobs(context, deadlines.fold(cutoff, Timestamp::min));
+        content.sweep_blobs(context, deadlines.fold(cutoff, Timestamp::min));
     }
 
     /// Returns the register group and the tombstone of each job that is due for deletion.
-    fn find_expired_jobs(&self, context: &Context) -> Vec<(Vec<u8>, Vec<u8>)> {
+    fn find_expired_jobs(
+        &self,
+        context: &Context,
+        directory: &Directory,
+    ) -> Vec<(Vec<u8>, Vec<u8>)> {
         let mut deletions = Vec::new();
-        for (id, job) in &self.jobs {
+        for (id, job) in &directory.jobs {
             let Some(closing) = self.find_expired_closing(context, job) else {
                 continue;
             };
             let tombstone = encode_value(&Tombstone(closing));
             if closing.is_end_of_series() {
-                if self.iter_occurrences(id).count() == 1 {
+                if directory.iter_occurrences(id).count() == 1 {
                     deletions.push((id.with_occurrence(None).to_group(), tombstone.clone()));
                     deletions.push((id.to_group(), tombstone));
                 }
                 continue;
             }
-            if !self.is_carry_source(id) {
+            if !directory.is_carry_source(id) {
                 deletions.push((id.to_group(), tombstone));
             }
         }
@@ -189,22 +174,20 @@ impl Directory {
     }
 
     fn find_expired_closing(&self, context: &Context, job: &Job) -> Option<Closing> {
-        let (plan, retention) = (&job.plan.as_ref()?.value, self.config.retention);
-        let is_expired = context.now >= job.ended_at? + retention.min(MAX_RESULT_GRACE_PERIOD)
+        let (plan, retention) = (&job.get_plan()?.value, self.period);
+        let is_expired = context.now
+            >= job.get_end_time()? + retention.min(MAX_RESULT_GRACE_PERIOD)
             && (context.get_wall_time() >= plan.get_due_time() + retention
-                || context.now >= job.ended_at? + retention);
+                || context.now >= job.get_end_time()? + retention);
         is_expired.then_some(plan.closing)
     }
+}
 
-    fn find_used_epochs(&self) -> BTreeSet<u64> {
-        (self.jobs.values())
-            .filter_map(
-                |job| match job.closing.as_ref().map(|closing| closing.value) {
-                    Some(Closing::Run { key_epoch }) => Some(key_epoch),
-                    Some(Closing::Cancelled { .. }) => None,
-                    None => Some(job.claim.as_ref()?.get_key_epoch()),
-                },
-            )
-            .collect()
-    }
+fn find_used_epochs(directory: &Directory) -> BTreeSet<u64> {
+    let find_epoch = |job: &Job| match job.get_closing() {
+        Some(Closing::Run { key_epoch }) => Some(key_epoch),
+        Some(Closing::Cancelled { .. }) => None,
+        None => Some(job.get_claim()?.get_key_epoch()),
+    };
+    directory.jobs.values().filter_map(find_epoch).collect()
 }

@@ -3,19 +3,21 @@
 use bytes::Bytes;
 
 use super::job_id::{JobRegister, JobRegisters};
-use super::plan::SlotValue;
 use super::retention::Tombstone;
 use super::*;
 use crate::content::ContentId;
+use crate::identity::Identity;
+use crate::ids::PartySet;
 use crate::ids::{MemberId, encode_value};
 use crate::signed::Signed;
 use crate::time::Timestamp;
+use quorate_api::plan::SlotValue;
 
 fn build_series() -> Series {
     Series::new(Duration::from_secs(3600), Duration::from_secs(7200))
 }
 
-fn build_plan() -> Plan {
+pub(super) fn build_plan() -> Plan {
     let content = ContentId::from_bytes(b"content");
     let specification = Specification {
         id: "hourly".parse().unwrap(),

@@ -106,6 +106,8 @@ pub struct Registers {
     writer: Writer,
     continuity: Continuity,
     events: VecDeque<RegisterEvent>,
+    /// A register for which a peer has reported another decision than this party has.
+    conflicting_key: Option<RegisterKey>,
 }
 
 impl Registers {
@@ -125,6 +127,7 @@ impl Registers {
             is_source: false,
             sync: None,
             open_registers: BTreeMap::new(),
+            conflicting_key: None,
             changed_keys: BTreeSet::new(),
             log: DecisionLog::default(),
             catch_up: CatchUp::default(),
@@ -164,6 +167,14 @@ impl Registers {
             value: tombstone,
         }]);
         Ok(())
+    }
+
+    /// Returns an error if a register is known to have two decisions.
+    pub fn check_invariants(&self) -> Result<(), String> {
+        match &self.conflicting_key {
+            Some(key) => Err(format!("the register {key:?} has two decisions")),
+            None => Ok(()),
+        }
     }
 
     /// Returns whether the party has caught up since its start, so that it may answer clients.

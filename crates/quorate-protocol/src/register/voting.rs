@@ -243,6 +243,7 @@ impl Registers {
                 Subject::Register(key) => {
                     if self.get_decision(&key).is_some_and(|known| *known != value) {
                         tracing::error!(?key, "a peer reports a different decision");
+                        self.conflicting_key = Some(key);
                     }
                 }
                 Subject::Group(group) if self.get_tombstone(&group).is_none() => {

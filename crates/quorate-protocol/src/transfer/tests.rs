@@ -9,7 +9,7 @@ use quorate_math::SharingParameters;
 use super::*;
 use crate::action::{Action, Delivery, Outbox};
 use crate::context::Context;
-use crate::directory::{self, ResponseBody};
+use crate::directory::ResponseBody;
 use crate::identity::Signature;
 use crate::ids::{ClientId, Digest, MemberId, PartyId, PartySet};
 use crate::message;
@@ -225,7 +225,7 @@ impl Network {
         match action {
             Action::Send {
                 receivers,
-                message: message::Message::Directory(directory::Message::Transfer(message)),
+                message: message::Message::Directory(message::DirectoryMessage::Transfer(message)),
                 delivery,
             } => {
                 for receiver in receivers.iter() {

@@ -1,0 +1,94 @@
+//! The components of party 0 of 3, with one job whose registers a test decides.
+
+use std::sync::Arc;
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::{Closing, SlotValue};
+use quorate_math::SharingParameters;
+use serde::Serialize;
+
+use super::{Directory, Job, JobRegister, JobRegisters, KeyEpochs};
+use crate::action::Outbox;
+use crate::content::Content;
+use crate::context::Context;
+use crate::engine::{Engine, EngineConfig};
+use crate::identity::Identity;
+use crate::ids::{PartyId, PartySet, encode_value};
+use crate::inputs::MaskedInputs;
+use crate::peers::WallClock;
+use crate::preparation::Preparations;
+use crate::register::Registers;
+use crate::roster::Roster;
+use crate::runs::Resources;
+use crate::storage::StoredState;
+use rand::SeedableRng;
+
+use super::tests::build_plan;
+
+pub fn get_job_id() -> JobId {
+    build_plan().job.get_id()
+}
+
+/// Returns a context at the opening time of the job.
+pub fn create_context(outbox: &mut Outbox) -> Context<'_> {
+    let peers = PartySet::with_all(3).without_party(PartyId(0));
+    Context {
+        now: build_plan().job.get_opening_time(),
+        wall_clock: WallClock::default(),
+        party: PartyId(0),
+        peers,
+        responsive_peers: peers,
+        outbox,
+    }
+}
+
+pub fn create_resources(context: &mut Context) -> Resources {
+    let parameters = SharingParameters::new(3, 1).unwrap();
+    let generator = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let roster = Arc::new(Roster::generate_local(parameters, generator).0);
+    let identity = Arc::new(Identity::from_secret_bytes(&[1; 32]));
+    let stored = StoredState::default();
+    let mut content = Content::new(context.now, &stored);
+    let registers = Registers::new(context, 1, &stored, [0; 32].into());
+    let mut directory = Directory::new(
+        context.now,
+        roster.clone(),
+        registers,
+        KeyEpochs::new(None, None),
+    );
+    let job = Job::new(context.now, &mut content, build_plan().job, 3);
+    directory.jobs.insert(get_job_id(), job);
+    directory.open_jobs.insert(get_job_id());
+    Resources {
+        directory,
+        content,
+        inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
+        preparations: Preparations::new(
+            context.party,
+            roster.clone(),
+            identity.clone(),
+            [0; 32].into(),
+        ),
+        engine: Engine::new(EngineConfig::default(), roster, identity, &stored),
+    }
+}
+
+pub fn decide_register(
+    context: &Context,
+    resources: &mut Resources,
+    register: JobRegister,
+    value: &impl Serialize,
+) {
+    let (key, value) = (get_job_id().to_register_key(register), encode_value(value));
+    (resources.directory).record_value(context, &mut resources.content, &key, &value, true);
+}
+
+/// Decides a plan without inputs.
+pub fn decide_plan(context: &mut Context, resources: &mut Resources, closing: Closing) {
+    decide_register(context, resources, JobRegister::Closing, &closing);
+    for bank in 0..3 {
+        let register = JobRegister::Slot { bank, position: 0 };
+        decide_register(context, resources, register, &SlotValue::Closed);
+    }
+    assert!((resources.directory).advance_job(context, &mut resources.content, &get_job_id()));
+}

@@ -1,0 +1,58 @@
+//! Decodes the programs of jobs outside the event loop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_api::job_id::JobId;
+use quorate_circuit::Program;
+
+use super::Job;
+use crate::action::CLIENT_PRIORITY;
+use crate::context::Context;
+use crate::ids::{Digest, encode_value};
+use crate::roster::Roster;
+
+/// The program of these jobs, or why it is invalid.
+pub struct DecodedProgram(
+    pub(super) Vec<JobId>,
+    pub(super) Result<Arc<Program>, String>,
+);
+
+/// The jobs that wait for each program blob.
+#[derive(Default)]
+pub(super) struct ProgramLoads(BTreeMap<Digest, Vec<JobId>>);
+
+impl ProgramLoads {
+    pub fn add_job(&mut self, program: Digest, id: JobId) {
+        self.0.entry(program).or_default().push(id);
+    }
+
+    /// Decodes a program once for all waiting jobs that validate it against the same fields.
+    pub fn decode_programs(
+        &mut self,
+        context: &mut Context,
+        roster: &Arc<Roster>,
+        jobs: &BTreeMap<JobId, Job>,
+        digest: Digest,
+        data: &Bytes,
+    ) {
+        let mut groups = BTreeMap::new();
+        for id in self.0.remove(&digest).unwrap_or_default() {
+            if let Some(job) = jobs.get(&id) {
+                let specification = job.instance.get_specification();
+                let key = encode_value(&(&specification.recipients, specification.suppliers));
+                let (_, ids) = groups.entry(key).or_insert((specification, Vec::new()));
+                ids.push(id);
+            }
+        }
+        for (specification, ids) in groups.into_values() {
+            let (specification, roster, data) =
+                (specification.clone(), roster.clone(), data.clone());
+            context.outbox.spawn_task(CLIENT_PRIORITY, move || {
+                let program = specification.decode_program(&roster, &data).map(Arc::new);
+                DecodedProgram(ids, program.map_err(|error| error.to_string()))
+            });
+        }
+    }
+}

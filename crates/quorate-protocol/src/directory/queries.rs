@@ -1,0 +1,180 @@
+//! What other components read of the directory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::{Closing, JobFailure, SlotValue};
+use quorate_api::refusal::Refusal;
+use quorate_api::specification::{Definition, JobInstance};
+use quorate_math::PrssKeys;
+
+use super::retention::Tombstone;
+use super::{Directory, Job, JobRegister, JobRegisters, KeyEpochs};
+use crate::context::Context;
+use crate::preparation::Claim;
+use crate::register::Registers;
+use crate::roster::Roster;
+use crate::signed::Signed;
+use crate::time::Timestamp;
+
+/// How much earlier than its timer tolerance an occurrence accepts inputs, for clock differences.
+const OPENING_TOLERANCE: Duration = Duration::from_secs(5);
+
+impl Directory {
+    pub fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn get_registers(&self) -> &Registers {
+        &self.registers
+    }
+
+    pub fn get_keys(&self) -> &KeyEpochs {
+        &self.keys
+    }
+
+    pub fn get_job(&self, id: &JobId) -> Option<&Job> {
+        self.jobs.get(id)
+    }
+
+    pub fn get_jobs(&self) -> &BTreeMap<JobId, Job> {
+        &self.jobs
+    }
+
+    /// Returns the jobs without a decided plan.
+    pub fn iter_open_jobs(&self) -> impl Iterator<Item = (&JobId, &Job)> + Clone {
+        self.open_jobs.iter().map(|id| (id, &self.jobs[id]))
+    }
+
+    /// Returns the size of the blobs of the jobs that are still collecting inputs.
+    pub fn get_collected_bytes(&self) -> usize {
+        let jobs = self.iter_open_jobs().filter(|(_, job)| job.is_collecting());
+        jobs.map(|(_, job)| job.get_referenced_bytes()).sum()
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.registers.is_synced()
+    }
+
+    /// Returns whether the party has synchronized its registers and holds any PRSS keys it needs.
+    pub fn is_ready(&self) -> bool {
+        self.registers.is_synced() && self.keys.find_plan_epoch().is_some()
+    }
+
+    pub fn has_quorum(&self, context: &Context) -> bool {
+        context.responsive_peers.len() >= 2 * self.roster.get_parameters().threshold
+    }
+
+    pub fn get_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
+        let key = id
+            .with_occurrence(None)
+            .to_register_key(JobRegister::Definition);
+        postcard::from_bytes(self.registers.get_decision(&key)?).ok()
+    }
+
+    pub(super) fn get_tombstone(&self, id: &JobId) -> Option<Tombstone> {
+        postcard::from_bytes(self.registers.get_tombstone(&id.to_group())?).ok()
+    }
+
+    /// Returns the undeleted occurrences of the series with the name of `id`, oldest first.
+    pub fn iter_occurrences(&self, id: &JobId) -> impl DoubleEndedIterator<Item = (&JobId, &Job)> {
+        (self.jobs).range(id.with_occurrence(Some(1))..=id.with_occurrence(Some(u32::MAX)))
+    }
+
+    /// Returns the job, or `None` if this party has not learned of it yet.
+    pub fn find_job(&self, id: &JobId) -> Result<Option<&Job>, Refusal> {
+        if let Some(job) = self.jobs.get(id) {
+            return Ok(Some(job));
+        }
+        self.check_not_deleted(id)?;
+        let last_closing =
+            (self.iter_occurrences(id).next_back()).and_then(|(_, job)| job.get_decided_closing());
+        if last_closing.is_some_and(Closing::is_end_of_series) {
+            return Err(Refusal::UnknownJob(id.clone()));
+        }
+        Ok(None)
+    }
+
+    /// Like [`Self::find_job`], for a request that needs a synchronized party and an opened job.
+    pub fn find_opened_job(&self, now: Timestamp, id: &JobId) -> Result<Option<&Job>, Refusal> {
+        let job = self.find_job(id)?;
+        let instance = (self.get_definition(id))
+            .and_then(|definition| JobInstance::resolve_id(definition, id, now));
+        let is_early = |instance: JobInstance| {
+            let definition = &instance.definition.value;
+            let latest_opening = now + definition.get_timer_tolerance() + OPENING_TOLERANCE;
+            instance.get_opening_time() > latest_opening.max(definition.created_at)
+        };
+        if instance.is_some_and(is_early) {
+            return Err(Refusal::NotOpen(id.clone()));
+        }
+        Ok(job.filter(|_| self.registers.is_synced()))
+    }
+
+    pub fn check_not_deleted(&self, id: &JobId) -> Result<(), Refusal> {
+        let series = id.with_occurrence(None);
+        match self
+            .get_tombstone(id)
+            .or_else(|| self.get_tombstone(&series))
+        {
+            Some(_) => Err(Refusal::DeletedJob(id.clone())),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the key epoch that the job closes with. A rotation does not cost it its preparation.
+    pub fn choose_key_epoch(&self, id: &JobId) -> Option<u64> {
+        let claimed = self.jobs.get(id)?.get_claim().map(Claim::get_key_epoch);
+        let has_keys = |&epoch: &u64| matches!(self.find_keys(epoch), Ok(Some(_)));
+        claimed.filter(has_keys).or(self.keys.find_plan_epoch())
+    }
+
+    /// Returns the PRSS keys of `epoch`, or `None` if this party has not learned them yet.
+    pub fn find_keys(&self, epoch: u64) -> Result<Option<Arc<PrssKeys>>, JobFailure> {
+        self.keys.find_keys(&self.registers, epoch)
+    }
+
+    /// Returns the decided closing of a job, also after its deletion.
+    pub(super) fn find_closing(&self, id: &JobId) -> Option<Closing> {
+        match self.jobs.get(id) {
+            Some(job) => job.get_decided_closing(),
+            None => self.get_tombstone(id).map(|Tombstone(closing)| closing),
+        }
+    }
+
+    /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input to an
+    /// occurrence that was not cancelled, or else absence. Returns `None` until that is decided.
+    pub fn find_carried_value(&self, instance: &JobInstance, bank: usize) -> Option<SlotValue> {
+        let id = instance.get_id();
+        let predecessors = std::iter::successors(id.get_predecessor(), JobId::get_predecessor);
+        for predecessor in predecessors.map_while(|id| self.jobs.get(&id)) {
+            let Some(Some(record)) = predecessor.get_plan()?.value.inputs.get(bank) else {
+                break;
+            };
+            if !instance.can_carry_from(record.occurrence) {
+                break;
+            }
+            let closing = self.find_closing(&id.with_occurrence(record.occurrence));
+            if !matches!(closing, Some(Closing::Cancelled { .. })) {
+                return Some(SlotValue::Carried(record.clone()));
+            }
+        }
+        Some(SlotValue::Closed)
+    }
+
+    /// Returns whether an undecided occurrence may still take carried inputs from the plan of `id`.
+    pub(super) fn is_carry_source(&self, id: &JobId) -> bool {
+        for successor in std::iter::successors(id.get_successor(), JobId::get_successor) {
+            let Some(job) = self.jobs.get(&successor) else {
+                return self.get_tombstone(&successor).is_none();
+            };
+            match job.get_plan().map(|plan| plan.value.closing) {
+                Some(Closing::Cancelled { ends_series: false }) => {}
+                closing => return closing.is_none(),
+            }
+        }
+        false
+    }
+}

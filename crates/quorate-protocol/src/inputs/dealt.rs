@@ -1,0 +1,326 @@
+//! This party's explicit shares of inputs, with dealt randomness.
+//!
+//! A slot names only the header of such an input, which is replicated like any blob. The header
+//! names this party's corrections, which no other party has; `share_repair` restores them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_api::plan::InputRecord;
+use quorate_circuit::stage::InputId;
+use serde::{Deserialize, Serialize};
+
+use super::dealt_headers::DealtHeaders;
+use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
+use super::{BlobRanks, BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
+use crate::content::{BlobCache, CHUNK_BYTES, Content, Urgency, cancel_chunks};
+use crate::context::Context;
+use crate::dealing::{DealtPart, PairwiseKeys};
+use crate::directory::{Directory, Job};
+use crate::evaluation::InputShares;
+use crate::ids::{Digest, PartyId};
+
+/// Names one sharing: a part of the input with this header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartId {
+    pub(super) header: Digest,
+    pub(super) index: usize,
+}
+
+/// What waits for this party's share of a part.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reader {
+    /// The engine, for this plan.
+    Engine(Digest, InputId),
+    /// A peer that repairs this chunk of its own share.
+    Peer(PartyId, ChunkId, Urgency),
+}
+
+pub(crate) struct DealtInputs {
+    keys: Arc<PairwiseKeys>,
+    headers: DealtHeaders,
+    /// The readers of each part, with their priorities.
+    readers: BTreeMap<PartId, BTreeMap<Reader, u64>>,
+    /// The corrections that peers' repairs read chunk by chunk.
+    cache: BlobCache,
+    repair: ShareRepair,
+}
+
+impl InputStore for DealtInputs {
+    fn get_verifier(&self) -> BundleVerifier {
+        BundleOpener::verify_dealt_bundle
+    }
+
+    fn load_input(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        _: &Job,
+        record: &InputRecord,
+        request: InputRequest,
+    ) {
+        let (header, index) = (record.bundle.header.digest, request.input.part);
+        let (reader, priority) = (
+            Reader::Engine(request.plan, request.input),
+            request.priority,
+        );
+        self.read_share(context, content, PartId { header, index }, reader, priority);
+    }
+
+    fn is_loading(&self, content: &Content) -> bool {
+        self.headers.is_loading(content)
+    }
+
+    fn is_lost(&self, content: &Content, header: Digest) -> bool {
+        (self.iter_corrections(header))
+            .any(|(id, _, digest)| self.repair.is_lost(id) && content.is_absent(digest))
+    }
+
+    /// A stored header that is not decoded yet counts as one.
+    fn count_missing_shares(&self, content: &Content, ranks: &BlobRanks) -> usize {
+        let count_shares = |header| match self.headers.get_parts(header) {
+            None => usize::from(content.is_durable(header)),
+            Some(_) => (self.iter_corrections(header))
+                .filter(|&(id, _, digest)| !content.is_durable(digest) && !self.repair.is_lost(id))
+                .count(),
+        };
+        ranks.keys().copied().map(count_shares).sum()
+    }
+
+    /// Retains the corrections of the headers that `job` references.
+    fn handle_job_changed(&mut self, job: &Job) {
+        (job.iter_input_blobs()).for_each(|header| self.headers.add_header(header));
+    }
+
+    fn handle_released(&mut self, context: &Context, content: &mut Content, digest: Digest) {
+        if !content.is_referenced(digest) {
+            self.headers.remove_header(context, content, digest);
+            self.readers.retain(|id, _| id.header != digest);
+        }
+    }
+
+    fn cancel_requests(&mut self, plan: Digest) {
+        self.retain_readers(|reader| !matches!(reader, Reader::Engine(other, _) if *other == plan));
+    }
+
+    /// Handles a loaded blob, which may be a header or a correction.
+    fn handle_blob(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        _: &Directory,
+        digest: Digest,
+        data: &Bytes,
+    ) {
+        let is_header =
+            (self.headers).decode_header(context, content, self.keys.parameters, (digest, data));
+        for id in Vec::from_iter(self.readers.keys().copied()) {
+            if is_header && id.header == digest {
+                self.start_read(context, content, id);
+            } else if !is_header
+                && let Some(part) = self.get_part(id)
+                && part.correction == Some(digest)
+            {
+                let is_peer = |reader: &Reader| matches!(reader, Reader::Peer(..));
+                if data.len() as u64 > CHUNK_BYTES && self.readers[&id].keys().any(is_peer) {
+                    self.cache.insert_blob(context.now, digest, data.clone());
+                }
+                self.serve_readers(context, id, part, Some(data.clone()));
+            }
+        }
+    }
+
+    fn find_missing_shares(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        ranks: &BlobRanks,
+    ) {
+        let mut missing_parts = BTreeMap::new();
+        for (&header, &rank) in ranks.iter() {
+            if self.headers.get_parts(header).is_none() {
+                content.load_blob(context, header, Urgency::Ahead(rank).to_priority());
+            }
+            for (id, part, digest) in self.iter_corrections(header) {
+                if !content.is_stored(digest) {
+                    let readers = self.readers.get(&id).into_iter().flatten();
+                    let jobs = readers.filter(|(reader, _)| matches!(reader, Reader::Engine(..)));
+                    let urgency = jobs.map(|(_, &priority)| Urgency::Needed(priority)).min();
+                    missing_parts.insert(id, (part, urgency.unwrap_or(Urgency::Repair(rank))));
+                }
+            }
+        }
+        self.repair.set_missing_parts(context, missing_parts);
+    }
+
+    fn handle_tick(&mut self, context: &mut Context, content: &mut Content, directory: &Directory) {
+        self.cache.expire_blobs(context.now);
+        (self.headers).handle_tick(context, content, directory.is_synced());
+        self.repair
+            .handle_tick(context, content.get_paused_urgency(context.now));
+    }
+
+    fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
+        self.repair.handle_peer_returned(context, peer);
+    }
+
+    fn handle_computed(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        output: InputOutput,
+    ) {
+        if let InputOutput::ShareRepair(output) = output
+            && let Some((digest, correction)) = self.repair.handle_computed(context, output)
+        {
+            content.store_blob(context, digest, correction, context.get_wall_time());
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        peer: PartyId,
+        message: RepairMessage,
+    ) {
+        match message {
+            RepairMessage::Query(mut ids) => {
+                let stored = ids
+                    .extract_if(.., |id| self.has_share(content, *id))
+                    .collect();
+                let get_correction = |id| self.get_part(id)?.correction;
+                ids.retain(|&id| {
+                    get_correction(id).is_some_and(|digest| content.is_absent(digest))
+                });
+                (context.outbox).send_control(
+                    peer,
+                    RepairMessage::Answer {
+                        stored,
+                        lacking: ids,
+                    }
+                    .into(),
+                );
+            }
+            RepairMessage::Answer { stored, lacking } => {
+                for id in stored {
+                    self.repair.handle_offer(peer, id);
+                }
+                for id in lacking {
+                    self.repair.handle_refusal(context, peer, id, true);
+                }
+            }
+            RepairMessage::Request(id, urgency)
+                if self.has_share(content, id.part) && content.may_serve(context.now, urgency) =>
+            {
+                let reader = Reader::Peer(peer, id, urgency);
+                self.read_share(context, content, id.part, reader, urgency.to_priority());
+            }
+            RepairMessage::Request(id, _) => {
+                (context.outbox).send_control(peer, RepairMessage::Refusal(id.part).into());
+            }
+            RepairMessage::Cancel(id) => {
+                self.retain_readers(|reader| !matches!(*reader, Reader::Peer(party, chunk, _) if (party, chunk) == (peer, id)));
+                cancel_chunks(
+                    context,
+                    peer,
+                    id.compute_tag_group(),
+                    id.index..id.index.saturating_add(1),
+                );
+            }
+            RepairMessage::Refusal(id) => self.repair.handle_refusal(context, peer, id, false),
+            RepairMessage::Piece(id, piece) => self.repair.handle_piece(context, peer, id, piece),
+        }
+    }
+}
+
+impl DealtInputs {
+    pub fn new(keys: Arc<PairwiseKeys>) -> Self {
+        Self {
+            repair: ShareRepair::new(keys.clone()),
+            keys,
+            headers: DealtHeaders::default(),
+            readers: BTreeMap::new(),
+            cache: BlobCache::default(),
+        }
+    }
+
+    /// Passes the share of a part to `reader` as soon as this party has it.
+    fn read_share(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: PartId,
+        reader: Reader,
+        priority: u64,
+    ) {
+        self.readers.entry(id).or_default().insert(reader, priority);
+        if self.get_part(id).is_none() && content.is_referenced(id.header) {
+            self.headers.add_header(id.header);
+            content.load_blob(context, id.header, priority);
+        }
+        self.start_read(context, content, id);
+    }
+
+    fn get_part(&self, id: PartId) -> Option<DealtPart> {
+        self.headers.get_parts(id.header)?.get(id.index).copied()
+    }
+
+    fn iter_corrections(
+        &self,
+        header: Digest,
+    ) -> impl Iterator<Item = (PartId, DealtPart, Digest)> {
+        let parts = self.headers.get_parts(header).unwrap_or_default();
+        (parts.iter().enumerate()).filter_map(move |(index, part)| {
+            Some((PartId { header, index }, *part, part.correction?))
+        })
+    }
+
+    fn has_share(&self, content: &Content, id: PartId) -> bool {
+        (self.get_part(id)).is_some_and(|part| {
+            part.correction
+                .is_none_or(|digest| content.is_durable(digest))
+        })
+    }
+
+    fn retain_readers(&mut self, is_kept: impl Fn(&Reader) -> bool) {
+        self.readers.retain(|_, readers| {
+            readers.retain(|reader, _| is_kept(reader));
+            !readers.is_empty()
+        });
+    }
+
+    fn start_read(&mut self, context: &mut Context, content: &mut Content, id: PartId) {
+        let Some(part) = self.get_part(id) else {
+            return;
+        };
+        let cached = (part.correction).and_then(|digest| self.cache.get_blob(context.now, digest));
+        match (part.correction, cached) {
+            (Some(digest), None) => content.load_private_blob(context, digest),
+            (_, correction) => self.serve_readers(context, id, part, correction),
+        }
+    }
+
+    fn serve_readers(
+        &mut self,
+        context: &mut Context,
+        id: PartId,
+        part: DealtPart,
+        correction: Option<Bytes>,
+    ) {
+        for (reader, priority) in self.readers.remove(&id).unwrap_or_default() {
+            let (keys, correction) = (self.keys.clone(), correction.clone());
+            context.outbox.spawn_task(priority, move || match reader {
+                Reader::Engine(plan, input) => {
+                    let share = part.decrypt_share(&keys, correction.as_deref());
+                    InputOutput::Shares(plan, input, InputShares::from_explicit(share))
+                }
+                Reader::Peer(receiver, chunk, urgency) => {
+                    let piece = chunk.compute_piece(&keys, part, correction.as_deref(), receiver);
+                    InputOutput::ShareRepair(RepairOutput::Piece(receiver, chunk, urgency, piece))
+                }
+            });
+        }
+    }
+}

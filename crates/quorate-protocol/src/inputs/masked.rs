@@ -1,0 +1,231 @@
+//! This party's shares of masked inputs, with PRSS. Every party stores the same blobs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_api::job_id::JobId;
+use quorate_api::plan::InputRecord;
+use quorate_circuit::stage::InputId;
+
+use super::expanded::ExpandedInputs;
+use super::{BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
+use crate::bundle::BundleError;
+use crate::content::Content;
+use crate::context::Context;
+use crate::decided_plan::Certainty;
+use crate::directory::{Directory, Job};
+use crate::evaluation::InputShares;
+use crate::identity::Identity;
+use crate::ids::{Digest, PartyId};
+use crate::roster::Roster;
+use crate::time::Timestamp;
+
+/// The shares that are derived early take at most this fraction of the memory budget.
+const EXPANSION_BUDGET_DIVISOR: usize = 4;
+/// They are derived after all other work.
+const EXPANSION_PRIORITY: u64 = u64::MAX;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+struct InputLoad {
+    opener: BundleOpener,
+    request: InputRequest,
+    /// The header and the part, with their data once it is loaded.
+    blobs: [(Digest, Option<Bytes>); 2],
+}
+
+pub(crate) struct MaskedInputs {
+    roster: Arc<Roster>,
+    identity: Arc<Identity>,
+    /// The input parts that the engine waits for, by plan.
+    loads: BTreeMap<(Digest, InputId), InputLoad>,
+    expanded_inputs: ExpandedInputs,
+    /// The loads whose header was corrupted, with the time of the next attempt.
+    retries: Vec<(Timestamp, InputRequest)>,
+}
+
+impl MaskedInputs {
+    pub fn new(roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+        Self {
+            roster,
+            identity,
+            loads: BTreeMap::new(),
+            expanded_inputs: ExpandedInputs::default(),
+            retries: Vec::new(),
+        }
+    }
+
+    /// Repeats `request` with exponential backoff, because faulty memory may corrupt every read.
+    fn schedule_retry(&mut self, now: Timestamp, mut request: InputRequest, error: &BundleError) {
+        let InputRequest { plan, input, .. } = request;
+        tracing::warn!(%plan, ?input, %error, "an input part does not open, and is loaded again");
+        request.retry_delay = (2 * request.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.retries.push((now + request.retry_delay, request));
+    }
+
+    /// Opens the input parts that the blob `digest` completes.
+    fn open_inputs(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        self.loads.retain(|&(plan, input), load| {
+            for blob in load.blobs.iter_mut().filter(|blob| blob.0 == digest) {
+                blob.1 = Some(data.clone());
+            }
+            let [(_, Some(header)), (_, Some(part))] = &load.blobs else {
+                return true;
+            };
+            let (opener, header, part) = (load.opener.clone(), header.clone(), part.clone());
+            let request = load.request;
+            context.outbox.spawn_task(request.priority, move || {
+                match opener.open_part(&header, input.part, part) {
+                    Ok(shares) => InputOutput::Shares(plan, input, shares),
+                    Err(error) => InputOutput::Unopened(request, error),
+                }
+            });
+            false
+        });
+    }
+
+    fn build_opener(
+        &self,
+        party: PartyId,
+        job: &Job,
+        bank: usize,
+        record: &InputRecord,
+    ) -> Option<BundleOpener> {
+        Some(BundleOpener {
+            roster: self.roster.clone(),
+            identity: self.identity.clone(),
+            party,
+            program: job.get_program()?,
+            bank: PartyId(bank as u8),
+            job: job.instance.compute_occurrence_digest(record.occurrence),
+        })
+    }
+}
+
+impl InputStore for MaskedInputs {
+    fn get_verifier(&self) -> BundleVerifier {
+        BundleOpener::verify_masked_bundle
+    }
+
+    fn load_input(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        job: &Job,
+        record: &InputRecord,
+        request: InputRequest,
+    ) {
+        let (plan, input, priority) = (request.plan, request.input, request.priority);
+        let (bank, header) = (input.source.get_party(), record.bundle.header.digest);
+        if let Some(shares) =
+            (self.expanded_inputs).take_shares(&(job.instance.get_id(), bank), header)
+        {
+            context
+                .outbox
+                .spawn_task(priority, move || InputOutput::Shares(plan, input, shares));
+        } else if let Some(part) = record.bundle.parts.get(input.part)
+            && let Some(opener) = self.build_opener(context.party, job, bank, record)
+        {
+            let blobs = [header, part.digest].map(|digest| {
+                content.load_blob(context, digest, priority);
+                (digest, None)
+            });
+            let load = InputLoad {
+                opener,
+                request,
+                blobs,
+            };
+            self.loads.insert((plan, input), load);
+        }
+    }
+
+    /// Loads the stored inputs of the job for [`Self::handle_blob`], while it waits for other banks.
+    fn load_early_inputs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        job: &Job,
+        budget_bytes: usize,
+    ) {
+        let id = job.instance.get_id();
+        let limit_bytes = (budget_bytes / EXPANSION_BUDGET_DIVISOR) as u64;
+        for (bank, slot) in job.get_slots().iter().enumerate() {
+            if let Some(InputRecord { bundle, .. }) = slot.find_end(Certainty::Decided).record
+                && bundle
+                    .iter_content()
+                    .all(|blob| content.is_stored(blob.digest))
+                && (self.expanded_inputs).add_input((id.clone(), bank), bundle, limit_bytes)
+            {
+                for blob in bundle.iter_content() {
+                    content.load_blob(context, blob.digest, EXPANSION_PRIORITY);
+                }
+            }
+        }
+    }
+
+    fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {
+        let due_retries = self.retries.extract_if(.., |(time, _)| *time <= now);
+        due_retries.map(|(_, request)| request).collect()
+    }
+
+    fn cancel_requests(&mut self, plan: Digest) {
+        self.loads.retain(|(digest, _), _| *digest != plan);
+        self.retries.retain(|(_, request)| request.plan != plan);
+    }
+
+    fn handle_run_ended(&mut self, plan: Digest) {
+        self.cancel_requests(plan);
+    }
+
+    /// Derives the shares of the requested and the early inputs that the blob `digest` completes.
+    fn handle_blob(
+        &mut self,
+        context: &mut Context,
+        _: &mut Content,
+        directory: &Directory,
+        digest: Digest,
+        data: &Bytes,
+    ) {
+        self.open_inputs(context, digest, data);
+        for expansion in self.expanded_inputs.handle_blob(digest, data) {
+            let (id, bank) = &expansion.key;
+            let Some(opener) = directory.get_job(id).and_then(|job| {
+                let record = job
+                    .get_slots()
+                    .get(*bank)?
+                    .find_end(Certainty::Decided)
+                    .record?;
+                self.build_opener(context.party, job, *bank, record)
+            }) else {
+                continue;
+            };
+            context.outbox.spawn_task(EXPANSION_PRIORITY, move || {
+                let [header, part] = expansion.blobs.clone();
+                let shares = match expansion.is_cancelled() {
+                    true => None,
+                    false => opener.open_part(&header, 0, part).ok(),
+                };
+                InputOutput::Expanded(expansion, shares.map(InputShares::expand_integers))
+            });
+        }
+    }
+
+    fn handle_computed(&mut self, context: &mut Context, _: &mut Content, output: InputOutput) {
+        match output {
+            InputOutput::Expanded(expansion, Some(shares)) => {
+                self.expanded_inputs.store_shares(&expansion, shares)
+            }
+            InputOutput::Unopened(request, error) => {
+                self.schedule_retry(context.now, request, &error)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_tick(&mut self, _: &mut Context, _: &mut Content, directory: &Directory) {
+        let is_running = |id: &JobId| directory.get_job(id).is_some_and(|job| !job.has_ended());
+        self.expanded_inputs.retain_jobs(is_running);
+    }
+}

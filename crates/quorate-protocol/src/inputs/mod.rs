@@ -1,0 +1,154 @@
+//! This party's shares of the banks' inputs.
+
+mod dealt;
+mod dealt_headers;
+mod expanded;
+mod masked;
+mod opener;
+mod share_repair;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_api::plan::{BundleId, InputRecord};
+use quorate_circuit::stage::InputId;
+
+pub(crate) use self::dealt::DealtInputs;
+use self::expanded::Expansion;
+pub(crate) use self::masked::MaskedInputs;
+pub(crate) use self::opener::BundleOpener;
+pub use self::share_repair::RepairMessage;
+use self::share_repair::RepairOutput;
+use crate::bundle::BundleError;
+use crate::content::Content;
+use crate::context::Context;
+use crate::directory::{Directory, Job};
+use crate::evaluation::InputShares;
+use crate::ids::{Digest, PartyId};
+use crate::time::Timestamp;
+
+/// The engine's request for one input part.
+#[derive(Clone, Copy)]
+pub struct InputRequest {
+    pub plan: Digest,
+    pub input: InputId,
+    pub priority: u64,
+    /// The delay before this attempt, which is zero for the first.
+    pub retry_delay: Duration,
+}
+
+/// The output of a task of an [`InputStore`].
+pub enum InputOutput {
+    /// The answer to an [`InputRequest`] of this plan, for the engine.
+    Shares(Digest, InputId, InputShares),
+    Expanded(Expansion, Option<InputShares>),
+    /// An input may have been corrupted in memory, so it is loaded again.
+    Unopened(InputRequest, BundleError),
+    ShareRepair(RepairOutput),
+}
+
+/// Verifies that this party can open a header, and that it names exactly the parts of the bundle.
+/// Returns what all parties store, which excludes explicit shares.
+pub(crate) type BundleVerifier =
+    fn(&BundleOpener, &[u8], BundleId) -> Result<BundleId, BundleError>;
+
+/// Derives shares from stored bundles: [`MaskedInputs`] with PRSS, [`DealtInputs`] otherwise.
+#[allow(unused_variables)]
+pub(crate) trait InputStore: Send {
+    fn get_verifier(&self) -> BundleVerifier;
+
+    /// Starts to answer `request` from `record`, with [`InputOutput::Shares`].
+    fn load_input(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        job: &Job,
+        record: &InputRecord,
+        request: InputRequest,
+    );
+
+    /// Works ahead for a `job` that collects inputs, within a part of the memory budget.
+    fn load_early_inputs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        job: &Job,
+        budget_bytes: usize,
+    ) {
+    }
+
+    /// Returns the failed requests that must be loaded again.
+    fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {
+        Vec::new()
+    }
+
+    /// Drops the requests of a `plan` that the engine no longer has.
+    fn cancel_requests(&mut self, plan: Digest);
+
+    fn handle_run_ended(&mut self, plan: Digest) {}
+
+    fn handle_job_changed(&mut self, job: &Job) {}
+
+    fn handle_blob(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        directory: &Directory,
+        digest: Digest,
+        data: &Bytes,
+    );
+
+    /// Handles that the blob `digest` has lost its last reference.
+    fn handle_released(&mut self, context: &Context, content: &mut Content, digest: Digest) {}
+
+    fn handle_computed(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        output: InputOutput,
+    );
+
+    fn handle_message(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        peer: PartyId,
+        message: RepairMessage,
+    ) {
+    }
+
+    fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {}
+
+    fn handle_tick(&mut self, context: &mut Context, content: &mut Content, directory: &Directory);
+
+    /// Repairs the shares that the engine waits for, and then those of the headers in `ranks`.
+    fn find_missing_shares(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        ranks: &BlobRanks,
+    ) {
+    }
+
+    /// Returns the number of shares of the headers in `ranks` that are neither durable nor lost.
+    fn count_missing_shares(&self, content: &Content, ranks: &BlobRanks) -> usize {
+        0
+    }
+
+    /// Returns whether a stored blob may be a share that nothing retains yet.
+    fn is_loading(&self, content: &Content) -> bool {
+        false
+    }
+
+    /// Returns whether at most t parties hold a share of some part of the input with this `header`.
+    fn is_lost(&self, content: &Content, header: Digest) -> bool {
+        false
+    }
+}
+
+/// The input blobs that jobs may still read, with their order of repair. Computed on first use.
+pub(crate) type BlobRanks<'a> = dyn Deref<Target = BTreeMap<Digest, u64>> + 'a;

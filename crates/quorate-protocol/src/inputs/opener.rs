@@ -1,0 +1,81 @@
+//! Verifies and opens one bank's bundle, inside a compute task.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::{InputPart, Program};
+
+use crate::bundle::{BundleError, OpenedBundle, VerifiedHeader};
+use crate::dealing::DealtHeader;
+use crate::evaluation::InputShares;
+use crate::identity::Identity;
+use crate::ids::{Digest, PartyId};
+use crate::roster::Roster;
+use quorate_api::plan::BundleId;
+
+#[derive(Clone)]
+pub struct BundleOpener {
+    pub roster: Arc<Roster>,
+    pub identity: Arc<Identity>,
+    pub party: PartyId,
+    pub program: Arc<Program>,
+    pub bank: PartyId,
+    /// The digest of the job that the bundle was submitted to.
+    pub job: Digest,
+}
+
+impl BundleOpener {
+    pub(super) fn verify_dealt_bundle(
+        &self,
+        header: &[u8],
+        mut bundle: BundleId,
+    ) -> Result<BundleId, BundleError> {
+        let layout = self.program.get_input_layout(self.bank.to_index());
+        let (parties, parts) = ((self.bank, self.party), std::mem::take(&mut bundle.parts));
+        DealtHeader::verify_upload(header, &self.roster, parties, self.job, &layout, &parts)?;
+        Ok(bundle)
+    }
+
+    pub(super) fn verify_masked_bundle(
+        &self,
+        header: &[u8],
+        bundle: BundleId,
+    ) -> Result<BundleId, BundleError> {
+        let layout = self.program.get_input_layout(self.bank.to_index());
+        let opened = self.open_header(header, &layout)?;
+        let expected = (opened.get_parts().iter())
+            .map(|part| (part.digest, part.layout.get_size_bytes() as u64));
+        let actual = bundle
+            .parts
+            .iter()
+            .map(|part| (part.digest, part.size_bytes));
+        expected
+            .eq(actual)
+            .then_some(bundle)
+            .ok_or(BundleError::WrongLayout)
+    }
+
+    pub fn open_part(
+        &self,
+        header: &[u8],
+        index: usize,
+        part: Bytes,
+    ) -> Result<InputShares, BundleError> {
+        let layout = self.program.get_input_layout(self.bank.to_index());
+        let opened = self.open_header(header, &layout).or_else(|error| {
+            let bit_layout =
+                (self.program.get_bit_input_layout()).filter(|_| error == BundleError::WrongLayout);
+            self.open_header(header, &bit_layout.ok_or(error)?)
+        });
+        opened?.open_part(index, part)
+    }
+
+    fn open_header(
+        &self,
+        header: &[u8],
+        layout: &[InputPart],
+    ) -> Result<OpenedBundle, BundleError> {
+        VerifiedHeader::decode_header(header, &self.roster, self.bank, self.job, layout)?
+            .open_seeds(&self.roster, &self.identity, self.party)
+    }
+}

@@ -1,0 +1,364 @@
+//! Restores this party's missing shares of inputs from t+1 parties that hold theirs, in chunks.
+
+mod holders;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_math::Field;
+use serde::{Deserialize, Serialize};
+
+use self::holders::Holders;
+use self::requests::ChunkRequests;
+use super::InputOutput;
+use super::dealt::PartId;
+use crate::action::Delivery;
+use crate::content::{PartialData, Urgency, get_byte_range};
+use crate::context::Context;
+use crate::dealing::{DealtPart, HelperOrder, PairwiseKeys, ShareRecovery};
+use crate::ids::{Digest, PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// How long the bank's upload may still be in flight, if a job waits for it and if none does.
+const URGENT_DELAY: Duration = Duration::from_millis(400);
+const BACKGROUND_DELAY: Duration = Duration::from_secs(5);
+/// The most parts in one query, if a job waits for them and if none does.
+const MAX_QUERIED_PART_COUNTS: [usize; 2] = [256, 32];
+
+/// One chunk of this party's share of a part, and the parties that it is recovered from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkId {
+    pub(super) part: PartId,
+    pub(super) index: u32,
+    helpers: PartySet,
+}
+
+/// A message about the repair of an input share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RepairMessage {
+    /// Asks which of these parts the receiver holds.
+    Query(Vec<PartId>),
+    /// The answer to `Query`. The sender omits the parts about which it is unsure.
+    Answer {
+        /// The parts of which the sender can read its share.
+        stored: Vec<PartId>,
+        /// The parts of which it has no share.
+        lacking: Vec<PartId>,
+    },
+    /// Asks the receiver, as one of the helpers, for its piece.
+    Request(ChunkId, Urgency),
+    /// Withdraws a `Request`.
+    Cancel(ChunkId),
+    /// The sender cannot answer a `Request` for this part.
+    Refusal(PartId),
+    /// The answer to `Request`.
+    Piece(ChunkId, Bytes),
+}
+
+/// The output of a task of the repair.
+pub enum RepairOutput {
+    /// This party's piece for a peer.
+    Piece(PartyId, ChunkId, Urgency, Bytes),
+    /// A chunk of this party's share.
+    Chunk(ChunkId, Bytes),
+    /// The correction of a part, unless its digest is wrong.
+    Correction(PartId, Option<Bytes>),
+}
+
+struct MissingPart {
+    part: DealtPart,
+    urgency: Urgency,
+    missing_since: Timestamp,
+    holders: Holders,
+    /// `None` while the complete share is verified.
+    share: Option<PartialData>,
+    /// The helpers of the recovered chunks.
+    contributors: PartySet,
+}
+
+pub(super) struct ShareRepair {
+    keys: Arc<PairwiseKeys>,
+    missing_parts: BTreeMap<PartId, MissingPart>,
+    /// The overdue parts that may have unrequested chunks, the most urgent first.
+    queue: Vec<PartId>,
+    requests: ChunkRequests,
+    paused_urgency: Option<Urgency>,
+}
+
+impl ShareRepair {
+    pub(super) fn new(keys: Arc<PairwiseKeys>) -> Self {
+        Self {
+            missing_parts: BTreeMap::new(),
+            queue: Vec::new(),
+            requests: ChunkRequests::new(HelperOrder::new(keys.parameters)),
+            paused_urgency: None,
+            keys,
+        }
+    }
+
+    /// Returns whether so many parties have repeatedly denied a share that at most t can have one.
+    pub(super) fn is_lost(&self, id: PartId) -> bool {
+        (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.is_lost())
+    }
+
+    /// Replaces the parts to repair, and looks for their holders.
+    pub(super) fn set_missing_parts(
+        &mut self,
+        context: &mut Context,
+        parts: BTreeMap<PartId, (DealtPart, Urgency)>,
+    ) {
+        for (id, _) in self
+            .missing_parts
+            .extract_if(.., |id, _| !parts.contains_key(id))
+        {
+            self.requests.cancel_part(context, id, context.peers);
+        }
+        let mut overdue_parts = Vec::new();
+        for (id, (part, urgency)) in parts {
+            let missing = self.missing_parts.entry(id).or_insert_with(|| MissingPart {
+                part,
+                urgency,
+                missing_since: context.now,
+                holders: Holders::default(),
+                share: Some(PartialData::new(part.get_size_bytes() as u64)),
+                contributors: PartySet::default(),
+            });
+            let lane_index = urgency.get_lane_index();
+            if context.now - missing.missing_since >= [URGENT_DELAY, BACKGROUND_DELAY][lane_index]
+                && self.paused_urgency.is_none_or(|paused| urgency < paused)
+            {
+                overdue_parts.push((urgency, id));
+            }
+            if std::mem::replace(&mut missing.urgency, urgency).get_lane_index() != lane_index {
+                let chunks = self.requests.cancel_part(context, id, context.peers);
+                self.release_chunks(chunks);
+            }
+        }
+        overdue_parts.sort_unstable();
+        self.queue = overdue_parts.into_iter().map(|(_, id)| id).collect();
+        self.send_queries(context);
+    }
+
+    /// Runs the timeouts. Nothing of `paused_urgency` or a lower one is requested.
+    pub(super) fn handle_tick(&mut self, context: &mut Context, paused_urgency: Option<Urgency>) {
+        self.paused_urgency = paused_urgency;
+        let chunks = self.requests.expire_requests(context, paused_urgency);
+        self.release_chunks(chunks);
+        self.send_requests(context);
+    }
+
+    pub(super) fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
+        self.requests.handle_peer_returned(context, peer);
+    }
+
+    pub(super) fn handle_offer(&mut self, peer: PartyId, id: PartId) {
+        if let Some(missing) = self.missing_parts.get_mut(&id) {
+            missing.holders.record_offer(peer);
+        }
+    }
+
+    /// Handles that `peer` cannot help. With `is_lacking`, it has no share.
+    pub(super) fn handle_refusal(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        id: PartId,
+        is_lacking: bool,
+    ) {
+        if let Some(missing) = self.missing_parts.get_mut(&id) {
+            missing.holders.record_refusal(peer, is_lacking);
+            let chunks = self
+                .requests
+                .cancel_part(context, id, PartySet::from_iter([peer]));
+            self.release_chunks(chunks);
+        }
+    }
+
+    pub(super) fn handle_piece(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        id: ChunkId,
+        piece: Bytes,
+    ) {
+        if let Some(pieces) = self.requests.add_piece(context.now, peer, id, piece)
+            && let Some(missing) = self.missing_parts.get(&id.part)
+            && let Some(recovery) =
+                id.to_recovery(&self.keys, missing.part.get_field(), context.party)
+        {
+            let keys = self.keys.clone();
+            context
+                .outbox
+                .spawn_task(missing.urgency.to_priority(), move || {
+                    let chunk = Bytes::from_owner(recovery.combine_pieces(&keys, &pieces));
+                    InputOutput::ShareRepair(RepairOutput::Chunk(id, chunk))
+                });
+        }
+    }
+
+    /// Returns a restored correction with its digest.
+    pub(super) fn handle_computed(
+        &mut self,
+        context: &mut Context,
+        output: RepairOutput,
+    ) -> Option<(Digest, Bytes)> {
+        match output {
+            RepairOutput::Piece(receiver, id, urgency, piece) => context.outbox.send_message(
+                PartySet::from_iter([receiver]),
+                RepairMessage::Piece(id, piece).into(),
+                // The share of the repair class would leave the link to the dealing of open jobs.
+                (urgency.min(Urgency::Ahead(u64::MAX)))
+                    .to_delivery(id.compute_tag_group(), id.index),
+            ),
+            RepairOutput::Chunk(id, chunk) => {
+                let missing = self.missing_parts.get_mut(&id.part)?;
+                missing.contributors = missing.contributors | id.helpers;
+                missing.share.as_mut()?.add_chunk(id.index, chunk);
+                let chunks = missing.share.as_mut()?.take_complete()?;
+                missing.share = None;
+                self.requests.cancel_part(context, id.part, context.peers);
+                let (keys, part) = (self.keys.clone(), missing.part);
+                context
+                    .outbox
+                    .spawn_task(missing.urgency.to_priority(), move || {
+                        let correction = part.restore_correction(&keys, &chunks.concat());
+                        InputOutput::ShareRepair(RepairOutput::Correction(id.part, correction))
+                    });
+            }
+            RepairOutput::Correction(id, Some(correction)) => {
+                self.requests.cancel_part(context, id, context.peers);
+                return Some((self.missing_parts.remove(&id)?.part.correction?, correction));
+            }
+            RepairOutput::Correction(id, None) => {
+                let missing = self.missing_parts.get_mut(&id)?;
+                let helpers = std::mem::take(&mut missing.contributors);
+                tracing::warn!(
+                    ?helpers,
+                    "a recovered input share does not match its digest"
+                );
+                self.requests.demote_helpers(context.now, helpers);
+                missing
+                    .share
+                    .get_or_insert(PartialData::new(missing.part.get_size_bytes() as u64));
+            }
+        }
+        None
+    }
+
+    fn release_chunks(&mut self, chunks: Vec<ChunkId>) {
+        for id in chunks {
+            if let Some(MissingPart {
+                share: Some(share), ..
+            }) = self.missing_parts.get_mut(&id.part)
+            {
+                share.release_chunks([id.index]);
+            }
+        }
+    }
+
+    /// Asks each peer about the most urgent parts that it is not known to hold.
+    fn send_queries(&mut self, context: &mut Context) {
+        let mut queried_parts = Vec::new();
+        for id in &self.queue {
+            if let Some(missing) = self.missing_parts.get_mut(id)
+                && queried_parts.len() < MAX_QUERIED_PART_COUNTS[missing.urgency.get_lane_index()]
+                && missing.holders.poll_query(context, self.keys.parameters)
+            {
+                queried_parts.push((*id, missing.holders.get_holders()));
+            }
+        }
+        for peer in context.responsive_peers.iter() {
+            let unknown_parts = queried_parts
+                .iter()
+                .filter(|(_, holders)| !holders.contains(peer));
+            let ids: Vec<_> = unknown_parts.map(|(id, _)| *id).collect();
+            if !ids.is_empty() {
+                send_message(
+                    context,
+                    PartySet::from_iter([peer]),
+                    RepairMessage::Query(ids),
+                );
+            }
+        }
+    }
+
+    fn send_requests(&mut self, context: &mut Context) {
+        for &part in &self.queue {
+            let Some(MissingPart {
+                urgency,
+                holders,
+                share: Some(share),
+                ..
+            }) = self.missing_parts.get_mut(&part)
+            else {
+                continue;
+            };
+            while share.has_unrequested_chunk() {
+                if !self.requests.has_capacity(*urgency)
+                    || self.paused_urgency.is_some_and(|paused| *urgency >= paused)
+                {
+                    return;
+                }
+                let Some(helpers) = self.requests.choose_helpers(context, holders.get_holders())
+                else {
+                    break;
+                };
+                let chunks = share.request_chunks(1);
+                let id = ChunkId {
+                    part,
+                    index: chunks.start,
+                    helpers,
+                };
+                self.requests
+                    .send_request(context, id, share.get_size_bytes(chunks), *urgency);
+            }
+        }
+    }
+}
+
+impl ChunkId {
+    /// Returns the group of the send tags of the pieces.
+    pub(super) fn compute_tag_group(&self) -> u64 {
+        Digest::from_value("quorate share repair", &(self.part, self.helpers)).to_prefix()
+    }
+
+    /// Returns this party's piece for `receiver`, which is empty if the request is invalid.
+    /// `correction` is the content of [`DealtPart::correction`].
+    pub(super) fn compute_piece(
+        &self,
+        keys: &PairwiseKeys,
+        part: DealtPart,
+        correction: Option<&[u8]>,
+        receiver: PartyId,
+    ) -> Bytes {
+        let range = get_byte_range(
+            self.index..self.index.saturating_add(1),
+            part.get_size_bytes() as u64,
+        );
+        let share = part.decrypt_range(keys, correction, range);
+        let recovery = self.to_recovery(keys, part.get_field(), receiver);
+        recovery
+            .map(|recovery| recovery.compute_piece(keys, &share))
+            .unwrap_or_default()
+    }
+
+    /// The label covers the index, so each chunk has pads of its own.
+    fn to_recovery(
+        self,
+        keys: &PairwiseKeys,
+        field: Field,
+        receiver: PartyId,
+    ) -> Option<ShareRecovery> {
+        let item = ("input chunk", self.part, self.index);
+        ShareRecovery::new(keys.parameters, &item, field, receiver, self.helpers)
+    }
+}
+
+pub(super) fn send_message(context: &mut Context, receivers: PartySet, message: RepairMessage) {
+    (context.outbox).send_message(receivers, message.into(), Delivery::Control);
+}

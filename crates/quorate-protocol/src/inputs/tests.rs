@@ -1,0 +1,44 @@
+use quorate_circuit::stage::InputSource;
+use std::time::Duration;
+
+use quorate_circuit::stage::InputId;
+
+use super::{InputOutput, InputRequest};
+use crate::action::Outbox;
+use crate::bundle::BundleError;
+use crate::directory::fixture::{create_context, create_resources};
+use crate::ids::Digest;
+use crate::runs::Resources;
+
+#[test]
+fn an_unopened_masked_input_is_retried_once_after_a_delay_unless_its_plan_is_removed() {
+    let mut outbox = Outbox::default();
+    let context = &mut create_context(&mut outbox);
+    let Resources {
+        inputs, content, ..
+    } = &mut create_resources(context);
+    let [kept, removed] = [1, 2].map(|byte| Digest([byte; 32]));
+    for plan in [kept, removed] {
+        let input = InputId {
+            source: InputSource::Bank(0),
+            part: 0,
+        };
+        let request = InputRequest {
+            plan,
+            input,
+            priority: 0,
+            retry_delay: Duration::ZERO,
+        };
+        let output = InputOutput::Unopened(request, BundleError::WrongLayout);
+        inputs.handle_computed(context, content, output);
+    }
+    inputs.cancel_requests(removed);
+    let later = context.now + Duration::from_secs(1);
+    for (now, expected) in [(context.now, vec![]), (later, vec![kept]), (later, vec![])] {
+        let retries = inputs.take_due_retries(now);
+        assert_eq!(
+            Vec::from_iter(retries.iter().map(|request| request.plan)),
+            expected
+        );
+    }
+}

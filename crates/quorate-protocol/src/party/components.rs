@@ -1,0 +1,358 @@
+//! Builds the components of a party, and passes events between them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_api::job_id::JobId;
+use quorate_api::request::RequestBody;
+
+use super::PartyConfig;
+use crate::action::TaskOutput;
+use crate::content::{self, Content};
+use crate::context::Context;
+use crate::dealing::PairwiseKeys;
+use crate::directory::{Command, Directory, Job, KeyEpochs, Retention};
+use crate::engine::{Engine, EngineEvent, list_snapshot_names};
+use crate::entropy::Entropy;
+use crate::ids::PartyId;
+use crate::inputs::{DealtInputs, InputOutput, InputRequest, InputStore, MaskedInputs};
+use crate::key_setup::KeySetup;
+use crate::message::{DirectoryMessage, Message};
+use crate::preparation::Preparations;
+use crate::register::Registers;
+use crate::runs::{Randomness, Resources, Runs};
+use crate::service::{Requester, Service, ServiceOutput, ViewShare};
+use crate::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
+
+pub(super) struct Components {
+    pub resources: Resources,
+    pub service: Service,
+    runs: Runs,
+    retention: Retention,
+}
+
+impl Components {
+    /// Restores the jobs and keys in `stored`. The next event hands the plans to the engine.
+    pub fn new(
+        context: &mut Context,
+        config: PartyConfig,
+        stored: &StoredState,
+        mut random: Entropy,
+    ) -> Self {
+        let (party, parameters) = (config.party, config.roster.get_parameters());
+        let (roster, identity) = (|| config.roster.clone(), || config.identity.clone());
+        let registers = Registers::new(context, parameters.threshold, stored, random.fork_source());
+        let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
+        // The randomness mode is chosen here.
+        let (setup, randomness, inputs): (_, _, Box<dyn InputStore>) = if parameters.is_dealt {
+            let keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
+            let inputs = Box::new(DealtInputs::new(keys.clone()));
+            (None, Randomness::Dealt(keys, BTreeMap::new()), inputs)
+        } else {
+            let inputs = Box::new(MaskedInputs::new(roster(), identity()));
+            (Some(setup), Randomness::Prss, inputs)
+        };
+        let keys = KeyEpochs::new(setup, config.directory.key_rotation_period);
+        Self {
+            resources: Resources {
+                directory: Directory::new(context.now, roster(), registers, keys),
+                content: Content::new(context.now, stored),
+                inputs,
+                preparations: Preparations::new(party, roster(), identity(), random.fork_source()),
+                engine: Engine::new(config.engine, roster(), identity(), stored),
+            },
+            service: Service::new(party, roster(), identity(), random),
+            runs: Runs::new(parameters.party_count, randomness),
+            retention: Retention::new(config.directory.retention, stored),
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, peer: PartyId, message: Message) {
+        let resources = &mut self.resources;
+        match message {
+            Message::Directory(message) => self.dispatch_message(context, peer, message),
+            Message::Register(message) => {
+                (resources.directory.get_registers_mut()).handle_message(context, peer, message)
+            }
+            Message::Engine(message) => {
+                return resources.engine.handle_message(context, peer, message);
+            }
+            Message::Heartbeat(_) | Message::Forward(_) => return,
+        }
+        self.process_events(context);
+    }
+
+    fn dispatch_message(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        message: DirectoryMessage,
+    ) {
+        use DirectoryMessage::*;
+        let (resources, service) = (&mut self.resources, &mut self.service);
+        let content = &mut resources.content;
+        match message {
+            Content(message) => content.handle_message(context, peer, message),
+            Preparation(message) => resources.preparations.handle_message(peer, message),
+            KeySetup(message) => resources.directory.handle_key_message(peer, message),
+            Transfer(message) => {
+                (service.get_uploads_mut()).handle_message(context, resources, peer, message)
+            }
+            Relay(message) => service.handle_relay_message(context, peer, message),
+            Repair(message) => (resources.inputs).handle_message(context, content, peer, message),
+            LostInputs(message) => self.runs.handle_lost_inputs(message),
+            Expired(groups) => (self.retention).record_announcement(context.now, peer, groups),
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        body: RequestBody,
+    ) {
+        let (resources, runs) = (&mut self.resources, &mut self.runs);
+        (self.service).accept_request(context, resources, runs, requester, body);
+        self.process_events(context);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let resources = &mut self.resources;
+        resources.directory.get_registers_mut().handle_tick(context);
+        self.service.handle_tick(context, resources);
+        resources.content.handle_tick(context);
+        for request in resources.inputs.take_due_retries(context.now) {
+            self.runs.load_input(context, resources, request);
+        }
+        self.runs.advance_repair(context, resources);
+        (resources.inputs).handle_tick(context, &mut resources.content, &resources.directory);
+        resources.directory.handle_tick(context);
+        self.apply_retention(context);
+        self.runs.advance_backlog(context, &mut self.resources);
+        self.runs.advance_preparations(context, &mut self.resources);
+        self.process_events(context);
+        self.resources.engine.handle_tick(context);
+    }
+
+    /// Lets all components but the engine repeat what `peer` may have missed.
+    pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+        let resources = &mut self.resources;
+        (resources.directory.get_registers_mut()).handle_peer_returned(context, peer);
+        resources.content.handle_peer_returned(context, peer);
+        self.service.get_uploads_mut().handle_peer_returned(peer);
+        resources.inputs.handle_peer_returned(context, peer);
+        resources.preparations.handle_peer_returned(context, peer);
+        self.process_events(context);
+    }
+
+    pub fn handle_written(
+        &mut self,
+        context: &mut Context,
+        write: WriteId,
+        result: &Result<(), WriteError>,
+    ) {
+        let resources = &mut self.resources;
+        if resources.engine.handle_written(context, write, result) {
+            return;
+        }
+        if !(resources.directory.get_registers_mut()).handle_written(context, write, result) {
+            resources.content.handle_written(context, write, result);
+        }
+        self.process_events(context);
+    }
+
+    pub fn handle_read(&mut self, context: &mut Context, name: BlobName, result: ReadResult) {
+        let (content, engine) = (&mut self.resources.content, &mut self.resources.engine);
+        match name {
+            BlobName::Checkpoint(plan) => return engine.handle_read(context, plan, result),
+            BlobName::Content(digest) => content.handle_read(context, digest, result),
+        }
+        self.process_events(context);
+    }
+
+    pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
+        let resources = &mut self.resources;
+        let (content, engine) = (&mut resources.content, &mut resources.engine);
+        match output {
+            TaskOutput::Engine(output) => return engine.handle_computed(context, output),
+            TaskOutput::Content(output) => content.handle_computed(context, *output),
+            TaskOutput::Preparation(output) => {
+                (resources.preparations).handle_computed(context, content, *output)
+            }
+            TaskOutput::Program(program) => resources.directory.install_program(*program),
+            TaskOutput::Input(output) => match *output {
+                InputOutput::Shares(plan, input, shares) => {
+                    engine.provide_input(context, plan, input, Arc::new(shares))
+                }
+                output => resources.inputs.handle_computed(context, content, output),
+            },
+            TaskOutput::Service(output) => match *output {
+                ServiceOutput::Upload(upload) => {
+                    (self.service.get_uploads_mut()).store_upload(context, content, upload)
+                }
+                ServiceOutput::Response(requester, body) => requester.send_response(context, body),
+                ServiceOutput::RelayedRequest(requester, body) => {
+                    return self.handle_request(context, requester, body);
+                }
+            },
+        }
+        self.process_events(context);
+    }
+
+    /// Handles the events of the engine until none is left.
+    pub fn process_engine_events(&mut self, context: &mut Context) {
+        while let Some(event) = self.resources.engine.poll_event() {
+            self.handle_engine_event(context, event);
+            self.process_events(context);
+        }
+    }
+
+    pub fn check_invariants(&self) -> Result<(), String> {
+        self.resources.directory.check_invariants()?;
+        self.runs.check_invariants(&self.resources.directory)
+    }
+
+    fn handle_engine_event(&mut self, context: &mut Context, event: EngineEvent) {
+        let (resources, runs) = (&mut self.resources, &self.runs);
+        match event {
+            EngineEvent::InputNeeded {
+                plan,
+                input,
+                priority,
+            } => {
+                let request = InputRequest {
+                    plan,
+                    input,
+                    priority,
+                    retry_delay: Duration::ZERO,
+                };
+                runs.load_input(context, resources, request)
+            }
+            EngineEvent::ReleaseReady {
+                plan,
+                token,
+                attempt,
+                field,
+                shares,
+            } => {
+                let share = ViewShare {
+                    plan,
+                    view: token as usize,
+                    attempt,
+                    field,
+                    data: shares,
+                };
+                if let Some(id) = runs.get_job_id(plan) {
+                    (self.service).release_share(context, &resources.directory, id, share);
+                }
+            }
+            EngineEvent::Proposal { job, index, value } => {
+                runs.propose_dealing(&mut resources.directory, job, index, value)
+            }
+            EngineEvent::OutcomeProposal { plan, outcome } => {
+                runs.propose_outcome(&mut resources.directory, plan, &outcome)
+            }
+            EngineEvent::Ended { plan } => {
+                if let Some(id) = runs.end_job(context, resources, plan) {
+                    self.service.restart_requests(id);
+                }
+            }
+        }
+    }
+
+    /// Handles the events of the content store and the directory until none is left.
+    pub fn process_events(&mut self, context: &mut Context) {
+        loop {
+            let (directory, content) = (&mut self.resources.directory, &mut self.resources.content);
+            directory.flush_key_outputs(context);
+            if let Some(event) = content.poll_event() {
+                self.handle_content_event(context, event);
+            } else if let Some(command) = directory.poll_command(context, content) {
+                self.execute_command(context, command);
+            } else {
+                let ids = directory.take_changed_jobs();
+                if ids.is_empty() {
+                    return;
+                }
+                ids.iter().for_each(|id| self.advance_job(context, id));
+            }
+        }
+    }
+
+    fn advance_job(&mut self, context: &mut Context, id: &JobId) {
+        let (resources, runs) = (&mut self.resources, &mut self.runs);
+        let directory = &mut resources.directory;
+        let was_closing =
+            directory.is_synced() && directory.get_job(id).is_some_and(Job::is_closing);
+        if directory.advance_job(context, &mut resources.content, id) {
+            runs.defer_old_job(context, resources, id);
+        }
+        runs.advance_job(context, resources, id, was_closing);
+        (self.service).serve_job_requests(context, resources, runs, id);
+    }
+
+    fn handle_content_event(&mut self, context: &mut Context, event: content::Event) {
+        let resources = &mut self.resources;
+        let (directory, content) = (&mut resources.directory, &mut resources.content);
+        match event {
+            content::Event::Loaded(digest, data) => {
+                directory.handle_blob(context, digest, &data);
+                (resources.inputs).handle_blob(context, content, directory, digest, &data);
+                resources.preparations.handle_blob(context, digest, &data);
+                self.service.send_content(context, digest, &data);
+            }
+            content::Event::Released(digest) => {
+                resources.inputs.handle_released(context, content, digest)
+            }
+            content::Event::Stored(digest, result) => {
+                (self.service.get_uploads_mut()).handle_written(context, directory, digest, &result)
+            }
+        }
+    }
+
+    fn execute_command(&mut self, context: &mut Context, command: Command) {
+        let resources = &mut self.resources;
+        match command {
+            Command::AdvanceAllJobs => {
+                let ids = (self.runs.iter_active_jobs()).chain(self.service.iter_awaited_jobs());
+                resources.directory.mark_changed(ids.cloned());
+            }
+            Command::UpdateContinuity => {
+                self.runs.update_continuity(resources);
+                self.execute_command(context, Command::AdvanceAllJobs);
+            }
+            Command::PassDecision(id, index, value) => {
+                Runs::handle_decision(context, resources, (&id, index), &value)
+            }
+            Command::RemoveJobs(ids) => {
+                for id in ids {
+                    self.runs.remove_job(context, resources, &id);
+                    (resources.directory).remove_job(context, &mut resources.content, id);
+                }
+            }
+        }
+    }
+
+    fn apply_retention(&mut self, context: &mut Context) {
+        let (resources, retention) = (&mut self.resources, &mut self.retention);
+        let directory = &mut resources.directory;
+        let Some(cutoff) = retention.poll_scan(context, directory) else {
+            return;
+        };
+        if !resources.inputs.is_loading(&resources.content) {
+            retention.sweep_blobs(context, directory, &mut resources.content, cutoff);
+        }
+        // These are the checkpoints of jobs that were deleted before the engine got their plans.
+        let mut orphaned_plans = retention.take_stored_plans();
+        for plan in directory.get_jobs().values().filter_map(Job::get_plan) {
+            for name in list_snapshot_names(plan.digest) {
+                orphaned_plans.remove(&name);
+            }
+        }
+        for plan in orphaned_plans {
+            resources.engine.remove_job(context, plan);
+        }
+        retention.delete_agreed_groups(context, directory, cutoff);
+    }
+}

@@ -1,0 +1,212 @@
+//! The decided jobs of which this party has stored nothing, as after a lost disk or a long absence.
+//!
+//! Most of them have finished elsewhere, and there may be a year of them. So the party queries its
+//! peers about a bounded number at a time, and the engine gets a job together with their answers.
+//! It then fetches the result, and loads no input.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::engine::ReportedState;
+use crate::ids::Digest;
+use crate::time::Timestamp;
+use quorate_api::job_id::JobId;
+
+/// The window is this many peer reports, within [`WINDOW_SIZE_LIMITS`] jobs.
+const WINDOW_REPORT_COUNT: usize = 3072;
+const WINDOW_SIZE_LIMITS: (usize, usize) = (32, 256);
+/// A job starts without sufficient answers after this time.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A job whose result has not arrived after this time no longer occupies the window.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Queued,
+    /// The job is queried on the next tick, even if the window is full.
+    Urgent,
+    Queried,
+    /// The engine has the job, and is expected to fetch its result.
+    Fetching,
+}
+
+struct Entry {
+    id: JobId,
+    due_at: Timestamp,
+    state: State,
+}
+
+pub(super) struct Backlog {
+    window_size: usize,
+    /// By plan digest.
+    entries: BTreeMap<Digest, Entry>,
+    /// The queued and urgent jobs. The last one is queried next.
+    queue: BTreeSet<(bool, Timestamp, Digest)>,
+    /// The queried and fetching jobs, with the time of their timeout.
+    window: BTreeMap<Digest, Timestamp>,
+}
+
+impl Entry {
+    fn get_queue_key(&self, plan: Digest) -> (bool, Timestamp, Digest) {
+        (self.state == State::Urgent, self.due_at, plan)
+    }
+}
+
+impl Backlog {
+    pub(super) fn new(party_count: usize) -> Self {
+        let (min_size, max_size) = WINDOW_SIZE_LIMITS;
+        Self {
+            window_size: (WINDOW_REPORT_COUNT / party_count).clamp(min_size, max_size),
+            entries: BTreeMap::new(),
+            queue: BTreeSet::new(),
+            window: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub(super) fn contains_job(&self, plan: Digest) -> bool {
+        self.entries.contains_key(&plan)
+    }
+
+    pub(super) fn add_job(&mut self, plan: Digest, id: JobId, due_at: Timestamp) {
+        let state = State::Queued;
+        let entry = Entry { id, due_at, state };
+        self.queue.insert(entry.get_queue_key(plan));
+        self.entries.insert(plan, entry);
+    }
+
+    pub(super) fn remove_job(&mut self, plan: Digest) -> Option<JobId> {
+        let entry = self.entries.remove(&plan)?;
+        self.queue.remove(&entry.get_queue_key(plan));
+        self.window.remove(&plan);
+        Some(entry.id)
+    }
+
+    /// Returns whether the engine must not get the job yet.
+    pub(super) fn is_deferred(&self, plan: Digest) -> bool {
+        (self.entries.get(&plan)).is_some_and(|entry| entry.state != State::Fetching)
+    }
+
+    /// Moves a job that a client or a peer waits for to the front of the queue.
+    pub(super) fn prioritize_job(&mut self, plan: Digest) {
+        if let Some(entry) = self.entries.get_mut(&plan)
+            && self.queue.remove(&entry.get_queue_key(plan))
+        {
+            entry.state = State::Urgent;
+            self.queue.insert(entry.get_queue_key(plan));
+        }
+    }
+
+    /// Applies what the peers report about `plan`. Returns its job if that is no longer deferred.
+    pub(super) fn record_report(
+        &mut self,
+        now: Timestamp,
+        plan: Digest,
+        state: ReportedState,
+    ) -> Option<JobId> {
+        match state {
+            _ if !self.is_deferred(plan) => None,
+            ReportedState::Finished => self.start_fetch(now, plan),
+            ReportedState::Unfinished => self.remove_job(plan),
+            ReportedState::Unknown => {
+                self.prioritize_job(plan);
+                None
+            }
+        }
+    }
+
+    /// Applies the timeouts. Returns the jobs that are no longer deferred.
+    pub(super) fn expire_jobs(&mut self, now: Timestamp) -> Vec<JobId> {
+        let expired = Vec::from_iter(self.window.extract_if(.., |_, time| now >= *time));
+        let restart = |(plan, _)| self.record_report(now, plan, ReportedState::Finished);
+        expired.into_iter().filter_map(restart).collect()
+    }
+
+    /// Returns the plans to query: the urgent ones, and with `may_fill_window` the newest others.
+    pub(super) fn take_queries(&mut self, now: Timestamp, may_fill_window: bool) -> Vec<Digest> {
+        let mut plans = Vec::new();
+        while let Some(&(is_urgent, _, plan)) = self.queue.last()
+            && (is_urgent || (may_fill_window && self.window.len() < self.window_size))
+        {
+            self.enter_window(plan, State::Queried, now + QUERY_TIMEOUT);
+            plans.push(plan);
+        }
+        plans
+    }
+
+    fn start_fetch(&mut self, now: Timestamp, plan: Digest) -> Option<JobId> {
+        (self.enter_window(plan, State::Fetching, now + FETCH_TIMEOUT)).cloned()
+    }
+
+    fn enter_window(
+        &mut self,
+        plan: Digest,
+        state: State,
+        timeout_at: Timestamp,
+    ) -> Option<&JobId> {
+        let entry = self.entries.get_mut(&plan)?;
+        self.queue.remove(&entry.get_queue_key(plan));
+        self.window.insert(plan, timeout_at);
+        entry.state = state;
+        Some(&entry.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(1000);
+
+    fn get_plan(index: u8) -> Digest {
+        Digest([index; 32])
+    }
+
+    /// Returns a backlog of jobs 0 to 99, oldest first, whose newest 32 have been queried.
+    fn build_backlog() -> Backlog {
+        let mut backlog = Backlog::new(100);
+        for index in 0..100 {
+            let id = index.to_string().parse().unwrap();
+            backlog.add_job(get_plan(index), id, Timestamp(index.into()));
+        }
+        assert_eq!(backlog.take_queries(NOW, false), []);
+        let expected = Vec::from_iter((68..100).rev().map(get_plan));
+        assert_eq!(backlog.take_queries(NOW, true), expected);
+        backlog
+    }
+
+    #[test]
+    fn a_finished_job_occupies_the_window_until_its_result_is_stored() {
+        let mut backlog = build_backlog();
+        let id = backlog.record_report(NOW, get_plan(99), ReportedState::Finished);
+        assert!(id.is_some() && !backlog.is_deferred(get_plan(99)));
+        assert_eq!(backlog.take_queries(NOW, true), []);
+        backlog.remove_job(get_plan(99));
+        assert_eq!(backlog.take_queries(NOW, true), [get_plan(67)]);
+    }
+
+    #[test]
+    fn a_job_that_peers_run_bypasses_the_window() {
+        let mut backlog = build_backlog();
+        assert_eq!(
+            backlog.record_report(NOW, get_plan(0), ReportedState::Unknown),
+            None
+        );
+        assert_eq!(backlog.take_queries(NOW, false), [get_plan(0)]);
+        let id = backlog.record_report(NOW, get_plan(0), ReportedState::Unfinished);
+        assert!(id.is_some() && !backlog.contains_job(get_plan(0)));
+    }
+
+    #[test]
+    fn unanswered_jobs_start_and_later_leave_the_window() {
+        let mut backlog = build_backlog();
+        let now = NOW + QUERY_TIMEOUT;
+        assert_eq!(backlog.expire_jobs(now).len(), 32);
+        assert_eq!(backlog.take_queries(now, true), []);
+        assert_eq!(backlog.expire_jobs(now + FETCH_TIMEOUT), []);
+        assert_eq!(backlog.take_queries(now + FETCH_TIMEOUT, true).len(), 32);
+    }
+}

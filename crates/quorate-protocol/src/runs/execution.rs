@@ -1,0 +1,207 @@
+//! Hands plans to the engine, and handles its events.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
+use quorate_circuit::{Phase, Program, ProgramContext};
+use quorate_math::SharingParameters;
+
+use super::randomness::{OUTCOME_INDEX, bind_dealt_randomness, pass_decision, pass_decisions};
+use super::{Resources, Runs};
+use crate::context::Context;
+use crate::decided_plan::{Certainty, HashedPlan};
+use crate::directory::{Directory, FIRST_ENGINE_INDEX, JobRegisters};
+use crate::engine::{Assignment, Outcome, RandomnessSource, RunState};
+use crate::ids::{Digest, encode_value};
+use crate::inputs::InputRequest;
+use crate::register::RegisterKey;
+
+impl Runs {
+    /// Starts the decided plan, or the probable one while the job closes.
+    pub(super) fn start_run(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) -> Option<()> {
+        let job = resources.directory.get_job(id)?;
+        if job.is_collecting() || job.has_ended() || self.get_started_decision(id).is_some() {
+            return None;
+        }
+        let plan = (job.get_plan().cloned()).or_else(|| job.build_plan(Certainty::Probable))?;
+        if !self.jobs_by_plan.contains_key(&plan.digest) {
+            self.stop_run(context, resources, id);
+        } else if plan.decision.is_none() {
+            return None;
+        }
+        let (directory, engine) = (&resources.directory, &mut resources.engine);
+        let job = directory.get_job(id)?;
+        let parameters = directory.get_roster().get_parameters();
+        let key_epoch = match job.get_failure() {
+            Some(failure) => Err(failure.clone()),
+            None => plan.value.check_runnable(parameters.threshold),
+        };
+        match key_epoch.and_then(|epoch| self.randomness.find_source(directory, job, epoch)) {
+            Ok(source) => {
+                let assignment = assign_plan(parameters, &plan, job.get_program()?, source?);
+                self.started_plans.insert(id.clone(), plan.clone());
+                self.jobs_by_plan.insert(plan.digest, id.clone());
+                engine.start_job(context, assignment);
+                pass_decisions(context, directory, engine, job);
+                // The result may be on disk already, or have arrived before the plan's decision.
+                self.end_job(context, resources, plan.digest);
+            }
+            Err(failure) if plan.decision.is_some() => {
+                tracing::info!(job = %id, %failure, "the job failed");
+                (resources.directory).record_outcome(context.now, id, Some(failure));
+                if !self.started_plans.contains_key(id) {
+                    self.randomness.stop_dealing(context, resources, id);
+                }
+            }
+            Err(_) => {}
+        }
+        Some(())
+    }
+
+    /// Removes the job's plan from the engine.
+    pub(super) fn stop_run(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) {
+        if let Some(plan) = self.started_plans.remove(id) {
+            self.jobs_by_plan.remove(&plan.digest);
+            resources.inputs.cancel_requests(plan.digest);
+            resources.engine.remove_job(context, plan.digest);
+        }
+    }
+
+    /// Records the outcome of `plan`, if it is decided and has one. Returns its job if that had
+    /// ended before, because the party has then adopted the result of another attempt.
+    pub fn end_job(
+        &self,
+        context: &Context,
+        resources: &mut Resources,
+        plan: Digest,
+    ) -> Option<&JobId> {
+        let id = self.get_job_id(plan)?;
+        self.get_started_decision(id)?;
+        let failure = match resources.engine.get_status(context, plan)?.state {
+            RunState::Failed(cause) => Some(JobFailure::Execution(cause)),
+            RunState::Finished => None,
+            RunState::Running | RunState::Paused => return None,
+        };
+        tracing::info!(job = %id, ?failure, "the job ended");
+        let had_ended = resources.directory.get_job(id)?.has_ended();
+        resources.directory.record_outcome(context.now, id, failure);
+        resources.directory.mark_changed([id.clone()]);
+        resources.inputs.handle_run_ended(plan);
+        had_ended.then_some(id)
+    }
+
+    /// Passes the engine's `request` to the input store, with the record that its plan names.
+    pub fn load_input(
+        &self,
+        context: &mut Context,
+        resources: &mut Resources,
+        request: InputRequest,
+    ) {
+        if let Some(id) = self.get_job_id(request.plan)
+            && let Some(job) = resources.directory.get_job(id)
+            && let records = &self.started_plans[id].value.inputs
+            && let Some(Some(record)) = records.get(request.input.source.get_party())
+        {
+            (resources.inputs).load_input(context, &mut resources.content, job, record, request);
+        }
+    }
+
+    /// Handles the decision of the register `index` of the job `id`, which belongs to the engine.
+    pub fn handle_decision(
+        context: &mut Context,
+        resources: &mut Resources,
+        (id, index): (&JobId, u32),
+        value: &[u8],
+    ) {
+        if let Some(job) = resources.directory.get_job(id) {
+            pass_decision(context, &mut resources.engine, job, index, value);
+        }
+        bind_dealt_randomness(context, resources, id);
+    }
+
+    /// Proposes `value` for the dealing register `index` of the job with the digest `job`.
+    pub fn propose_dealing(
+        &self,
+        directory: &mut Directory,
+        job: Digest,
+        index: u32,
+        value: Bytes,
+    ) {
+        if let Some(id) = self.randomness.get_job_id(job) {
+            let key = RegisterKey::new(&id.to_group(), FIRST_ENGINE_INDEX | index);
+            if let Err(error) = directory.get_registers_mut().propose_value(key, value) {
+                tracing::warn!(job = %id, index, %error, "a proposal of the engine was refused");
+            }
+        }
+    }
+
+    /// Proposes the `outcome` of `plan`. A failure takes effect once t+1 parties propose it.
+    pub fn propose_outcome(&self, directory: &mut Directory, plan: Digest, outcome: &Outcome) {
+        let Some(id) = self.jobs_by_plan.get(&plan) else {
+            return;
+        };
+        let key = RegisterKey::new(&id.to_group(), OUTCOME_INDEX);
+        let loss = (self.repair_order).describe_lost_inputs(directory.get_roster(), id);
+        let value = match (outcome, loss) {
+            (Outcome::Failed(_), Some(cause)) => encode_value(&Outcome::Failed(cause)).into(),
+            _ => encode_value(outcome).into(),
+        };
+        let result = match outcome {
+            Outcome::Finished => directory.get_registers_mut().propose_value(key, value),
+            Outcome::Failed(_) => directory.get_registers_mut().propose_default(key, value),
+        };
+        if let Err(error) = result {
+            tracing::warn!(job = %id, %error, "the proposal of the outcome will be repeated");
+        }
+    }
+}
+
+fn assign_plan(
+    parameters: SharingParameters,
+    plan: &HashedPlan,
+    program: Arc<Program>,
+    randomness: RandomnessSource,
+) -> Assignment {
+    let due_at = plan.value.get_due_time();
+
+    let included_banks = plan.value.get_included_banks();
+    let bit_layout = program.get_bit_input_layout();
+    let is_bit_input = |&bank: &usize| {
+        (plan.value.inputs[bank].as_ref().zip(bit_layout.as_ref()))
+            .is_some_and(|(record, layout)| record.bundle.has_bit_layout(layout, parameters))
+    };
+    let bit_input_banks = Vec::from_iter(included_banks.iter().copied().filter(is_bit_input));
+    let v1_preparation = (bit_input_banks.first())
+        .and_then(|_| plan.value.find_v1_preparation(parameters.threshold));
+    let needs_dealers = program.get_dealer_count(parameters) > 0 || !bit_input_banks.is_empty();
+    Assignment {
+        plan: plan.digest,
+        due_at,
+        program_context: ProgramContext {
+            included_banks,
+            bit_input_banks,
+            phase: match needs_dealers && !parameters.is_dealt {
+                true => Phase::Remainder,
+                false => Phase::Whole,
+            },
+            ..program.create_context(parameters)
+        },
+        program,
+        randomness,
+        needs_dealers,
+        v1_preparation,
+        is_final: plan.decision.is_some(),
+    }
+}

@@ -1,0 +1,213 @@
+//! Selects the jobs of the directory that the engine works on, and records their outcomes.
+
+mod backlog;
+mod execution;
+mod preparation;
+mod randomness;
+mod repair;
+mod resources;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quorate_api::job_id::JobId;
+
+use self::backlog::Backlog;
+pub(crate) use self::randomness::Randomness;
+pub use self::repair::LostInputs;
+use self::repair::RepairOrder;
+pub(crate) use self::resources::Resources;
+use crate::context::Context;
+use crate::decided_plan::{DecidedPlan, HashedPlan};
+use crate::directory::{Directory, Job};
+use crate::ids::Digest;
+
+/// A job that became due within this time probably still runs, and never enters the backlog.
+const RECENT_DURATION: Duration = Duration::from_secs(10);
+
+/// What the engine has of each job.
+pub(crate) struct Runs {
+    /// The plan that the engine has of each job. It is tentative until it has a decision.
+    started_plans: BTreeMap<JobId, HashedPlan>,
+    /// The job of each plan in `started_plans`.
+    jobs_by_plan: BTreeMap<Digest, JobId>,
+    /// The jobs that have not ended and that `backlog` does not defer.
+    active_jobs: BTreeSet<JobId>,
+    backlog: Backlog,
+    randomness: Randomness,
+    repair_order: RepairOrder,
+}
+
+impl Runs {
+    pub fn new(party_count: usize, randomness: Randomness) -> Self {
+        Self {
+            started_plans: BTreeMap::new(),
+            jobs_by_plan: BTreeMap::new(),
+            active_jobs: BTreeSet::new(),
+            backlog: Backlog::new(party_count),
+            randomness,
+            repair_order: RepairOrder::default(),
+        }
+    }
+
+    /// Adds a job whose plan this party has just learned to the backlog, if it belongs there.
+    pub fn defer_old_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
+        let Some(plan) = resources.directory.get_job(id).and_then(Job::get_plan) else {
+            return;
+        };
+        let due_at = plan.value.get_due_time();
+        let threshold = resources.directory.get_roster().get_parameters().threshold;
+        if context.get_wall_time() - due_at > RECENT_DURATION
+            && plan.value.check_runnable(threshold).is_ok()
+            && !self.jobs_by_plan.contains_key(&plan.digest)
+            && !resources.engine.is_restoring(plan.digest)
+        {
+            self.backlog.add_job(plan.digest, id.clone(), due_at);
+            self.stop_run(context, resources, id);
+            self.randomness.stop_dealing(context, resources, id);
+        }
+    }
+
+    /// Applies a change of the job `id`, which may have been deleted.
+    pub fn advance_job(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+        was_closing: bool,
+    ) {
+        self.activate_job(context, resources, id);
+        self.repair_order.update_job(resources, id);
+        if was_closing {
+            randomness::endorse_plan(&mut resources.directory, id);
+        }
+        randomness::bind_dealt_randomness(context, resources, id);
+    }
+
+    /// Lets the engine work on the job unless it is deferred, and updates the active jobs.
+    fn activate_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
+        let Some(job) = resources.directory.get_job(id) else {
+            return;
+        };
+        let plan = job.get_plan().map(|plan| plan.digest);
+        if plan.is_some_and(|plan| self.backlog.is_deferred(plan)) {
+            self.active_jobs.remove(id);
+            return;
+        }
+        // During a sync, most jobs without a plan have one in a later page.
+        if plan.is_some() || resources.directory.is_synced() {
+            let (directory, engine) = (&resources.directory, &mut resources.engine);
+            (self.randomness).start_dealing(context, directory, engine, job);
+            if job.is_collecting() {
+                let (content, budget_bytes) =
+                    (&mut resources.content, engine.get_memory_budget_bytes());
+                (resources.inputs).load_early_inputs(context, content, job, budget_bytes);
+            }
+            self.start_run(context, resources, id);
+            self.grant_preparation(context, resources, id);
+        }
+        match resources.directory.get_job(id) {
+            Some(job) if job.has_ended() => self.deactivate_job(id, job),
+            _ => _ = self.active_jobs.insert(id.clone()),
+        }
+    }
+
+    fn deactivate_job(&mut self, id: &JobId, job: &Job) {
+        self.active_jobs.remove(id);
+        if let Some(plan) = job.get_plan() {
+            self.backlog.remove_job(plan.digest);
+        }
+    }
+
+    /// Drops all state of a job that the directory is about to remove.
+    pub fn remove_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
+        self.stop_run(context, resources, id);
+        self.randomness.stop_dealing(context, resources, id);
+        if let Some(job) = resources.directory.get_job(id) {
+            self.deactivate_job(id, job);
+        }
+    }
+
+    pub fn update_continuity(&self, resources: &mut Resources) {
+        self.randomness.update_continuity(resources);
+    }
+
+    pub fn advance_backlog(&mut self, context: &mut Context, resources: &mut Resources) {
+        if self.backlog.is_empty() {
+            return;
+        }
+        let (directory, engine) = (&mut resources.directory, &resources.engine);
+        for (plan, state) in engine.iter_reported_plans() {
+            directory.mark_changed(self.backlog.record_report(context.now, plan, state));
+        }
+        directory.mark_changed(self.backlog.expire_jobs(context.now));
+        let may_fill_window = directory.is_synced() && directory.has_quorum(context);
+        let plans = self.backlog.take_queries(context.now, may_fill_window);
+        engine.query_plans(context, &plans);
+    }
+
+    pub fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
+        (self.repair_order).handle_tick(context, resources, &self.backlog);
+    }
+
+    pub fn handle_lost_inputs(&mut self, message: LostInputs) {
+        self.repair_order.handle_message(message);
+    }
+
+    /// Returns the number of blobs, input shares and results that the party lacks and can still get.
+    pub fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
+        (self.repair_order).count_missing_blobs(context, resources, &self.backlog)
+    }
+
+    /// Lets a deferred `plan` that a client waits for start next.
+    pub fn prioritize_plan(&mut self, plan: Digest) {
+        self.backlog.prioritize_job(plan);
+    }
+
+    pub fn get_started_plan(&self, id: &JobId) -> Option<&HashedPlan> {
+        self.started_plans.get(id)
+    }
+
+    /// Returns the decided plan of the job, if the engine knows that it is decided.
+    pub fn get_started_decision(&self, id: &JobId) -> Option<DecidedPlan> {
+        self.started_plans.get(id)?.decision
+    }
+
+    pub fn get_job_id(&self, plan: Digest) -> Option<&JobId> {
+        self.jobs_by_plan.get(&plan)
+    }
+
+    pub fn iter_active_jobs(&self) -> impl Iterator<Item = &JobId> {
+        self.active_jobs.iter()
+    }
+
+    /// Returns the number of jobs that are collecting inputs or running.
+    pub fn count_active_jobs(&self, directory: &Directory) -> usize {
+        let is_active = |id: &&JobId| match self.get_started_decision(id) {
+            Some(plan) => !self.backlog.contains_job(plan.get_digest()),
+            None => directory.get_job(id).and_then(Job::get_plan).is_none(),
+        };
+        self.active_jobs.iter().filter(is_active).count()
+    }
+
+    /// Returns the first violated invariant.
+    pub fn check_invariants(&self, directory: &Directory) -> Result<(), String> {
+        let is_inactive = |id: &&JobId| directory.get_job(id).is_none_or(Job::has_ended);
+        if let Some(id) = self.active_jobs.iter().find(is_inactive) {
+            return Err(format!("active_jobs has the ended or deleted job {id}"));
+        }
+        for (id, plan) in &self.started_plans {
+            let decided = directory.get_job(id).and_then(Job::get_plan);
+            if self.jobs_by_plan.get(&plan.digest) != Some(id)
+                || plan.decision != decided.and_then(|plan| plan.decision)
+            {
+                return Err(format!(
+                    "the engine's plan of job {id} is not the decided one"
+                ));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! Connects the preparations to the jobs, their registers and the engine.
+
+use std::collections::BTreeMap;
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::{Closing, Plan};
+use quorate_circuit::{Phase, ProgramContext};
+
+use super::randomness::bind_decided_plan;
+use super::{Resources, Runs};
+use crate::context::Context;
+use crate::directory::{Job, JobRegister};
+use crate::engine::{Assignment, PreparationGrant, RandomnessSource};
+use crate::ids::Digest;
+use crate::preparation::{AttemptState, ClusterView, Demand, Event, Priority};
+use crate::time::Timestamp;
+
+fn build_demand<'a>(
+    job: &'a Job,
+    plan: Option<&Plan>,
+    now: Timestamp,
+    expected_key_epoch: u64,
+    state: AttemptState,
+) -> Option<Demand<'a>> {
+    let deadline = job.instance.get_deadline();
+    Some(Demand {
+        job: job.digest,
+        program: job.get_prepared_program()?,
+        priority: match plan {
+            Some(plan) => Priority::Due(plan.get_due_time()),
+            None if now < job.instance.get_opening_time() => Priority::Upcoming(deadline),
+            None => Priority::Open(deadline),
+        },
+        key_epoch: match plan.map(|plan| plan.closing) {
+            Some(Closing::Run { key_epoch }) => key_epoch,
+            _ => expected_key_epoch,
+        },
+        claim: job.get_claim(),
+        state,
+    })
+}
+
+impl Runs {
+    /// Tells the preparations which jobs need one, and carries out their events.
+    pub fn advance_preparations(&self, context: &mut Context, resources: &mut Resources) {
+        if !resources.preparations.should_advance(context.now) {
+            return;
+        }
+        let parameters = resources.directory.get_roster().get_parameters();
+        let is_waiting = |&(id, job): &(&JobId, &Job)| {
+            !self.started_plans.contains_key(id)
+                && job
+                    .get_program()
+                    .is_some_and(|program| program.get_dealer_count(parameters) > 0)
+        };
+        let open_jobs = (resources.directory.iter_open_jobs().filter(is_waiting))
+            .map(|(id, _)| (id, AttemptState::default()));
+        let due_jobs = (resources.engine.list_unshuffled_plans(context).into_iter())
+            .filter_map(|(plan, state)| Some((self.get_job_id(plan)?, state)));
+        let mut ids: BTreeMap<Digest, JobId> = BTreeMap::new();
+        let mut demands = Vec::new();
+        for (id, state) in open_jobs.chain(due_jobs) {
+            let job = &resources.directory.get_jobs()[id];
+            let Some(key_epoch) = resources.directory.choose_key_epoch(id) else {
+                continue;
+            };
+            if let Some(digest) =
+                (resources.preparations.get_preparation(job.digest)).map(|known| known.id.digest)
+                && resources.engine.has_unused_preparation_failed(digest)
+            {
+                resources.preparations.reject_preparation(job.digest);
+            }
+            ids.insert(job.digest, id.clone());
+            let plan = self.get_started_plan(id).map(|plan| &*plan.value);
+            let now = context.get_wall_time();
+            demands.extend(build_demand(job, plan, now, key_epoch, state));
+        }
+        let view = ClusterView {
+            continuity: resources.directory.get_registers().get_continuity(),
+            preferred_dealers: resources.engine.get_preferred_dealers(context),
+            budget_bytes: resources.engine.get_memory_budget_bytes(),
+        };
+        (resources.preparations).advance_jobs(context, &mut resources.content, &view, demands);
+        while let Some(event) = resources.preparations.poll_event() {
+            match event {
+                Event::Proposal(job, claim) => {
+                    let register = JobRegister::Preparation {
+                        attempt: claim.get_attempt(),
+                    };
+                    resources.propose_value(context, (&ids[&job], register), &claim);
+                }
+                Event::Changed { job, revoked } => {
+                    if let Some(revoked) = revoked {
+                        resources.engine.revoke_preparation(context, revoked);
+                    }
+                    resources.directory.mark_changed(ids.get(&job).cloned());
+                }
+            }
+        }
+    }
+
+    /// Lets the engine compute the job's preparation, and use it for the job's plan.
+    pub(super) fn grant_preparation(
+        &self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) {
+        let directory = &resources.directory;
+        let Some(job) = (directory.get_job(id)).filter(|job| job.get_prepared_program().is_some())
+        else {
+            return;
+        };
+        resources.preparations.mark_changed();
+        let Some(preparation) = resources.preparations.get_preparation(job.digest).cloned() else {
+            return;
+        };
+        if preparation.inputs.is_some()
+            && let Some(program) = job.get_program()
+            && let Ok(Some(randomness @ RandomnessSource::Prss(_))) =
+                (self.randomness).find_source(directory, job, preparation.key_epoch)
+        {
+            let assignment = Assignment {
+                plan: preparation.id.digest,
+                due_at: Priority::Open(job.instance.get_deadline()).to_rank(),
+                program,
+                program_context: ProgramContext {
+                    phase: Phase::Preparation,
+                    ..ProgramContext::from_cluster(directory.get_roster().get_parameters())
+                },
+                randomness,
+                needs_dealers: true,
+                v1_preparation: None,
+                is_final: true,
+            };
+            resources
+                .engine
+                .start_preparation(context, assignment, preparation.clone());
+        }
+        let closing = Closing::Run {
+            key_epoch: preparation.key_epoch,
+        };
+        if let Some(plan) = (self.get_started_plan(id)).filter(|plan| plan.value.closing == closing)
+        {
+            let plan = plan.digest;
+            let is_bound = self.get_started_decision(id).is_some()
+                && bind_decided_plan(&mut resources.directory, id) == Some(preparation.continuity);
+            resources.engine.set_preparation(
+                context,
+                plan,
+                Some(PreparationGrant {
+                    preparation,
+                    is_bound,
+                }),
+            );
+        }
+    }
+}

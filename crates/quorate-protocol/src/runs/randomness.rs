@@ -1,0 +1,167 @@
+//! Gives each job its source of randomness, and binds that to one plan under the continuity value.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
+use quorate_circuit::ProgramContext;
+
+use super::Resources;
+use crate::context::Context;
+use crate::dealing::PairwiseKeys;
+use crate::decided_plan::Certainty;
+use crate::directory::{Directory, FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, Job, JobRegisters};
+use crate::engine::{Engine, OpenJob, RandomnessSource};
+use crate::ids::Digest;
+use crate::register::ContinuityValue;
+
+/// The index of the outcome register. Dealing leaves it free, because attempt 0 has no base.
+pub(super) const OUTCOME_INDEX: u32 = FIRST_ENGINE_INDEX;
+
+/// Where the masks of all jobs come from.
+pub enum Randomness {
+    /// The PRSS keys of each plan's key epoch.
+    Prss,
+    /// The keys of the dealing, and the jobs that the engine deals for, by their digests.
+    Dealt(Arc<PairwiseKeys>, BTreeMap<Digest, JobId>),
+}
+
+impl Randomness {
+    /// Returns the randomness of `job`, or `None` if the keys of `key_epoch` are not known yet.
+    pub(super) fn find_source(
+        &self,
+        directory: &Directory,
+        job: &Job,
+        key_epoch: u64,
+    ) -> Result<Option<RandomnessSource>, JobFailure> {
+        Ok(match self {
+            Self::Prss => directory.find_keys(key_epoch)?.map(RandomnessSource::Prss),
+            Self::Dealt(keys, _) => Some(RandomnessSource::Dealt(keys.clone(), job.digest)),
+        })
+    }
+
+    /// Returns the ID of the job with the digest `job`, if the engine deals for it.
+    pub(super) fn get_job_id(&self, job: Digest) -> Option<&JobId> {
+        match self {
+            Self::Prss => None,
+            Self::Dealt(_, jobs) => jobs.get(&job),
+        }
+    }
+
+    /// Lets the engine deal for the job, in the expectation that every supplier submits.
+    pub(super) fn start_dealing(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        engine: &mut Engine,
+        job: &Job,
+    ) {
+        if let Self::Dealt(keys, jobs) = self
+            && !job.has_ended()
+            && let Some(program) = job.get_program()
+            && jobs.insert(job.digest, job.instance.get_id()).is_none()
+        {
+            let suppliers = job.instance.get_specification().suppliers.iter();
+            let banks = suppliers.map(|bank| bank.to_index());
+
+            engine.open_stock(OpenJob {
+                job: job.digest,
+                opening_time: job.instance.get_opening_time(),
+                deadline: job.instance.get_deadline(),
+                program_context: ProgramContext {
+                    included_banks: banks.collect(),
+                    ..program.create_context(directory.get_roster().get_parameters())
+                },
+                program,
+                keys: keys.clone(),
+            });
+            pass_decisions(context, directory, engine, job);
+        }
+    }
+
+    /// Discards what was dealt for a job that is deleted or cannot run, after its plan was removed.
+    pub(super) fn stop_dealing(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) {
+        if let Self::Dealt(_, jobs) = self
+            && let Some(job) = resources.directory.get_job(id)
+            && jobs.remove(&job.digest).is_some()
+        {
+            resources.engine.discard_stock(context, job.digest);
+        }
+    }
+
+    /// Moves all dealt randomness to the current continuity value.
+    pub(super) fn update_continuity(&self, resources: &mut Resources) {
+        if let Some(value) = resources.directory.get_registers().get_continuity() {
+            let jobs = resources.engine.set_continuity(value);
+            let ids = jobs.iter().filter_map(|&job| self.get_job_id(job));
+            resources.directory.mark_changed(ids.cloned());
+        }
+    }
+}
+
+/// Passes the decisions of the registers of `job` that belong to the engine on.
+pub(super) fn pass_decisions(
+    context: &mut Context,
+    directory: &Directory,
+    engine: &mut Engine,
+    job: &Job,
+) {
+    let group = job.instance.get_id().to_group();
+    for (key, value) in directory.get_registers().iter_group(&group) {
+        pass_decision(context, engine, job, key.index, value);
+    }
+}
+
+pub(super) fn pass_decision(
+    context: &mut Context,
+    engine: &mut Engine,
+    job: &Job,
+    index: u32,
+    value: &[u8],
+) {
+    match (index, job.get_plan()) {
+        (OUTCOME_INDEX, Some(plan)) => engine.handle_outcome(context, plan.digest, value),
+        (..=OUTCOME_INDEX, _) => {}
+        _ => engine.handle_decision(context, job.digest, value),
+    }
+}
+
+/// Returns the continuity value whose randomness the decided plan of the job may consume. After
+/// `None`, the job is advanced when its plan is bound.
+pub(super) fn bind_decided_plan(directory: &mut Directory, id: &JobId) -> Option<ContinuityValue> {
+    let plan = directory.get_job(id)?.get_plan()?.digest;
+    (directory.get_registers_mut()).bind_decided_plan(&id.to_group(), plan)
+}
+
+/// Lets the decided plan of the job consume its dealt randomness, once it is bound.
+pub(super) fn bind_dealt_randomness(context: &mut Context, resources: &mut Resources, id: &JobId) {
+    if let Some(job) = resources.directory.get_job(id)
+        && let Some(plan) = job.get_plan().map(|plan| plan.digest)
+        && resources.engine.needs_binding(job.digest)
+        && let Some(value) = bind_decided_plan(&mut resources.directory, id)
+    {
+        resources.engine.record_binding(context, plan, value);
+    }
+}
+
+/// Endorses the plan of a closing job once this party has accepted all of its registers, so
+/// that the binding completes in the same hop as the decision.
+pub(super) fn endorse_plan(directory: &mut Directory, id: &JobId) {
+    let Some(job) = directory.get_job(id) else {
+        return;
+    };
+    let group = id.to_group();
+    if job.get_plan().is_some() {
+        bind_decided_plan(directory, id);
+    } else if (directory.get_registers()).is_group_accepted(&group, FIRST_PREPARATION_INDEX)
+        && let Some(plan) = job.build_plan(Certainty::Probable)
+    {
+        (directory.get_registers_mut()).endorse_probable_plan(&group, plan.digest);
+    }
+}

@@ -1,0 +1,223 @@
+//! Repairs the inputs of unended jobs first, counts what is missing, and ends jobs with lost inputs.
+
+use std::cell::LazyCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::SlotValue;
+use serde::{Deserialize, Serialize};
+
+use super::Resources;
+use super::backlog::Backlog;
+use crate::action::Delivery;
+use crate::context::Context;
+use crate::directory::{Directory, Job};
+use crate::ids::{Digest, PartySet};
+use crate::roster::Roster;
+use crate::time::Timestamp;
+
+const SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// A party with an empty disk sees every retained job as unended, so a scan has a bound.
+const MAX_SCANNED_JOB_COUNT: usize = 1024;
+/// How long a party announces a loss before it abandons the job, so that all know the cause.
+const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
+
+/// The sender has found that the inputs of these banks to a due job are lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostInputs(JobId, PartySet);
+
+/// Open jobs by deadline, then the others from the newest to the oldest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Open(Timestamp),
+    Planned(Reverse<Timestamp>),
+}
+
+struct UnendedJob {
+    rank: Rank,
+    /// The banks whose inputs any party has reported as lost. It only words a failure.
+    reported_banks: PartySet,
+    /// Since when this party has had proof of a loss.
+    lost_since: Option<Timestamp>,
+}
+
+/// The unended jobs, in the order of their repair.
+#[derive(Default)]
+pub(super) struct RepairOrder {
+    jobs: BTreeMap<JobId, UnendedJob>,
+    order: BTreeSet<(Rank, JobId)>,
+    next_scan_at: Timestamp,
+}
+
+impl RepairOrder {
+    /// Applies a change of the job `id`, which may have been deleted.
+    pub fn update_job(&mut self, resources: &mut Resources, id: &JobId) {
+        if let Some(job) = self.jobs.get(id) {
+            self.order.remove(&(job.rank, id.clone()));
+        }
+        let job = resources.directory.get_job(id);
+        job.inspect(|job| resources.inputs.handle_job_changed(job));
+        let Some(job) = job.filter(|job| !job.has_ended()) else {
+            self.jobs.remove(id);
+            return;
+        };
+        let rank = match job.get_plan() {
+            None => Rank::Open(job.instance.get_deadline()),
+            Some(_) => Rank::Planned(Reverse(job.instance.get_opening_time())),
+        };
+        let new_job = UnendedJob {
+            rank,
+            reported_banks: PartySet::default(),
+            lost_since: None,
+        };
+        self.jobs.entry(id.clone()).or_insert(new_job).rank = rank;
+        self.order.insert((rank, id.clone()));
+    }
+
+    fn iter_scanned_jobs<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = &'a Job> {
+        let scanned = self.order.iter().take(MAX_SCANNED_JOB_COUNT);
+        scanned.filter_map(|(_, id)| directory.get_job(id))
+    }
+
+    pub fn handle_message(&mut self, LostInputs(id, banks): LostInputs) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.reported_banks = job.reported_banks | banks;
+        }
+    }
+
+    /// Returns whether the job's inputs have been lost for [`ANNOUNCEMENT_DURATION`].
+    fn update_loss(&mut self, now: Timestamp, id: &JobId, lost_banks: PartySet) -> bool {
+        self.jobs.get_mut(id).is_some_and(|job| {
+            job.reported_banks = job.reported_banks | lost_banks;
+            job.lost_since = (!lost_banks.is_empty()).then(|| job.lost_since.unwrap_or(now));
+            job.lost_since
+                .is_some_and(|time| now - time >= ANNOUNCEMENT_DURATION)
+        })
+    }
+
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        backlog: &Backlog,
+    ) {
+        if context.now >= self.next_scan_at {
+            self.next_scan_at = context.now + SCAN_INTERVAL;
+            self.prioritize_blobs(context, resources, backlog);
+            for (_, id) in Vec::from_iter(self.order.iter().take(MAX_SCANNED_JOB_COUNT).cloned()) {
+                self.detect_loss(context, resources, id);
+            }
+        }
+    }
+
+    pub fn count_missing_blobs(
+        &self,
+        context: &Context,
+        resources: &Resources,
+        backlog: &Backlog,
+    ) -> usize {
+        let (directory, content) = (&resources.directory, &resources.content);
+        let plans = self.iter_scanned_jobs(directory).filter_map(Job::get_plan);
+        let results = plans.filter(|plan| resources.engine.may_lack_result(context, plan.digest));
+        let ranks = LazyCell::new(|| self.rank_input_blobs(directory, backlog));
+        content.get_missing_count()
+            + resources.inputs.count_missing_shares(content, &ranks)
+            + results.count()
+            + self.jobs.len().saturating_sub(MAX_SCANNED_JOB_COUNT)
+    }
+
+    /// Returns the cause of the failure of the job `id`, if inputs of it were reported as lost.
+    pub fn describe_lost_inputs(&self, roster: &Roster, id: &JobId) -> Option<String> {
+        let banks = self.jobs.get(id)?.reported_banks & roster.get_parties();
+        let members = roster.get_members();
+        let names: Vec<_> = banks
+            .iter()
+            .map(|bank| members[bank.to_index()].name.as_str())
+            .collect();
+        (!names.is_empty()).then(|| {
+            format!(
+                "the saved inputs of {} are lost: too few parties still hold them",
+                names.join(", ")
+            )
+        })
+    }
+
+    /// Returns the input blobs that a job may still read, each with the position of the first such job.
+    fn rank_input_blobs(&self, directory: &Directory, backlog: &Backlog) -> BTreeMap<Digest, u64> {
+        let mut ranks = BTreeMap::new();
+        for (rank, job) in (0..).zip(self.iter_scanned_jobs(directory)) {
+            // Such a job only waits for its result.
+            if job
+                .get_plan()
+                .is_some_and(|plan| backlog.contains_job(plan.digest))
+            {
+                continue;
+            }
+            for digest in (job.iter_input_blobs()).chain(list_carried_blobs(directory, job)) {
+                ranks.entry(digest).or_insert(rank);
+            }
+        }
+        ranks
+    }
+
+    fn prioritize_blobs(
+        &self,
+        context: &mut Context,
+        resources: &mut Resources,
+        backlog: &Backlog,
+    ) {
+        let (directory, content) = (&resources.directory, &mut resources.content);
+        let ranks = LazyCell::new(|| self.rank_input_blobs(directory, backlog));
+        // Before the sync, ended jobs look open.
+        if directory.is_synced() && content.get_missing_count() > 0 {
+            for (rank, job) in (0..).zip(self.iter_scanned_jobs(directory)) {
+                for id in job.instance.get_specification().iter_content() {
+                    content.prioritize_repair(id.digest, rank);
+                }
+            }
+            for (&digest, &rank) in ranks.iter() {
+                content.prioritize_repair(digest, rank);
+            }
+        }
+        (resources.inputs).find_missing_shares(context, content, &ranks);
+    }
+
+    fn detect_loss(&mut self, context: &mut Context, resources: &mut Resources, id: JobId) {
+        let Some((job, plan)) =
+            (resources.directory.get_job(&id)).and_then(|job| Some((job, job.get_plan()?.digest)))
+        else {
+            return;
+        };
+        let lost_banks = resources.find_lost_banks(job);
+        let program = job.instance.get_specification().program.digest;
+        if !lost_banks.is_empty() {
+            let message = LostInputs(id.clone(), lost_banks).into();
+            (context.outbox).send_message(context.responsive_peers, message, Delivery::Control);
+        }
+        if self.update_loss(context.now, &id, lost_banks) {
+            resources
+                .engine
+                .handle_lost_inputs(context, plan, lost_banks);
+        }
+        if resources.content.is_lost(program) && job.get_program().is_none() {
+            resources.directory.record_lost_program(id);
+        }
+    }
+}
+
+/// Returns the blobs of the inputs that an open occurrence of a series may carry forward.
+fn list_carried_blobs(directory: &Directory, job: &Job) -> Vec<Digest> {
+    let mut digests = Vec::new();
+    if job.get_plan().is_none() && job.instance.occurrence.is_some() {
+        for bank in 0..job.get_slots().len() {
+            if let Some(SlotValue::Carried(record)) =
+                directory.find_carried_value(&job.instance, bank)
+            {
+                digests.extend(record.bundle.iter_content().map(|id| id.digest));
+            }
+        }
+    }
+    digests
+}

@@ -1,0 +1,49 @@
+//! The components that runs and client requests act on.
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::InputRecord;
+use serde::Serialize;
+
+use crate::content::Content;
+use crate::context::Context;
+use crate::decided_plan::Certainty;
+use crate::directory::{Directory, Job, JobRegister, ProposalKind};
+use crate::engine::Engine;
+use crate::ids::{PartyId, PartySet};
+use crate::inputs::InputStore;
+use crate::preparation::Preparations;
+
+/// None of these components holds another.
+pub struct Resources {
+    pub(crate) directory: Directory,
+    pub content: Content,
+    pub(crate) inputs: Box<dyn InputStore>,
+    pub preparations: Preparations,
+    pub engine: Engine,
+}
+
+impl Resources {
+    /// Proposes `value` for a register of a job, on the request of a client or a dealer.
+    pub(crate) fn propose_value(
+        &mut self,
+        context: &Context,
+        register: (&JobId, JobRegister),
+        value: &impl Serialize,
+    ) {
+        let kind = ProposalKind::Requested;
+        (self.directory).propose_value(context, &mut self.content, register, value, kind);
+    }
+
+    /// Returns the banks whose saved inputs to an unended `job` are proven to be gone.
+    pub fn find_lost_banks(&self, job: &Job) -> PartySet {
+        let is_lost = |InputRecord { bundle, .. }: &InputRecord| {
+            (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
+                || self.inputs.is_lost(&self.content, bundle.header.digest)
+        };
+        let records = (job.get_slots().iter()).map(|slot| slot.find_end(Certainty::Decided).record);
+        ((0..).zip(records))
+            .filter(|(_, record)| !job.has_ended() && record.is_some_and(is_lost))
+            .map(|(bank, _)| PartyId(bank))
+            .collect()
+    }
+}

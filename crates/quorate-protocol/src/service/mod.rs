@@ -1,0 +1,283 @@
+//! Serves clients: dispatches their requests, and keeps those that wait for a change of a job.
+
+mod pending;
+mod proposals;
+mod reads;
+mod relay;
+mod release;
+mod status;
+#[cfg(test)]
+mod tests;
+mod upload;
+mod upload_quota;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_api::job_id::JobId;
+use quorate_api::request::{RequestBody, ResponseBody};
+
+pub(crate) use self::pending::Requester;
+use self::pending::{Origin, PendingRequest, PendingRequests};
+use self::proposals::{cancel_job, commit_input, create_job};
+use self::reads::{Outcome, load_content, read_definition, read_slot};
+pub use self::relay::RelayMessage;
+use self::relay::{Relay, forward_request};
+use self::release::Releases;
+pub(crate) use self::release::ViewShare;
+pub(crate) use self::status::HostStatus;
+use self::status::{get_party_status, is_unfinished, list_jobs, read_status};
+use self::upload::{Uploads, VerifiedUpload};
+use crate::context::Context;
+use crate::directory::Directory;
+use crate::entropy::Entropy;
+use crate::identity::Identity;
+use crate::ids::{ClientId, Digest, PartyId};
+use crate::roster::Roster;
+use crate::runs::{Resources, Runs};
+
+/// The output of a task of the service.
+pub enum ServiceOutput {
+    Upload(VerifiedUpload),
+    Response(Requester, ResponseBody),
+    RelayedRequest(Requester, RequestBody),
+}
+
+/// The client-facing state of one party.
+pub(crate) struct Service {
+    identity: Arc<Identity>,
+    requests: PendingRequests,
+    relay: Relay,
+    uploads: Uploads,
+    releases: Releases,
+    host: HostStatus,
+}
+
+impl Service {
+    pub fn new(
+        party: PartyId,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        random: Entropy,
+    ) -> Self {
+        Self {
+            requests: PendingRequests::default(),
+            relay: Relay::new(roster.clone()),
+            uploads: Uploads::new(party, roster, identity.clone()),
+            releases: Releases::new(identity.clone(), random),
+            host: HostStatus::default(),
+            identity,
+        }
+    }
+
+    pub fn get_host_mut(&mut self) -> &mut HostStatus {
+        &mut self.host
+    }
+
+    pub fn get_uploads_mut(&mut self) -> &mut Uploads {
+        &mut self.uploads
+    }
+
+    /// Drops the unanswered requests of `client`. Its uploads and proposals continue.
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        self.uploads.handle_client_closed(client);
+        let relay = None;
+        self.requests.remove_origin(Origin { client, relay });
+    }
+
+    pub fn handle_relay_message(
+        &self,
+        context: &mut Context,
+        peer: PartyId,
+        message: RelayMessage,
+    ) {
+        self.relay.handle_message(context, peer, message);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
+        (self.uploads).handle_tick(context, resources, &self.host.links);
+        for origin in self.relay.take_expired_origins(context.now) {
+            self.requests.remove_origin(origin);
+        }
+    }
+
+    /// Returns the jobs, without their occurrences, that requests wait for.
+    pub fn iter_awaited_jobs(&self) -> impl Iterator<Item = &JobId> {
+        self.requests.iter_job_names()
+    }
+
+    /// Makes the requests for the job `id` repeat their one-time step.
+    pub fn restart_requests(&mut self, id: &JobId) {
+        self.requests.restart_requests(id);
+    }
+
+    pub fn release_share(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        id: &JobId,
+        share: ViewShare,
+    ) {
+        (self.releases).release_share(context, directory, &mut self.requests, id, share);
+    }
+
+    pub fn accept_request(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        runs: &mut Runs,
+        requester: Requester,
+        body: RequestBody,
+    ) {
+        if requester.origin.relay.is_some() {
+            self.relay.renew_origin(context.now, requester.origin);
+        }
+        // A relayed copy shares its ID with the request that this party itself has to answer.
+        if !matches!(body, RequestBody::Relay(..)) {
+            self.requests.remove_request(requester);
+        }
+        let job = match &body {
+            RequestBody::Withdraw => return,
+            RequestBody::Relay(targets, request) => {
+                return forward_request(context, requester, *targets, request.clone());
+            }
+            RequestBody::StoreContent(_) | RequestBody::Transfer(_) => {
+                let outcome = (self.uploads).accept_upload(context, resources, requester, body);
+                send_outcome(context, requester, outcome);
+                return;
+            }
+            RequestBody::ListJobs { .. } | RequestBody::GetStatus(_)
+                if !resources.directory.get_registers().has_intact_state() =>
+            {
+                return requester.send_response(context, ResponseBody::Busy);
+            }
+            RequestBody::ListJobs {
+                id,
+                is_last_finished,
+            } => {
+                let jobs = list_jobs(context, resources, runs, id.as_ref(), *is_last_finished);
+                return requester.send_response(context, jobs);
+            }
+            RequestBody::GetPartyStatus => {
+                let status = get_party_status(context, resources, runs, &self.host);
+                return requester.send_response(context, status);
+            }
+            _ if !self.requests.has_capacity(requester.origin) => {
+                return requester.send_response(context, ResponseBody::Busy);
+            }
+            RequestBody::CreateJob(definition) => definition.value.specification.id.clone(),
+            RequestBody::GetDefinition(job)
+            | RequestBody::GetContent(job, _)
+            | RequestBody::GetSlot(job)
+            | RequestBody::CommitInput { job, .. }
+            | RequestBody::CancelJob(job)
+            | RequestBody::GetResult(job)
+            | RequestBody::GetStatus(job) => job.clone(),
+        };
+        let request = PendingRequest {
+            job,
+            body,
+            is_started: false,
+            is_acknowledged: false,
+        };
+        self.serve_request(context, resources, runs, requester, request);
+    }
+
+    /// Evaluates the requests for the job `id`, which has changed or was deleted.
+    pub fn serve_job_requests(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        runs: &mut Runs,
+        id: &JobId,
+    ) {
+        let job = resources.directory.get_job(id);
+        if job.is_none_or(|job| job.get_plan().is_some()) {
+            self.uploads.remove_quotas(id);
+        }
+        if job.is_none() {
+            self.releases.remove_job(id);
+        }
+        for requester in self.requests.find_requesters(id) {
+            if let Some(request) = self.requests.remove_request(requester) {
+                self.serve_request(context, resources, runs, requester, request);
+            }
+        }
+    }
+
+    /// Answers the requests for the blob `digest`.
+    pub fn send_content(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        let requesters: Vec<_> = (self.requests.iter_requests())
+            .filter(|(_, request)| {
+                request.is_started
+                    && matches!(request.body, RequestBody::GetContent(_, blob) if blob == digest)
+            })
+            .map(|(requester, _)| requester)
+            .collect();
+        for requester in requesters {
+            self.requests.remove_request(requester);
+            requester.send_response(context, ResponseBody::Content(data.clone()));
+        }
+    }
+
+    fn serve_request(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        runs: &mut Runs,
+        requester: Requester,
+        mut request: PendingRequest,
+    ) {
+        let member = requester.origin.client.member;
+        let PendingRequest {
+            job: id,
+            body,
+            is_started,
+            is_acknowledged,
+        } = &mut request;
+        let outcome = match body {
+            RequestBody::CreateJob(definition) => {
+                create_job(context, resources, runs, member, definition, is_started)
+            }
+            RequestBody::GetDefinition(_) => read_definition(&resources.directory, id),
+            RequestBody::GetContent(_, digest) => {
+                load_content(context, resources, id, *digest, is_started)
+            }
+            RequestBody::GetSlot(_) => read_slot(resources, context.get_wall_time(), member, id),
+            RequestBody::CommitInput {
+                position, proposal, ..
+            } => {
+                let register = (&*id, member, *position);
+                let identity = &self.identity;
+                commit_input(context, resources, identity, register, proposal, is_started)
+            }
+            RequestBody::CancelJob(_) => cancel_job(context, resources, member, id),
+            RequestBody::GetStatus(_) => read_status(context, resources, runs, id),
+            RequestBody::GetResult(_) => {
+                let outcome = (self.releases).request_result(
+                    context,
+                    resources,
+                    runs,
+                    member,
+                    id,
+                    *is_started,
+                );
+                if outcome.is_ok() && !*is_acknowledged && is_unfinished(context, resources, id) {
+                    *is_acknowledged = true;
+                    requester.send_response(context, ResponseBody::Unfinished);
+                }
+                outcome
+            }
+            _ => return,
+        };
+        if !send_outcome(context, requester, outcome) {
+            self.requests.insert_request(requester, request);
+        }
+    }
+}
+
+/// Sends the response or refusal, and returns whether there was one.
+fn send_outcome(context: &mut Context, requester: Requester, outcome: Outcome) -> bool {
+    let response = outcome.unwrap_or_else(|refusal| Some(ResponseBody::Refused(refusal)));
+    (response.map(|body| requester.send_response(context, body))).is_some()
+}

@@ -1,0 +1,128 @@
+//! The client requests that a party has not answered yet.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::relay::return_response;
+use crate::action::Action;
+use crate::context::Context;
+use crate::ids::{ClientId, PartyId};
+use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_PENDING_REQUEST_COUNT;
+use quorate_api::request::{RequestBody, Response, ResponseBody};
+
+/// The client that sent a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Origin {
+    pub(super) client: ClientId,
+    /// The party that holds the connection, if it is not this one, and the request's nonce.
+    pub(super) relay: Option<(PartyId, u64)>,
+}
+
+/// Where a response goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Requester {
+    pub(super) origin: Origin,
+    pub(super) request_id: u64,
+}
+
+impl Requester {
+    /// Names a request on a connection to this party.
+    pub fn new(client: ClientId, request_id: u64) -> Self {
+        let relay = None;
+        let origin = Origin { client, relay };
+        Self { origin, request_id }
+    }
+
+    pub fn send_response(self, context: &mut Context, body: ResponseBody) {
+        if let Some(relay) = self.origin.relay {
+            return return_response(context, self, relay, &body);
+        }
+        let id = self.request_id;
+        context.outbox.push_action(Action::Respond {
+            client: self.origin.client,
+            response: Response { id, body },
+        });
+    }
+}
+
+pub(super) struct PendingRequest {
+    pub(super) job: JobId,
+    pub(super) body: RequestBody,
+    /// Whether the step that happens once has happened: a proposal, a load or a release.
+    pub(super) is_started: bool,
+    /// Whether `Unfinished` was sent.
+    pub(super) is_acknowledged: bool,
+}
+
+#[derive(Default)]
+pub(super) struct PendingRequests {
+    by_origin: BTreeMap<Origin, BTreeMap<u64, PendingRequest>>,
+    /// Keyed by the ID without its occurrence, since an occurrence depends on its predecessors.
+    by_job_name: BTreeMap<JobId, BTreeSet<Requester>>,
+}
+
+impl PendingRequests {
+    pub(super) fn has_capacity(&self, origin: Origin) -> bool {
+        self.by_origin.get(&origin).map_or(0, BTreeMap::len) < MAX_PENDING_REQUEST_COUNT
+    }
+
+    pub(super) fn insert_request(&mut self, requester: Requester, request: PendingRequest) {
+        let name = request.job.with_occurrence(None);
+        self.by_job_name.entry(name).or_default().insert(requester);
+        let requests = self.by_origin.entry(requester.origin).or_default();
+        requests.insert(requester.request_id, request);
+    }
+
+    pub(super) fn remove_request(&mut self, requester: Requester) -> Option<PendingRequest> {
+        let requests = self.by_origin.get_mut(&requester.origin)?;
+        let request = requests.remove(&requester.request_id)?;
+        let name = request.job.with_occurrence(None);
+        let requesters = self.by_job_name.get_mut(&name)?;
+        requesters.remove(&requester);
+        if requesters.is_empty() {
+            self.by_job_name.remove(&name);
+        }
+        Some(request)
+    }
+
+    pub(super) fn remove_origin(&mut self, origin: Origin) {
+        let requests = self.by_origin.get(&origin).into_iter().flatten();
+        for request_id in requests.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.remove_request(Requester { origin, request_id });
+        }
+        self.by_origin.remove(&origin);
+    }
+
+    pub(super) fn get_request(&mut self, requester: Requester) -> Option<&mut PendingRequest> {
+        (self.by_origin.get_mut(&requester.origin)?).get_mut(&requester.request_id)
+    }
+
+    /// Returns the requesters of the job and of the other occurrences of its series.
+    pub(super) fn find_requesters(&self, job: &JobId) -> Vec<Requester> {
+        let requesters = self.by_job_name.get(&job.with_occurrence(None));
+        requesters.into_iter().flatten().copied().collect()
+    }
+
+    pub(super) fn iter_requests(&self) -> impl Iterator<Item = (Requester, &PendingRequest)> {
+        self.by_origin.iter().flat_map(|(&origin, requests)| {
+            (requests.iter())
+                .map(move |(&request_id, request)| (Requester { origin, request_id }, request))
+        })
+    }
+
+    pub(super) fn iter_job_names(&self) -> impl Iterator<Item = &JobId> {
+        self.by_job_name.keys()
+    }
+
+    /// Makes the requests for `job` repeat their one-time step.
+    pub(super) fn restart_requests(&mut self, job: &JobId) {
+        for requester in self.find_requesters(job) {
+            if let Some(request) = self
+                .get_request(requester)
+                .filter(|entry| entry.job == *job)
+            {
+                request.is_started = false;
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The client requests that propose a register value: creation, input and cancellation.
+
+use quorate_api::job_id::JobId;
+use quorate_api::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
+use quorate_api::plan::{Closing, JobFailure, SlotValue};
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{InputProposal, ResponseBody};
+use quorate_api::specification::Definition;
+use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
+
+use super::reads::{Outcome, get_bank, read_definition};
+use crate::context::Context;
+use crate::decided_plan::ProposalState;
+use crate::directory::{Job, JobRegister};
+use crate::identity::Identity;
+use crate::ids::{MemberId, PartyId};
+use crate::roster::Roster;
+use crate::runs::{Resources, Runs};
+use crate::signed::Signed;
+
+pub(super) fn create_job(
+    context: &Context,
+    resources: &mut Resources,
+    runs: &Runs,
+    member: MemberId,
+    definition: &Signed<Definition>,
+    is_started: &mut bool,
+) -> Outcome {
+    let directory = &resources.directory;
+    let specification = &definition.value.specification;
+    let roster = directory.get_roster();
+    let id = &specification.id;
+    if roster.get_party(member).is_some() {
+        return Err(Refusal::BankAsCreator);
+    }
+    directory.check_not_deleted(id)?;
+    if let Some(decided) = directory.get_definition(id) {
+        return Ok(Some(ResponseBody::Definition(Box::new(decided))));
+    }
+    if !directory.is_synced() || std::mem::replace(is_started, true) {
+        return Ok(None);
+    }
+    if definition.signer != member || definition.verify_signature(roster).is_err() {
+        return Err(Refusal::NotCreator(id.clone()));
+    }
+    definition.value.validate_fields(roster)?;
+    let created_at = definition.value.created_at;
+    if (created_at - context.get_wall_time()).max(context.get_wall_time() - created_at)
+        > MAX_CLOCK_SKEW
+    {
+        return Err(Refusal::ClockSkew);
+    }
+    if runs.count_active_jobs(directory) >= MAX_ACTIVE_JOB_COUNT {
+        return Err(Refusal::TooManyJobs);
+    }
+    resources.propose_value(context, (id, JobRegister::Definition), definition);
+    Ok(None)
+}
+
+/// Answers once the register at `position` of the member's slot is decided.
+pub(super) fn commit_input(
+    context: &Context,
+    resources: &mut Resources,
+    identity: &Identity,
+    (id, member, position): (&JobId, MemberId, u32),
+    proposal: &InputProposal,
+    is_started: &mut bool,
+) -> Outcome {
+    let directory = &resources.directory;
+    let bank = get_bank(directory.get_roster(), member)?;
+    if position > MAX_SUBMISSION_COUNT {
+        return Err(Refusal::TooManyRevisions);
+    }
+    let Some(job) = directory.find_opened_job(context.get_wall_time(), id)? else {
+        return Ok(None);
+    };
+    let value = match proposal {
+        InputProposal::Input(record, _) => SlotValue::Fresh(record.clone()),
+        &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
+    };
+    match job.get_slots()[bank.to_index()].get_proposal_state(position, &value) {
+        ProposalState::Accepted { revision, record } => {
+            let statement = InputSaved {
+                job: job.digest,
+                bank,
+                revision,
+                record,
+            };
+            let signature = sign_statement(identity, &statement);
+            let record = Box::new(record.clone());
+            return Ok(Some(ResponseBody::InputSaved(record, signature)));
+        }
+        ProposalState::Superseded => return Ok(Some(ResponseBody::Superseded)),
+        ProposalState::Premature => return Ok(None),
+        ProposalState::Undecided => {}
+    }
+    // A closing party still supports an input that a peer has proposed, through the register.
+    if !job.is_collecting()
+        || job.should_close(context.get_wall_time())
+        || std::mem::replace(is_started, true)
+    {
+        return Ok(None);
+    }
+    check_proposal(directory.get_roster(), job, bank, position, proposal)
+        .map_err(Refusal::InvalidRequest)?;
+    let bank = bank.to_index();
+    let register = JobRegister::Slot { bank, position };
+    resources.propose_value(context, (id, register), &value);
+    Ok(None)
+}
+
+fn check_proposal(
+    roster: &Roster,
+    job: &Job,
+    bank: PartyId,
+    position: u32,
+    proposal: &InputProposal,
+) -> Result<(), String> {
+    match proposal {
+        InputProposal::Confirmation { .. } if position == 0 => {
+            Err("the slot has no input to confirm".to_owned())
+        }
+        InputProposal::Confirmation { .. } => Ok(()),
+        InputProposal::Input(record, _) if record.occurrence != job.instance.occurrence => {
+            Err("the input names another occurrence".to_owned())
+        }
+        InputProposal::Input(record, receipts) => {
+            let statement = BundleStored {
+                job: job.digest,
+                bank,
+                bundle: &record.bundle,
+            };
+            (receipts.verify_quorum(roster, &statement))
+                .map_err(|error| format!("storage receipts: {error}"))
+        }
+    }
+}
+
+/// Cancels a job or an occurrence. For a series, cancels its first occurrence that is not due.
+pub(super) fn cancel_job(
+    context: &Context,
+    resources: &mut Resources,
+    member: MemberId,
+    id: &JobId,
+) -> Outcome {
+    let directory = &resources.directory;
+    let Some(ResponseBody::Definition(definition)) = read_definition(directory, id)? else {
+        return Ok(None);
+    };
+    if definition.signer != member {
+        return Err(Refusal::NotCreator(id.clone()));
+    }
+    let is_series = definition.value.specification.series.is_some();
+    let ends_series = is_series && id.get_occurrence().is_none();
+    let job = match directory.find_job(id) {
+        _ if ends_series => directory
+            .iter_occurrences(id)
+            .next_back()
+            .map(|(_, job)| job),
+        Ok(None) if !is_series => return Err(Refusal::UnknownJob(id.clone())),
+        Ok(None) => directory.find_opened_job(context.get_wall_time(), id)?,
+        found => found?,
+    };
+    let Some(job) = job.filter(|_| directory.is_synced()) else {
+        return Ok(None);
+    };
+    match job.get_decided_closing() {
+        Some(closing) if ends_series => {
+            Ok(closing.is_end_of_series().then_some(ResponseBody::Done))
+        }
+        Some(Closing::Cancelled { .. }) => Ok(Some(ResponseBody::Done)),
+        // A job whose program is invalid has never run and never will.
+        Some(Closing::Run { .. })
+            if job.get_program().is_none()
+                && matches!(job.get_failure(), Some(JobFailure::Execution(_))) =>
+        {
+            Ok(Some(ResponseBody::Done))
+        }
+        Some(Closing::Run { .. }) => Err(Refusal::AlreadyDue(id.clone())),
+        None => {
+            if job.get_closing().is_none() && !job.should_close(context.get_wall_time()) {
+                let (id, closing) = (job.instance.get_id(), Closing::Cancelled { ends_series });
+                resources.propose_value(context, (&id, JobRegister::Closing), &closing);
+            }
+            Ok(None)
+        }
+    }
+}

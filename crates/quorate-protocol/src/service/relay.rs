@@ -1,0 +1,167 @@
+//! Serves a client that cannot reach this party, through a party that it can reach.
+//!
+//! The client signs a relayed request, so the relay cannot act as another member. Every request is
+//! idempotent, so a replay changes nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_api::limits::MAX_PENDING_REQUEST_COUNT;
+use quorate_api::request::{RelayedRequest, RequestBody, ResponseBody};
+use serde::{Deserialize, Serialize};
+
+use super::pending::Origin;
+use super::{Requester, ServiceOutput};
+use crate::action::{CLIENT_PRIORITY, Delivery, TrafficClass};
+use crate::context::Context;
+use crate::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
+use crate::roster::Roster;
+use crate::signed::Signed;
+use crate::time::Timestamp;
+
+/// A relayed request has no connection that could close, so it is dropped unless it is repeated.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// A request or response of up to this size does not wait behind bulk data.
+const MAX_CONTROL_BYTES: usize = 8 << 10;
+
+pub(super) struct Relay {
+    roster: Arc<Roster>,
+    /// When each origin with a relay expires.
+    relayed_origins: BTreeMap<Origin, Timestamp>,
+}
+
+/// A message between the relay and the party that serves the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayMessage {
+    /// The client's connection to the relay.
+    connection: u64,
+    request_id: u64,
+    payload: Payload,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Payload {
+    Request(Box<Signed<RelayedRequest>>),
+    Response {
+        member: MemberId,
+        nonce: u64,
+        body: Bytes,
+    },
+}
+
+pub(super) fn forward_request(
+    context: &mut Context,
+    requester: Requester,
+    targets: PartySet,
+    request: Box<Signed<RelayedRequest>>,
+) {
+    if requester.origin.relay.is_none() && request.signer == requester.origin.client.member {
+        send_payload(
+            context,
+            targets & context.responsive_peers,
+            requester,
+            Payload::Request(request),
+        );
+    }
+}
+
+pub(super) fn return_response(
+    context: &mut Context,
+    requester: Requester,
+    (relay, nonce): (PartyId, u64),
+    body: &ResponseBody,
+) {
+    let payload = Payload::Response {
+        member: requester.origin.client.member,
+        nonce,
+        body: encode_value(body).into(),
+    };
+    send_payload(context, PartySet::from_iter([relay]), requester, payload);
+}
+
+fn send_payload(
+    context: &mut Context,
+    receivers: PartySet,
+    requester: Requester,
+    payload: Payload,
+) {
+    let size_bytes = match &payload {
+        Payload::Request(request) => request.value.body.len(),
+        Payload::Response { body, .. } => body.len(),
+    };
+    let message = RelayMessage {
+        connection: requester.origin.client.connection,
+        request_id: requester.request_id,
+        payload,
+    };
+    let delivery = match size_bytes {
+        ..=MAX_CONTROL_BYTES => Delivery::Control,
+        _ => Delivery::Bulk {
+            class: TrafficClass::CatchUp,
+            priority: CLIENT_PRIORITY,
+            tag: None,
+        },
+    };
+    (context.outbox).send_message(receivers, message.into(), delivery);
+}
+
+impl Relay {
+    pub fn new(roster: Arc<Roster>) -> Self {
+        Self {
+            roster,
+            relayed_origins: BTreeMap::new(),
+        }
+    }
+
+    pub fn handle_message(&self, context: &mut Context, peer: PartyId, message: RelayMessage) {
+        let RelayMessage {
+            connection,
+            request_id,
+            payload,
+        } = message;
+        let build_requester = |member, relay| Requester {
+            origin: Origin {
+                client: ClientId { member, connection },
+                relay,
+            },
+            request_id,
+        };
+        match payload {
+            Payload::Response {
+                member,
+                nonce,
+                body,
+            } => {
+                let body = ResponseBody::Relayed {
+                    party: peer,
+                    nonce,
+                    body,
+                };
+                build_requester(member, None).send_response(context, body);
+            }
+            Payload::Request(_) if self.relayed_origins.len() >= MAX_PENDING_REQUEST_COUNT => {}
+            Payload::Request(request) => {
+                let requester = build_requester(request.signer, Some((peer, request.value.nonce)));
+                let roster = self.roster.clone();
+                context.outbox.spawn_task(CLIENT_PRIORITY, move || {
+                    let verified = request.verify_signature(&roster).ok();
+                    let body = verified.and_then(|request| {
+                        postcard::from_bytes::<RequestBody>(&request.body).ok()
+                    });
+                    ServiceOutput::RelayedRequest(requester, body.unwrap_or(RequestBody::Withdraw))
+                });
+            }
+        }
+    }
+
+    pub fn renew_origin(&mut self, now: Timestamp, origin: Origin) {
+        self.relayed_origins.insert(origin, now + REQUEST_LIFETIME);
+    }
+
+    pub fn take_expired_origins(&mut self, now: Timestamp) -> impl Iterator<Item = Origin> {
+        let expired = (self.relayed_origins).extract_if(.., move |_, time| *time <= now);
+        expired.map(|(origin, _)| origin)
+    }
+}

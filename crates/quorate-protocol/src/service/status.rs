@@ -1,0 +1,173 @@
+//! A party's view of its jobs and of the cluster. It is served below quorum too.
+
+use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_LISTED_JOB_COUNT;
+use quorate_api::plan::Participation;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{JobState, JobView, LinkStatus, PartyStatus, ResponseBody};
+
+use super::reads::{Outcome, read_definition};
+use crate::context::Context;
+use crate::decided_plan::Certainty;
+use crate::directory::Job;
+use crate::engine::RunState;
+use crate::ids::PartySet;
+use crate::runs::{Resources, Runs};
+use crate::storage::WriteError;
+
+/// What the party's process observes. It is only reported to clients.
+#[derive(Default)]
+pub struct HostStatus {
+    pub links: LinkStatus,
+    pub disk_error: Option<WriteError>,
+}
+
+/// Reports a job; for a series, the occurrence that opened last.
+pub(super) fn read_status(
+    context: &Context,
+    resources: &Resources,
+    runs: &Runs,
+    id: &JobId,
+) -> Outcome {
+    let directory = &resources.directory;
+    let Some(ResponseBody::Definition(definition)) = read_definition(directory, id)? else {
+        return Ok(None);
+    };
+    let job = match (definition.value.specification.series, id.get_occurrence()) {
+        (None, Some(_)) => return Err(Refusal::UnknownJob(id.clone())),
+        (Some(_), None) => {
+            let jobs = || directory.iter_occurrences(id).map(|(_, job)| job);
+            let has_opened =
+                |job: &&Job| job.instance.get_opening_time() <= context.get_wall_time();
+            jobs().rfind(has_opened).or_else(|| jobs().next())
+        }
+        _ => match directory.find_job(id)? {
+            None => directory.find_opened_job(context.get_wall_time(), id)?,
+            job => job,
+        },
+    };
+    if job
+        .filter(|job| !job.has_ended())
+        .and_then(|job| job.get_plan())
+        .is_some_and(|plan| resources.engine.is_restoring(plan.digest))
+    {
+        return Ok(Some(ResponseBody::Busy));
+    }
+    Ok(job.map(|job| ResponseBody::Status(Box::new(build_view(context, resources, runs, job)))))
+}
+
+pub(super) fn list_jobs(
+    context: &Context,
+    resources: &Resources,
+    runs: &Runs,
+    id: Option<&JobId>,
+    is_last_finished: bool,
+) -> ResponseBody {
+    let directory = &resources.directory;
+    let candidates = match id {
+        None => directory.get_jobs().range::<JobId, _>(..),
+        Some(id) => {
+            let last = id.with_occurrence(id.get_occurrence().or(Some(u32::MAX)));
+            directory.get_jobs().range(id.clone()..=last)
+        }
+    };
+    let is_listed = |job: &&Job| {
+        let has_opened = job.instance.occurrence <= Some(1)
+            || job.instance.get_opening_time() <= context.get_wall_time();
+        (job.has_ended() && job.get_failure().is_none()) || (has_opened && !is_last_finished)
+    };
+    let mut jobs: Vec<&Job> = candidates.map(|(_, job)| job).filter(is_listed).collect();
+    jobs.sort_by_cached_key(|job| std::cmp::Reverse(job.instance.get_opening_time()));
+    let max_count = if is_last_finished {
+        1
+    } else {
+        MAX_LISTED_JOB_COUNT
+    };
+    let newest = jobs.into_iter().take(max_count);
+    ResponseBody::Jobs(
+        newest
+            .map(|job| build_view(context, resources, runs, job))
+            .collect(),
+    )
+}
+
+pub(super) fn get_party_status(
+    context: &Context,
+    resources: &Resources,
+    runs: &Runs,
+    host: &HostStatus,
+) -> ResponseBody {
+    let directory = &resources.directory;
+    ResponseBody::PartyStatus(Box::new(PartyStatus {
+        is_ready: directory.is_ready(),
+        responsive_peers: context.responsive_peers,
+        key_epoch: directory.get_keys().get_latest_epoch(),
+        active_job_count: runs.count_active_jobs(directory),
+        missing_blob_count: runs.count_missing_blobs(context, resources),
+        disk_error: host.disk_error.clone(),
+        faulty_parties: resources.engine.get_faulty_parties(),
+        links: host.links.clone(),
+    }))
+}
+
+/// Returns whether the job has not ended. After a start, that is unknown for a moment.
+pub(super) fn is_unfinished(context: &Context, resources: &Resources, id: &JobId) -> bool {
+    let directory = &resources.directory;
+    let is_active = |job: &Job| {
+        let run = job
+            .get_plan()
+            .map(|plan| resources.engine.get_status(context, plan.digest));
+        run.is_none_or(|run| {
+            run.is_some_and(|run| matches!(run.state, RunState::Running | RunState::Paused))
+        })
+    };
+    directory.is_synced() && directory.get_job(id).is_none_or(is_active)
+}
+
+fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) -> JobView {
+    let directory = &resources.directory;
+    let started_plan = runs.get_started_plan(&job.instance.get_id());
+    let run = started_plan.and_then(|plan| resources.engine.get_status(context, plan.digest));
+    let state = match run.as_ref().map(|run| &run.state) {
+        _ if job.get_failure().is_some() => JobState::Failed,
+        _ if job.has_ended() => JobState::Finished,
+        _ if job.is_collecting() && !job.should_close(context.get_wall_time()) => {
+            JobState::Collecting
+        }
+        Some(RunState::Paused) => JobState::Paused,
+        _ if directory.has_quorum(context) => JobState::Running,
+        _ => JobState::Paused,
+    };
+    let deadline_at = job.instance.get_deadline();
+    let known_plan = job.get_plan().or(started_plan);
+    let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
+    let is_due = due_at < deadline_at || deadline_at <= context.get_wall_time();
+    let participation = (job.get_slots().iter())
+        .map(|slot| match slot.find_end(Certainty::Decided) {
+            end if end.fresh_count > 0 => Participation::Fresh,
+            end if end.record.is_some() => Participation::Stale,
+            _ => Participation::Absent,
+        })
+        .collect();
+    JobView {
+        id: job.instance.get_id(),
+        state,
+        failure: job.get_failure().cloned(),
+        plan: job.get_plan().map(|plan| plan.digest),
+        layer: run.as_ref().map_or(0, |run| run.layer),
+        committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
+        committee: run
+            .as_ref()
+            .map_or(PartySet::default(), |run| run.committee),
+        participation,
+        lost_banks: resources.find_lost_banks(job),
+        opened_at: job.instance.get_opening_time(),
+        deadline_at,
+        due_at: is_due.then_some(due_at),
+        finished_at: run
+            .as_ref()
+            .and_then(|run| run.finished_at)
+            .or((job.get_end_time()).map(|time| context.wall_clock.offset.to_wall_time(time))),
+        handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
+    }
+}

@@ -1,0 +1,398 @@
+//! Verifies and stores the blobs that clients upload.
+
+mod link_reservation;
+mod list_prefetch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_api::job_id::JobId;
+use quorate_api::limits::{
+    MAX_BUNDLE_BYTES, MAX_BUNDLE_PART_COUNT, MAX_COUNTERPARTY_LIST_BYTES, MAX_PROGRAM_BYTES,
+};
+use quorate_api::plan::BundleId;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{LinkStatus, RequestBody, ResponseBody};
+use quorate_api::statement::{BundleStored, sign_statement};
+
+use self::link_reservation::LinkReservation;
+use self::list_prefetch::ListPrefetch;
+use super::reads::{Outcome, get_bank};
+use super::upload_quota::UploadQuota;
+use super::{Requester, ServiceOutput};
+use crate::action::CLIENT_PRIORITY;
+use crate::content::{Content, ContentId};
+use crate::context::Context;
+use crate::directory::Directory;
+use crate::identity::{Identity, Signature};
+use crate::ids::{ClientId, Digest, PartyId};
+use crate::inputs::BundleOpener;
+use crate::roster::Roster;
+use crate::runs::Resources;
+use crate::storage::WriteError;
+use crate::time::Timestamp;
+use crate::transfer::{self, BundleData, TransferId, Upstream};
+
+/// Uploads wait while this many bytes wait for verification or for the disk.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const MAX_BUFFERED_UPLOAD_COUNT: usize = 4096;
+/// How long a program and a counterparty list are kept without a job that names them.
+const CREATION_PIN_DURATION: Duration = Duration::from_secs(3600);
+/// After the inputs of due jobs.
+const LIST_PRIORITY: u64 = 1 << 62;
+
+/// Who learns the outcome of an upload.
+enum Uploader {
+    /// The creator of a job.
+    Client(Requester),
+    Transfer(TransferId),
+}
+
+/// The output of an upload's verification task.
+pub struct VerifiedUpload {
+    uploader: Uploader,
+    size_bytes: usize,
+    pinned_until: Timestamp,
+    blobs: Vec<(Digest, Bytes)>,
+    /// With the receipt of a bundle, which is sent once the blobs are durable.
+    result: Result<Option<Signature>, Refusal>,
+}
+
+struct UnwrittenUpload {
+    uploader: Uploader,
+    /// The blobs share one buffer, which the last unwritten one keeps in memory.
+    size_bytes: usize,
+    remaining_blobs: BTreeSet<Digest>,
+    receipt: Option<Signature>,
+}
+
+pub struct Uploads {
+    roster: Arc<Roster>,
+    identity: Arc<Identity>,
+    transfers: transfer::Receiver,
+    /// Per open job and bank, the bundles that were stored.
+    quotas: BTreeMap<JobId, BTreeMap<PartyId, UploadQuota>>,
+    unverified_bytes: usize,
+    unverified_count: usize,
+    unwritten: Vec<UnwrittenUpload>,
+    list_prefetch: ListPrefetch,
+    link_reservation: LinkReservation,
+}
+
+impl Uploads {
+    pub(super) fn new(party: PartyId, roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+        Self {
+            transfers: transfer::Receiver::new(party, roster.get_parameters()),
+            roster,
+            identity,
+            quotas: BTreeMap::new(),
+            unverified_bytes: 0,
+            unverified_count: 0,
+            unwritten: Vec::new(),
+            list_prefetch: ListPrefetch::default(),
+            link_reservation: LinkReservation::default(),
+        }
+    }
+
+    pub(super) fn remove_quotas(&mut self, id: &JobId) {
+        self.quotas.remove(id);
+    }
+
+    pub(super) fn handle_client_closed(&mut self, client: ClientId) {
+        self.transfers.handle_client_closed(client);
+    }
+
+    pub fn handle_peer_returned(&mut self, peer: PartyId) {
+        self.transfers.handle_peer_returned(peer);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        resources: &Resources,
+        peer: PartyId,
+        message: transfer::Message,
+    ) {
+        self.transfers.handle_message(context, peer, message);
+        self.verify_bundles(context, resources);
+    }
+
+    /// Accepts a range of a bundle, or the content of a new job.
+    pub(super) fn accept_upload(
+        &mut self,
+        context: &mut Context,
+        resources: &Resources,
+        requester: Requester,
+        body: RequestBody,
+    ) -> Outcome {
+        match body {
+            RequestBody::StoreContent(_) if self.is_buffer_full(&resources.content) => {
+                Ok(Some(ResponseBody::Busy))
+            }
+            RequestBody::StoreContent(blobs) => self.verify_content(context, requester, blobs),
+            RequestBody::Transfer(range) => {
+                let client = requester.origin.client;
+                if get_bank(&self.roster, client.member)? != range.id.bank
+                    || requester.origin.relay.is_some()
+                {
+                    let cause = "a range must come directly from the bank that it names";
+                    return Err(Refusal::InvalidRequest(cause.to_owned()));
+                }
+                let upstream = Upstream::Client(client, requester.request_id);
+                self.transfers.handle_range(context, upstream, *range)?;
+                self.verify_bundles(context, resources);
+                Ok(None)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Runs the timers of the transfers, and leaves a slow link to what this party's bank submits.
+    pub(super) fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        links: &LinkStatus,
+    ) {
+        self.transfers.handle_tick(context, &links.round_trip_times);
+        self.verify_bundles(context, resources);
+        let lists = (resources.directory.iter_open_jobs())
+            .filter_map(|(_, job)| job.instance.get_specification().counterparties)
+            .map(|list| list.digest);
+        let missing = lists
+            .filter(|&list| !resources.content.is_durable(list))
+            .collect();
+        let prefetch = &mut self.list_prefetch;
+        for list in prefetch.update_lists(context.now, missing) {
+            resources.content.load_blob(context, list, LIST_PRIORITY);
+        }
+        if self.transfers.is_link_saturated(context.now) || prefetch.is_fetching(context.now) {
+            resources
+                .content
+                .reserve_link_until(context.now + link_reservation::MIN_DURATION);
+            let time = self.link_reservation.record_need(context.now);
+            resources.engine.reserve_link_until(context, time);
+        }
+    }
+
+    /// Starts to verify the bundles that have arrived.
+    fn verify_bundles(&mut self, context: &mut Context, resources: &Resources) {
+        while let Some((id, bundle)) = self.transfers.poll_bundle() {
+            match self.verify_bundle(context, resources, &id, &bundle) {
+                Ok(true) => {}
+                Ok(false) => self.transfers.handle_outcome(context, &id, None),
+                Err(refusal) => self
+                    .transfers
+                    .handle_outcome(context, &id, Some(Err(refusal))),
+            }
+        }
+    }
+
+    pub fn store_upload(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        upload: VerifiedUpload,
+    ) {
+        self.unverified_bytes -= upload.size_bytes;
+        self.unverified_count -= 1;
+        let receipt = match upload.result {
+            Ok(receipt) if !upload.blobs.is_empty() => receipt,
+            result => return self.finish_upload(context, upload.uploader, result),
+        };
+        let mut remaining_blobs = BTreeSet::new();
+        for (digest, data) in upload.blobs {
+            content.store_blob(context, digest, data, upload.pinned_until);
+            remaining_blobs.insert(digest);
+        }
+        self.unwritten.push(UnwrittenUpload {
+            uploader: upload.uploader,
+            size_bytes: upload.size_bytes,
+            remaining_blobs,
+            receipt,
+        });
+    }
+
+    /// Ends the uploads that have waited for the write of the blob `digest`.
+    pub(crate) fn handle_written(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        digest: Digest,
+        result: &Result<(), WriteError>,
+    ) {
+        let ended = self.unwritten.extract_if(.., |upload| {
+            upload.remaining_blobs.remove(&digest)
+                && (result.is_err() || upload.remaining_blobs.is_empty())
+        });
+        for upload in Vec::from_iter(ended) {
+            if let (Ok(()), Uploader::Transfer(id)) = (result, &upload.uploader)
+                && (directory.get_job(&id.job)).is_some_and(|job| job.get_plan().is_none())
+            {
+                let quotas = self.quotas.entry(id.job.clone()).or_default();
+                let quota = quotas.entry(id.bank).or_default();
+                quota.record_bundle(id.header, upload.size_bytes as u64);
+            }
+            let result = result
+                .clone()
+                .map_err(|error| Refusal::Storage(error.to_string()));
+            self.finish_upload(context, upload.uploader, result.map(|()| upload.receipt));
+        }
+    }
+
+    fn finish_upload(
+        &mut self,
+        context: &mut Context,
+        uploader: Uploader,
+        result: Result<Option<Signature>, Refusal>,
+    ) {
+        match uploader {
+            Uploader::Client(requester) => {
+                let body = result.map_or_else(ResponseBody::Refused, |_| ResponseBody::Done);
+                requester.send_response(context, body);
+            }
+            Uploader::Transfer(id) => {
+                self.transfers
+                    .handle_outcome(context, &id, result.transpose())
+            }
+        }
+    }
+
+    fn is_buffer_full(&self, content: &Content) -> bool {
+        let upload_bytes = self.unwritten.iter().map(|upload| upload.size_bytes).sum();
+        self.unverified_bytes + content.get_unwritten_bytes().max(upload_bytes)
+            >= MAX_BUFFERED_BYTES
+            || self.unverified_count + self.unwritten.len() >= MAX_BUFFERED_UPLOAD_COUNT
+    }
+
+    fn verify_content(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        blobs: Vec<Bytes>,
+    ) -> Outcome {
+        if self
+            .roster
+            .get_party(requester.origin.client.member)
+            .is_some()
+        {
+            return Err(Refusal::BankAsCreator);
+        }
+        check_size(&blobs, 2, MAX_PROGRAM_BYTES + MAX_COUNTERPARTY_LIST_BYTES)?;
+        let pinned_until = context.get_wall_time() + CREATION_PIN_DURATION;
+        let uploader = Uploader::Client(requester);
+        self.spawn_verification(context, uploader, blobs, pinned_until, |_, _| Ok(None));
+        Ok(None)
+    }
+
+    /// Returns false if the verification cannot start yet.
+    fn verify_bundle(
+        &mut self,
+        context: &mut Context,
+        resources: &Resources,
+        transfer: &TransferId,
+        bundle: &BundleData,
+    ) -> Result<bool, Refusal> {
+        let (id, bank, header) = (&transfer.job, transfer.bank, transfer.header);
+        let parts = bundle.get_parts(context.party).unwrap_or_default();
+        let blobs = [std::slice::from_ref(&bundle.header), parts].concat();
+        check_size(&blobs, 1 + MAX_BUNDLE_PART_COUNT, MAX_BUNDLE_BYTES)?;
+        let job = resources
+            .directory
+            .find_opened_job(context.get_wall_time(), id)?;
+        let Some(job) = job.filter(|_| !self.is_buffer_full(&resources.content)) else {
+            return Ok(false);
+        };
+        // A planned input that arrives late is still taken, or else peers would have to repair it.
+        let is_planned = || job.iter_input_blobs().any(|digest| digest == header);
+        if (job.get_plan().is_some() && !is_planned()) || job.get_failure().is_some() {
+            return Err(Refusal::JobClosed(id.clone()));
+        }
+        let Some(program) = job.get_program() else {
+            return Ok(false);
+        };
+        if (self.quotas.get(id).and_then(|quotas| quotas.get(&bank)))
+            .is_some_and(|quota| !quota.allows_bundle(header))
+        {
+            return Err(Refusal::TooManyUploads);
+        }
+        let opener = BundleOpener {
+            roster: self.roster.clone(),
+            identity: self.identity.clone(),
+            party: context.party,
+            program,
+            bank,
+            job: job.digest,
+        };
+        let verify_bundle = resources.inputs.get_verifier();
+        let pinned_until = job.instance.get_deadline().max(context.get_wall_time());
+        self.spawn_verification(
+            context,
+            Uploader::Transfer(transfer.clone()),
+            blobs,
+            pinned_until,
+            move |blobs, ids| {
+                if ids[0].digest != header {
+                    let cause = "the header does not have the digest that names the upload";
+                    return Err(Refusal::InvalidRequest(cause.to_owned()));
+                }
+                let bundle = BundleId {
+                    header: ids[0],
+                    parts: ids[1..].to_vec(),
+                };
+                let bundle = verify_bundle(&opener, &blobs[0], bundle)
+                    .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+                let statement = BundleStored {
+                    job: opener.job,
+                    bank,
+                    bundle: &bundle,
+                };
+                Ok(Some(sign_statement(&opener.identity, &statement)))
+            },
+        );
+        Ok(true)
+    }
+
+    fn spawn_verification(
+        &mut self,
+        context: &mut Context,
+        uploader: Uploader,
+        blobs: Vec<Bytes>,
+        pinned_until: Timestamp,
+        verify: impl FnOnce(&[Bytes], &[ContentId]) -> Result<Option<Signature>, Refusal>
+        + Send
+        + 'static,
+    ) {
+        let size_bytes = blobs.iter().map(Bytes::len).sum();
+        self.unverified_bytes += size_bytes;
+        self.unverified_count += 1;
+        context.outbox.spawn_task(CLIENT_PRIORITY, move || {
+            let ids: Vec<_> = blobs
+                .iter()
+                .map(|data| ContentId::from_bytes(data))
+                .collect();
+            let result = verify(&blobs, &ids);
+            let blobs = ids.iter().map(|id| id.digest).zip(blobs).collect();
+            ServiceOutput::Upload(VerifiedUpload {
+                uploader,
+                size_bytes,
+                pinned_until,
+                blobs,
+                result,
+            })
+        });
+    }
+}
+
+fn check_size(blobs: &[Bytes], max_count: usize, max_bytes: u64) -> Result<(), Refusal> {
+    let size_bytes: u64 = blobs.iter().map(|data| data.len() as u64).sum();
+    if blobs.len() <= max_count && size_bytes <= max_bytes {
+        return Ok(());
+    }
+    Err(Refusal::InvalidRequest(format!(
+        "the upload has {size_bytes} bytes in {} blobs; the limit is {max_bytes} bytes in {max_count}",
+        blobs.len()
+    )))
+}
