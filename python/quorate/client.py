@@ -174,7 +174,7 @@ class Client:
         wait: bool = True,
         timeout: Duration | None = None,
     ) -> Report:
-        """Returns a report, or the one of a set that `report` names, or raises `UnfinishedError`."""
+        """Returns a report, which `report` names in a set, or raises `UnfinishedError`."""
         rows, fields = self._get_client().get_report(
             job_id, report, wait, self._format_timeout(timeout)
         )

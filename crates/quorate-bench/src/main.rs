@@ -40,9 +40,11 @@ async fn main() -> anyhow::Result<ExitCode> {
             deployment::run_burst(&options, directory).await?
         }
         Scenario::Chaos => chaos::run_chaos(&options).await?,
-        Scenario::Hourly | Scenario::HourlyFaults | Scenario::HourlyCold | Scenario::SlowBank => {
-            hourly::run_hourly(&options).await?
-        }
+        Scenario::Hourly
+        | Scenario::HourlyFaults
+        | Scenario::HourlyCold
+        | Scenario::SlowBank
+        | Scenario::HourlySet => hourly::run_hourly(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,
     };

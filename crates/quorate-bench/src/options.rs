@@ -86,6 +86,8 @@ pub enum Scenario {
     HourlyCold,
     /// `hourly` with one job, and one bank on a slow link
     SlowBank,
+    /// `slow-bank` at its first cap, whose one job has 30 reports
+    HourlySet,
     /// One job, whose last input is late
     Single,
     /// 30 jobs due at once

@@ -5,7 +5,7 @@ mod slot;
 use std::sync::Arc;
 
 use quorate_api::plan::{Closing, Plan};
-use quorate_api::specification::JobInstance;
+use quorate_api::specification::{JobInstance, derive_report_digest};
 
 pub(crate) use self::slot::{Candidate, Certainty, ProposalState, Slot};
 use crate::ids::Digest;
@@ -36,6 +36,16 @@ pub(crate) struct HashedPlan {
 }
 
 impl HashedPlan {
+    /// Returns the plan of the report with `index`, from that of its set.
+    pub fn derive_report(&self, index: Option<u8>) -> Self {
+        let digest = derive_report_digest(self.digest, index);
+        Self {
+            digest,
+            value: self.value.clone(),
+            decision: self.decision.map(|_| DecidedPlan(digest)),
+        }
+    }
+
     /// Returns the plan if `closing` and every slot end with a value of this `certainty`.
     pub fn from_registers(
         job: &JobInstance,

@@ -21,6 +21,7 @@ pub mod oracle;
 pub mod planted;
 mod process;
 pub mod random_program;
+pub mod report_set;
 mod rollback;
 mod scenario;
 mod schedule;

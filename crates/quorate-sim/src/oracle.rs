@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::checker::Oracle;
 use crate::history::InputSeed;
 use crate::planted::generate_planted_amounts;
-use crate::random_program::RandomProgram;
+use crate::script::JobScript;
 
 /// The size of a report.
 #[derive(Clone, Copy, Debug)]
@@ -24,11 +24,17 @@ pub struct ReportShape {
 
 /// Knows by its ID the shape of each job's report, or the program that the job runs instead.
 #[derive(Clone, Debug, Default)]
-pub struct JobOracle(pub BTreeMap<String, (ReportShape, Option<RandomProgram>)>);
+pub struct JobOracle(pub BTreeMap<String, JobScript>);
 
 impl Oracle for JobOracle {
     fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
-        let (shape, program) = self.0[job];
+        let JobScript { shape, program, .. } = self.0[job];
+        if let Some(set) = self.0[job].get_set() {
+            let amounts = inputs
+                .values()
+                .map(|&input| generate_amounts(input, set.counterparty_count));
+            return set.compute_output(&Vec::from_iter(amounts));
+        }
         if let Some(program) = program {
             return program.compute_output(inputs);
         }

@@ -46,6 +46,8 @@ pub const FIRST_DEALT_SEED: u64 = 1_000_000_000;
 pub const FIRST_PROGRAM_SEED: u64 = FIRST_DEALT_SEED / 2;
 /// How long the jobs run after the last rollback and their deadlines.
 const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
+/// The jobs of one in this many seeds are report sets.
+const SET_SEED_INTERVAL: u64 = 7;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Everything that a run depends on.
@@ -145,6 +147,9 @@ impl Scenario {
                 (job.id, job.shape, job.program, job.deadline) =
                     (format!("series@{occurrence}"), shape, program, deadline);
             }
+        }
+        if seed % SET_SEED_INTERVAL == SET_SEED_INTERVAL - 1 && jobs[0].program.is_none() {
+            jobs.iter_mut().for_each(|job| job.report_count = Some(4));
         }
         if focus == Focus::Mixed {
             add_corrections(&mut jobs, seed);

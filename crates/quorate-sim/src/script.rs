@@ -8,6 +8,7 @@ use quorate_types::ids::PartyId;
 use crate::history::InputSeed;
 use crate::oracle::ReportShape;
 use crate::random_program::RandomProgram;
+use crate::report_set::GeneratedSet;
 
 /// The client commands of one job.
 #[derive(Clone, Debug)]
@@ -19,6 +20,8 @@ pub struct JobScript {
     pub shape: ReportShape,
     /// If set, the job runs this program instead of the report.
     pub program: Option<RandomProgram>,
+    /// If set, the job is a set of this many reports.
+    pub report_count: Option<usize>,
     /// The algorithm, unless it is the shuffle and the client finds another cheaper.
     pub algorithm: TopKAlgorithm,
     /// The time until the risk desk creates the job.
@@ -55,6 +58,15 @@ pub struct SubmissionScript {
 }
 
 impl JobScript {
+    /// Returns the report set, if the job is one.
+    pub fn get_set(&self) -> Option<GeneratedSet> {
+        Some(GeneratedSet {
+            report_count: self.report_count?,
+            counterparty_count: self.shape.counterparty_count,
+            top_count: self.shape.top_count,
+        })
+    }
+
     /// Returns a job to which each of `banks` submits at once, with a deadline of one minute.
     pub fn new(id: &str, shape: ReportShape, banks: impl Iterator<Item = PartyId>) -> Self {
         let build_submission = |bank: PartyId| SubmissionScript {
@@ -70,6 +82,7 @@ impl JobScript {
             id: id.to_owned(),
             shape,
             program: None,
+            report_count: None,
             algorithm: TopKAlgorithm::Shuffle,
             delay: Duration::ZERO,
             deadline: Duration::from_secs(60),

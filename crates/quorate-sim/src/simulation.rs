@@ -133,9 +133,7 @@ impl Simulation {
 
     /// Starts the clients of a job.
     pub fn start_job(&mut self, script: JobScript) {
-        self.oracle
-            .0
-            .insert(script.id.clone(), (script.shape, script.program));
+        self.oracle.0.insert(script.id.clone(), script.clone());
         self.clients.spawn_task(self.get_workload().run_job(script));
     }
 

@@ -22,6 +22,7 @@ use crate::event::START_TIMESTAMP;
 use crate::history::{EventKind, Submission, SubmitOutcome};
 use crate::oracle::{ReportShape, compute_report_digest, generate_amounts};
 use crate::random_program::{RandomProgram, compute_outputs_digest};
+use crate::report_set::fetch_reports;
 use crate::script::{JobScript, SubmissionScript};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -73,6 +74,8 @@ impl Workload {
             deadline: job.instance.get_deadline() - START_TIMESTAMP,
             no_fault_time: script.no_fault_time,
         });
+        // Each report of a set has its own layers.
+        let watched_id = job.get_id().with_report(script.report_count.map(|_| 0));
         for submission in script.submissions {
             self.runtime.spawn_task(self.clone().submit_input(
                 job.get_id(),
@@ -81,7 +84,7 @@ impl Workload {
             ));
         }
         self.runtime
-            .spawn_task(self.clone().poll_status(job.get_id()));
+            .spawn_task(self.clone().poll_status(watched_id));
         if let Some(delay) = script.cancel_delay {
             self.runtime
                 .spawn_task(self.clone().cancel_job(job.get_id(), delay));
@@ -98,12 +101,23 @@ impl Workload {
             .get_job(&id, NO_DEADLINE)
             .await
             .expect("the job exists");
+        let set = match &*job.program {
+            Program::ReportSet(set) => Some(set),
+            _ => None,
+        };
         bank.open_channel().send_request(
             self.roster.get_parties(),
-            &RequestBody::GetResult(id.clone()),
+            &RequestBody::GetResult(id.with_report(set.map(|_| 0))),
         );
-        let event = match client.get_result(&job, true, NO_DEADLINE).await {
-            Ok(result) => {
+        let outcome = match set {
+            Some(set) => fetch_reports(&client, &id, set, NO_DEADLINE).await,
+            None => (client.get_result(&job, true, NO_DEADLINE).await).map(|result| {
+                let output = compute_result_digest(&result);
+                (result, output)
+            }),
+        };
+        let event = match outcome {
+            Ok((result, output)) => {
                 let inputs = self
                     .roster
                     .get_parties()
@@ -130,7 +144,7 @@ impl Workload {
                         .iter()
                         .filter_map(find_party)
                         .collect(),
-                    output: compute_result_digest(&result),
+                    output,
                 }
             }
             Err(error) => EventKind::JobFailed {
@@ -239,7 +253,7 @@ impl Workload {
                 Ok(status) if status.state > JobState::Running => return,
                 Ok(status) if status.state == JobState::Running => {
                     self.runtime.record_event(EventKind::StatusReceived {
-                        job: id.to_string(),
+                        job: id.with_report(None).to_string(),
                         requested_at,
                         layer: status.layer.into(),
                         committed_layer: status.committed_layer.into(),
@@ -302,14 +316,22 @@ fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
         ),
     };
     let id = parse_id(&script.id);
+    let parameters = match script.get_set() {
+        Some(set) => {
+            (set.build_parameters(id.with_occurrence(None))).expect("a generated set is valid")
+        }
+        None => JobParameters {
+            counterparties,
+            ..JobParameters::new(id.with_occurrence(None), program)
+        },
+    };
     JobParameters {
         series: id
             .get_occurrence()
             .map(|_| Series::new(script.deadline, 2 * script.deadline).with_start_at_creation()),
-        counterparties,
         deadline: script.deadline,
         min_bank_count: Some(0),
-        ..JobParameters::new(id.with_occurrence(None), program)
+        ..parameters
     }
 }
 

@@ -7,8 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use quorate_api::refusal::Refusal;
+use quorate_circuit::Program;
 use quorate_client::{ClientError, Job, JobId, JobParameters, JobState, NetworkClient};
 use quorate_sim::history::EventKind;
+use quorate_sim::report_set::fetch_reports;
 use quorate_types::ids::{MemberId, PartyId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -191,15 +193,25 @@ async fn fetch_result(run: &Run, client: &NetworkClient, job: &CreatedJob) -> an
     let id = job.job.get_id().to_string();
     let is_recipient = client.get_member() == run.testbed.desk.get_member();
     let deadline = client.compute_deadline(CALL_TIMEOUT);
-    let event = match client.get_result(&job.job, true, deadline).await {
-        Ok(result) => {
+    let outcome = match &*job.job.program {
+        Program::ReportSet(set) => fetch_reports(client, &job.job.get_id(), set, deadline).await,
+        _ => match client.get_result(&job.job, true, deadline).await {
+            Ok(result) => {
+                let output = job.shape.compute_result_digest(&result)?;
+                Ok((result, output))
+            }
+            Err(error) => Err(error),
+        },
+    };
+    let event = match outcome {
+        Ok((result, output)) => {
             result.certificate.verify(client.get_roster())?;
             let banks = result.certificate.plan.get_included_banks().into_iter();
             EventKind::ResultReceived {
                 job: id,
                 is_recipient,
                 included_banks: banks.map(|index| PartyId(index as u8)).collect(),
-                output: job.shape.compute_result_digest(&result)?,
+                output,
             }
         }
         Err(ClientError::JobFailed(_, failure)) => EventKind::JobFailed {
@@ -218,10 +230,12 @@ async fn fetch_result(run: &Run, client: &NetworkClient, job: &CreatedJob) -> an
 /// Records the progress of the job for as long as the caller polls it.
 async fn watch_status(run: &Run, job: &CreatedJob) -> anyhow::Result<()> {
     let (desk, id) = (&run.testbed.desk, job.job.get_id());
+    // Each report of a set has its own layers.
+    let watched_id = id.with_report(matches!(job.shape, JobShape::Set(_)).then_some(0));
     loop {
         sleep(STATUS_INTERVAL).await;
         let requested_at = run.recorder.get_time();
-        let status = desk.get_status(&id, desk.compute_deadline(CALL_TIMEOUT));
+        let status = desk.get_status(&watched_id, desk.compute_deadline(CALL_TIMEOUT));
         let status = status.await?;
         ensure!(status.committed_layer <= status.layer, "{status:?}");
         // A running job is reported as paused unless a quorum answered.

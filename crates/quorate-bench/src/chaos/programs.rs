@@ -12,6 +12,7 @@ use quorate_sim::history::InputSeed;
 use quorate_sim::oracle::generate_amounts;
 use quorate_sim::planted::{PLANTED_AMOUNT, PLANTED_BITS};
 use quorate_sim::random_program::{RandomProgram, compute_outputs_digest};
+use quorate_sim::report_set::GeneratedSet;
 use quorate_types::ids::{Digest, PartyId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ use serde::{Deserialize, Serialize};
 const COUNTERPARTY_COUNTS: [usize; 15] = [
     10_000, 300, 1, 1000, 300, 40, 3000, 300, 1000, 40, 300, 3000, 1000, 300, 300,
 ];
+/// The jobs of this size are sets of three reports.
+const SET_COUNTERPARTY_COUNT: usize = 1000;
 /// One job in this many runs a random program.
 const PROGRAM_INTERVAL: u64 = 4;
 /// Exceeds the size of any report.
@@ -34,6 +37,7 @@ pub enum JobShape {
         top_count: usize,
     },
     Custom(RandomProgram),
+    Set(GeneratedSet),
 }
 
 /// Returns whether the job with this `number` is the first report of its size.
@@ -57,9 +61,18 @@ impl JobShape {
                 bank_count,
             });
         };
-        Self::Report {
-            counterparty_count: (size as f64 * scale).ceil() as usize,
-            top_count: TOP_COUNTS[random.random_range(0..TOP_COUNTS.len())],
+        let counterparty_count = (size as f64 * scale).ceil() as usize;
+        let top_count = TOP_COUNTS[random.random_range(0..TOP_COUNTS.len())];
+        match size {
+            SET_COUNTERPARTY_COUNT => Self::Set(GeneratedSet {
+                report_count: 3,
+                counterparty_count,
+                top_count,
+            }),
+            _ => Self::Report {
+                counterparty_count,
+                top_count,
+            },
         }
     }
 
@@ -70,6 +83,7 @@ impl JobShape {
             Self::Report {
                 counterparty_count, ..
             } => counterparty_count,
+            Self::Set(set) => set.counterparty_count,
             Self::Custom(program) => {
                 let context = ProgramContext::with_banks(1, 0..program.bank_count);
                 let cost = Program::Custom(program.build_program()).estimate_cost(&context);
@@ -84,6 +98,7 @@ impl JobShape {
                 counterparty_count,
                 top_count,
             } => (counterparty_count, top_count),
+            Self::Set(set) => return Ok(set.build_parameters(id)?),
             Self::Custom(program) => {
                 return Ok(JobParameters::new(
                     id,
@@ -106,6 +121,7 @@ impl JobShape {
             Self::Report {
                 counterparty_count, ..
             } => counterparty_count,
+            Self::Set(set) => set.counterparty_count,
             Self::Custom(program) => return program.generate_values(bank, input),
         };
         let mut amounts = generate_amounts(input, counterparty_count);
@@ -143,6 +159,12 @@ impl Oracle for ShapeOracle<'_> {
         };
         let top_count = match shape {
             JobShape::Report { top_count, .. } => top_count,
+            JobShape::Set(set) => {
+                let amounts = inputs
+                    .iter()
+                    .map(|(&bank, &input)| shape.generate_values(bank, input));
+                return set.compute_output(&Vec::from_iter(amounts));
+            }
             JobShape::Custom(program) => return program.compute_output(inputs),
         };
         let amounts = inputs

@@ -1,11 +1,13 @@
 //! The jobs of one hour: their files, their submissions and their results.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
 use quorate::dataset::{Dataset, DatasetFiles};
+use quorate_files::Report;
+use quorate_sim::report_set::GeneratedSet;
 use quorate_types::ids::PartyId;
 use rand::Rng;
 use tokio::time::{sleep_until, timeout};
@@ -32,6 +34,8 @@ struct BatchJob {
     full_id: String,
     dataset: Dataset,
     files: DatasetFiles,
+    /// The reports of a set, and the path of their file.
+    set: Option<(GeneratedSet, PathBuf)>,
     /// For each bank, the time from the start of the batch to the start of its submission.
     delays: Vec<Duration>,
 }
@@ -43,6 +47,7 @@ pub struct BatchShape {
     pub bank_count: usize,
     pub counterparty_count: usize,
     pub spread: Duration,
+    pub set: Option<GeneratedSet>,
 }
 
 impl Batch {
@@ -61,8 +66,16 @@ impl Batch {
                 shape.counterparty_count,
                 random.random(),
             );
+            let files = dataset.write_files(&output_directory.join(&full_id))?;
+            let set =
+                (shape.set).map(|set| (set, files.counterparties.with_file_name("reports.toml")));
+            if let Some((set, path)) = &set {
+                std::fs::write(&files.counterparties, set.format_list())?;
+                std::fs::write(path, set.format_definitions())?;
+            }
             anyhow::Ok(BatchJob {
-                files: dataset.write_files(&output_directory.join(&full_id))?,
+                files,
+                set,
                 delays: (0..shape.bank_count)
                     .map(|_| shape.spread.mul_f64(random.random()))
                     .collect(),
@@ -82,8 +95,10 @@ impl Batch {
         cluster: &CommandCluster,
         period: Option<Duration>,
     ) -> anyhow::Result<()> {
-        let creations = (self.jobs.iter())
-            .map(|job| cluster.create_job(&job.id, &job.files.counterparties, period));
+        let creations = (self.jobs.iter()).map(|job| {
+            let reports_path = job.set.as_ref().map(|(_, path)| path.as_path());
+            cluster.create_job(&job.id, &job.files.counterparties, reports_path, period)
+        });
         try_join_all(creations).await.map(drop)
     }
 
@@ -120,10 +135,14 @@ impl BatchJob {
         start_at: Instant,
         measurement: &mut Measurement,
     ) -> anyhow::Result<()> {
-        let report = spawn_task({
+        let names =
+            (self.set.as_ref()).map_or(vec![None], |(set, _)| set.iter_names().map(Some).collect());
+        let reports = try_join_all(names.into_iter().map(|name| {
             let (cluster, id) = (cluster.clone(), self.full_id.clone());
-            async move { cluster.wait_for_report(&id).await }
-        });
+            let task =
+                spawn_task(async move { cluster.wait_for_report(&id, name.as_deref()).await });
+            async { task.await? }
+        }));
         let submissions: Vec<_> = (cluster.get_parties().iter().zip(&self.delays))
             .map(|(bank, &delay)| self.start_submission(cluster, bank, start_at + delay))
             .collect();
@@ -138,25 +157,47 @@ impl BatchJob {
                 Err(error) => (measurement.violations).push(format!("{}: {error}", self.full_id)),
             }
         }
-        let (report, finished_at) = if measurement.violations.is_empty() {
-            report.await??
+        let reports = if measurement.violations.is_empty() {
+            reports.await?
         } else {
-            let report = timeout(FAILED_SUBMISSION_TIMEOUT, report).await;
-            report.map_err(|_| anyhow::anyhow!("no result after a failed submission"))???
+            let reports = timeout(FAILED_SUBMISSION_TIMEOUT, reports).await;
+            reports.map_err(|_| anyhow::anyhow!("no result after a failed submission"))??
         };
+        let (reports, times): (Vec<_>, Vec<_>) = reports.into_iter().unzip();
+        let finished_at = times.into_iter().fold(start_at, Instant::max);
         measurement.add_duration(WAIT, finished_at - last_started_at);
         (measurement.job_seconds).push((finished_at - due_at).as_secs_f64());
 
-        let bank_indices: Vec<usize> = (0..self.delays.len()).collect();
-        (self
-            .dataset
-            .verify_report(&report, &bank_indices, TOP_COUNT))
-        .inspect_err(|_| measurement.wrong_count += 1)?;
+        self.verify_reports(&reports)
+            .inspect_err(|_| measurement.wrong_count += 1)?;
+        let stale_banks = &reports[0].stale_banks;
         anyhow::ensure!(
-            report.stale_banks.is_empty(),
-            "the inputs of {:?} are stale",
-            report.stale_banks
+            stale_banks.is_empty(),
+            "the inputs of {stale_banks:?} are stale"
         );
+        Ok(())
+    }
+
+    fn verify_reports(&self, reports: &[Report]) -> anyhow::Result<()> {
+        let Some((set, _)) = &self.set else {
+            let bank_indices = Vec::from_iter(0..self.delays.len());
+            return Ok(self
+                .dataset
+                .verify_report(&reports[0], &bank_indices, TOP_COUNT)?);
+        };
+        for (report, expected) in reports
+            .iter()
+            .zip(set.compute_reports(&self.dataset.amounts))
+        {
+            let rows = report
+                .rows
+                .iter()
+                .map(|row| (row.counterparty_id.clone(), row.total_exposure));
+            anyhow::ensure!(
+                rows.eq(expected),
+                "a report of the set differs from the cleartext result"
+            );
+        }
         Ok(())
     }
 

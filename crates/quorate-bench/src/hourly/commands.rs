@@ -94,10 +94,14 @@ impl CommandCluster {
         &self,
         id: &str,
         list_path: &Path,
+        reports_path: Option<&Path>,
         period: Option<Duration>,
     ) -> anyhow::Result<()> {
         let mut command = self.build_command(self.get_risk_desk(), ["job", "create", id]);
         command.arg("--counterparties").arg(list_path);
+        if let Some(path) = reports_path {
+            command.arg("--reports").arg(path);
+        }
         command.arg(format!("--top={TOP_COUNT}"));
         command.args(period.map(|period| format!("--every={}s", period.as_secs())));
         read_output(&mut command).await.map(drop)
@@ -139,9 +143,14 @@ impl CommandCluster {
     }
 
     /// Runs `job result --wait`, and returns the report and the time of the process's exit.
-    pub async fn wait_for_report(&self, id: &str) -> anyhow::Result<(Report, Instant)> {
+    pub async fn wait_for_report(
+        &self,
+        id: &str,
+        name: Option<&str>,
+    ) -> anyhow::Result<(Report, Instant)> {
         let arguments = ["job", "result", id, "--wait", "--format=json"];
         let mut command = self.build_command(self.get_risk_desk(), arguments);
+        command.args(name.map(|name| format!("--report={name}")));
         command.arg(format!("--timeout={}s", CALL_TIMEOUT.as_secs()));
         let output = read_output(&mut command).await?;
         let finished_at = Instant::now();

@@ -30,7 +30,7 @@ async fn run_rounds(options: &Options) -> anyhow::Result<Measurement> {
         options.shuffle_stages.is_none() && !options.radix_select,
         "`job create` has no equivalent of --shuffle-stages or --radix-select"
     );
-    let has_slow_bank = options.scenario == Scenario::SlowBank;
+    let has_slow_bank = matches!(options.scenario, Scenario::SlowBank | Scenario::HourlySet);
     let default_job_count = if has_slow_bank { 1 } else { BURST_JOB_COUNT };
     let job_count = options.jobs.map_or(default_job_count, usize::from);
     let round_count = options.rounds.unwrap_or(if job_count == 1 { 3 } else { 1 });
@@ -66,7 +66,18 @@ async fn run_slow_bank(
         measurement.add_to_mean("no_fault_wait_seconds", reference_seconds);
         measurement.merge_failures(round);
     }
-    for (index, &cap_mbit) in options.hourly.slow_bank_mbit.iter().enumerate() {
+    let cap_count = if options.scenario == Scenario::HourlySet {
+        1
+    } else {
+        usize::MAX
+    };
+    for (index, &cap_mbit) in options
+        .hourly
+        .slow_bank_mbit
+        .iter()
+        .take(cap_count)
+        .enumerate()
+    {
         let round = run_round(options, job_count, Some(cap_mbit), seed).await?;
         if round.job_seconds.len() == job_count {
             let seconds = round.get_longest_seconds(WAIT);

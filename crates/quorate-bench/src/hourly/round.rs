@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use quorate::cluster::LinkChange;
+use quorate_sim::report_set::GeneratedSet;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::block_in_place;
@@ -16,7 +17,9 @@ use crate::faults::{Faults, SLOW_LINK_MBIT, change_party_links, draw_fault_targe
 use crate::floors;
 use crate::measurement::Measurement;
 use crate::options::{Options, Scenario};
+use crate::scenarios::BURST_JOB_COUNT;
 use crate::testbed::copy_logs;
+use crate::workload::TOP_COUNT;
 
 /// The faults of `hourly-faults` start this long before the submissions.
 const FAULT_LEAD_TIME: Duration = Duration::from_secs(1);
@@ -40,6 +43,11 @@ pub async fn run_round(
             bank_count: cluster.get_parties().len(),
             counterparty_count: options.counterparties,
             spread: options.hourly.spread,
+            set: (options.scenario == Scenario::HourlySet).then_some(GeneratedSet {
+                report_count: BURST_JOB_COUNT,
+                counterparty_count: options.counterparties,
+                top_count: TOP_COUNT,
+            }),
         },
         cluster,
         random: ChaCha8Rng::seed_from_u64(seed),

@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
-use quorate_api::specification::JobInstance;
+use quorate_api::specification::{JobInstance, derive_report_digest, get_table_id};
 use quorate_circuit::Program;
+use quorate_circuit::report::{ReportSet, SetReport};
 
 use super::JobRegister;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
 use crate::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, MemberId, PartyId};
 use crate::preparation::{Claim, PreparedProgram};
 use crate::time::Timestamp;
 
@@ -41,6 +43,8 @@ pub(super) struct Defaults {
 pub struct Job {
     pub instance: JobInstance,
     pub digest: Digest,
+    /// The index and the definition of a report of a set. Such a job has no slots.
+    report: Option<(u8, Arc<SetReport>)>,
     phase: JobPhase,
     slots: Vec<Slot>,
     closing: Option<Candidate<Closing>>,
@@ -63,6 +67,7 @@ impl Job {
         let mut job = Self {
             digest: instance.compute_digest(),
             instance,
+            report: None,
             phase: JobPhase::Collecting,
             slots: vec![Slot::default(); bank_count],
             closing: None,
@@ -74,6 +79,75 @@ impl Job {
         };
         job.reference_blobs(now, content, blobs.into_iter());
         job
+    }
+
+    /// Returns the job of this set's report with `index`. If `previous` has the same definition, they
+    /// share one decoded table.
+    pub(super) fn derive_report(
+        &self,
+        now: Timestamp,
+        content: &mut Content,
+        index: u8,
+        previous: Option<&Self>,
+    ) -> Option<Self> {
+        let report = self.get_report_set()?.reports.get(usize::from(index))?;
+        let mut job = Self {
+            digest: derive_report_digest(self.digest, Some(index)),
+            report: Some((index, report.clone())),
+            program: previous
+                .filter(|job| job.get_report() == Some(report))
+                .and_then(|job| job.program.clone()),
+            ..Self::new(now, content, self.instance.clone(), 0)
+        };
+        job.reference_blobs(now, content, std::iter::once(get_table_id(report)));
+        job.referenced_bytes = 0;
+        Some(job)
+    }
+
+    /// Copies the closing and the plan of `set` to its report, which has no decided plan yet.
+    pub(super) fn follow_set(&mut self, set: &Self) {
+        self.closing = set.closing.clone();
+        if let Some(plan) = set.get_plan() {
+            self.phase = JobPhase::Running(plan.derive_report(self.get_id().get_report()));
+        } else if set.is_closing() {
+            self.phase = JobPhase::Closing(Defaults::default());
+        }
+    }
+
+    /// Returns the ID, with the index of a report.
+    pub fn get_id(&self) -> JobId {
+        self.instance
+            .get_id()
+            .with_report(self.report.as_ref().map(|(index, _)| *index))
+    }
+
+    pub fn get_report(&self) -> Option<&Arc<SetReport>> {
+        Some(&self.report.as_ref()?.1)
+    }
+
+    /// Returns the program, if it is known and is a set.
+    pub fn get_report_set(&self) -> Option<&ReportSet> {
+        match &*self.program.as_ref()?.0 {
+            Program::ReportSet(set) => Some(set),
+            _ => None,
+        }
+    }
+
+    /// Returns the blob that the program is decoded from.
+    pub fn get_program_blob(&self) -> ContentId {
+        (self.get_report()).map_or(self.instance.get_specification().program, |report| {
+            get_table_id(report)
+        })
+    }
+
+    /// Returns the view that `member` gets, if it is a recipient.
+    pub fn find_view(&self, member: MemberId) -> Option<usize> {
+        let is_listed =
+            (self.get_report()).is_none_or(|report| report.recipients.contains(&member.0.into()));
+        self.instance
+            .get_specification()
+            .find_view(member)
+            .filter(|_| is_listed)
     }
 
     pub fn is_collecting(&self) -> bool {
@@ -165,6 +239,7 @@ impl Job {
     pub fn iter_input_blobs(&self) -> impl Iterator<Item = Digest> {
         let specification = self.instance.get_specification();
         (self.referenced_blobs.iter().copied())
+            .filter(|_| self.report.is_none())
             .filter(|digest| !specification.iter_content().any(|id| id.digest == *digest))
     }
 

@@ -42,7 +42,7 @@ impl JobRegisters for JobId {
 
     fn from_group(group: &[u8]) -> Option<Self> {
         let text = str::from_utf8(group.strip_prefix(GROUP_PREFIX)?).ok()?;
-        text.parse().ok()
+        Self::try_from(text.to_owned()).ok()
     }
 
     fn to_register_key(&self, register: JobRegister) -> RegisterKey {

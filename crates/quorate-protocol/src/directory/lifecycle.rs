@@ -53,12 +53,16 @@ impl Directory {
         if job.get_decided_closing().is_some() {
             self.changed_jobs.extend(id.get_successor());
         }
-        job.advance_phase(context, content);
+        match id.get_report() {
+            Some(_) => self.follow_set(id),
+            None => job.advance_phase(context, content),
+        }
+        let job = &self.jobs[id];
         let is_decided = job.get_plan().is_some();
         if is_decided {
             tracing::info!(job = %id, "the plan is decided");
             self.open_jobs.remove(id);
-        } else if job.is_closing() {
+        } else if job.is_closing() && id.get_report().is_none() {
             self.propose_closing(context, content, id);
         }
         is_decided
@@ -67,10 +71,11 @@ impl Directory {
     /// Returns `id` and the jobs that are deleted with it.
     pub(super) fn list_dependent_jobs(&self, id: JobId) -> Vec<JobId> {
         let mut ids = vec![id.clone()];
-        if id.get_occurrence().is_none() {
+        if id == id.with_occurrence(None) {
             ids.extend(self.iter_occurrences(&id).map(|(id, _)| id.clone()));
         }
-        ids
+        let reports = ids.iter().flat_map(|id| self.iter_reports(id));
+        reports.map(Job::get_id).chain(ids.clone()).collect()
     }
 
     /// Removes a job whose registers were deleted.
@@ -114,6 +119,12 @@ impl Directory {
     }
 
     fn open_job(&mut self, context: &mut Context, content: &mut Content, id: &JobId) {
+        if id.get_report().is_some() {
+            if let Some(job) = self.build_report_job(context.now, content, id) {
+                self.insert_job(context, content, id, job);
+            }
+            return;
+        }
         let Some(definition) = self.get_definition(id) else {
             return;
         };
@@ -127,13 +138,22 @@ impl Directory {
         {
             return;
         }
-        let program = definition.value.specification.program.digest;
+
         let instance = JobInstance {
             definition,
             occurrence: id.get_occurrence(),
         };
         let bank_count = self.roster.get_parties().len();
         let job = Job::new(context.now, content, instance, bank_count);
+        self.insert_job(context, content, id, job);
+    }
+
+    /// Adds a new job with the decisions of its registers, and loads its program.
+    fn insert_job(&mut self, context: &mut Context, content: &mut Content, id: &JobId, job: Job) {
+        let missing_program = job
+            .get_program()
+            .is_none()
+            .then(|| job.get_program_blob().digest);
         self.jobs.insert(id.clone(), job);
         self.open_jobs.insert(id.clone());
         let decisions: Vec<_> = (self.registers.iter_group(&id.to_group()))
@@ -143,8 +163,10 @@ impl Directory {
         for (key, value) in decisions {
             self.record_value(context, content, &key, &value, true);
         }
-        self.programs.add_job(program, id.clone());
-        content.load_blob(context, program, CLIENT_PRIORITY);
+        if let Some(program) = missing_program {
+            self.programs.add_job(program, id.clone());
+            content.load_blob(context, program, CLIENT_PRIORITY);
+        }
     }
 
     /// Marks the occurrences that start a run of undeleted ones, unless the series has a job.

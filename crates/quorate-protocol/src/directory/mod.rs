@@ -11,6 +11,7 @@ mod keys;
 mod lifecycle;
 mod programs;
 mod queries;
+mod report_sets;
 mod retention;
 #[cfg(test)]
 mod tests;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
+use quorate_api::specification::decode_table;
 use quorate_circuit::Program;
 
 use super::Job;
@@ -41,17 +42,29 @@ impl ProgramLoads {
         for id in self.0.remove(&digest).unwrap_or_default() {
             if let Some(job) = jobs.get(&id) {
                 let specification = job.instance.get_specification();
-                let key = encode_value(&(&specification.recipients, specification.suppliers));
-                let (_, ids) = groups.entry(key).or_insert((specification, Vec::new()));
+                let report = job.get_report().cloned();
+                let key =
+                    encode_value(&(&specification.recipients, specification.suppliers, &report));
+                let (.., ids) = groups
+                    .entry(key)
+                    .or_insert((specification, report, Vec::new()));
                 ids.push(id);
             }
         }
-        for (specification, ids) in groups.into_values() {
+        for (specification, report, ids) in groups.into_values() {
             let (specification, roster, data) =
                 (specification.clone(), roster.clone(), data.clone());
             context.outbox.spawn_task(CLIENT_PRIORITY, move || {
-                let program = specification.decode_program(&roster, &data).map(Arc::new);
-                DecodedProgram(ids, program.map_err(|error| error.to_string()))
+                let program = match report {
+                    Some(report) => {
+                        decode_table(&roster, &report, &data).map(|(program, _)| program)
+                    }
+                    None => specification.decode_program(&roster, &data),
+                };
+                DecodedProgram(
+                    ids,
+                    program.map(Arc::new).map_err(|error| error.to_string()),
+                )
             });
         }
     }

@@ -80,7 +80,9 @@ impl Directory {
 
     /// Returns the undeleted occurrences of the series with the name of `id`, oldest first.
     pub fn iter_occurrences(&self, id: &JobId) -> impl DoubleEndedIterator<Item = (&JobId, &Job)> {
-        (self.jobs).range(id.with_occurrence(Some(1))..=id.with_occurrence(Some(u32::MAX)))
+        (self.jobs)
+            .range(id.with_occurrence(Some(1))..=id.with_occurrence(Some(u32::MAX)))
+            .filter(|(id, _)| id.get_report().is_none())
     }
 
     /// Returns the job, or `None` if this party has not learned of it yet.
@@ -126,7 +128,11 @@ impl Directory {
 
     /// Returns the key epoch that the job closes with. A rotation does not cost it its preparation.
     pub fn choose_key_epoch(&self, id: &JobId) -> Option<u64> {
-        let claimed = self.jobs.get(id)?.get_claim().map(Claim::get_key_epoch);
+        let jobs = std::iter::once(self.jobs.get(id)?).chain(self.iter_reports(id));
+        let claimed = jobs
+            .filter_map(Job::get_claim)
+            .map(Claim::get_key_epoch)
+            .max();
         let has_keys = |&epoch: &u64| matches!(self.find_keys(epoch), Ok(Some(_)));
         claimed.filter(has_keys).or(self.keys.find_plan_epoch())
     }

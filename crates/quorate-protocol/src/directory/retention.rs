@@ -159,6 +159,19 @@ impl Retention {
                 continue;
             };
             let tombstone = encode_value(&Tombstone(closing));
+            if id.get_report().is_some() {
+                if self
+                    .find_expired_closing(context, directory.get_input_owner(job))
+                    .is_some()
+                {
+                    deletions.push((id.to_group(), tombstone));
+                }
+                continue;
+            }
+            // Only its set names the register group of a report.
+            if directory.iter_reports(id).next().is_some() {
+                continue;
+            }
             if closing.is_end_of_series() {
                 if directory.iter_occurrences(id).count() == 1 {
                     deletions.push((id.with_occurrence(None).to_group(), tombstone.clone()));

@@ -10,6 +10,7 @@ use quorate_api::plan::InputRecord;
 use quorate_circuit::stage::InputId;
 
 use super::expanded::ExpandedInputs;
+use super::set_inputs::{SetInputs, SharesCell};
 use super::{BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
 use crate::bundle::BundleError;
 use crate::content::Content;
@@ -32,6 +33,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 struct InputLoad {
     opener: BundleOpener,
     request: InputRequest,
+    /// Present for a report of a set.
+    cell: Option<SharesCell>,
     /// The header and the part, with their data once it is loaded.
     blobs: [(Digest, Option<Bytes>); 2],
 }
@@ -42,6 +45,7 @@ pub(crate) struct MaskedInputs {
     /// The input parts that the engine waits for, by plan.
     loads: BTreeMap<(Digest, InputId), InputLoad>,
     expanded_inputs: ExpandedInputs,
+    set_inputs: SetInputs,
     /// The loads whose header was corrupted, with the time of the next attempt.
     retries: Vec<(Timestamp, InputRequest)>,
 }
@@ -53,6 +57,7 @@ impl MaskedInputs {
             identity,
             loads: BTreeMap::new(),
             expanded_inputs: ExpandedInputs::default(),
+            set_inputs: SetInputs::default(),
             retries: Vec::new(),
         }
     }
@@ -75,9 +80,16 @@ impl MaskedInputs {
                 return true;
             };
             let (opener, header, part) = (load.opener.clone(), header.clone(), part.clone());
-            let request = load.request;
+            let (request, cell) = (load.request, load.cell.take());
             context.outbox.spawn_task(request.priority, move || {
-                match opener.open_part(&header, input.part, part) {
+                let open_part = || opener.open_part(&header, input.part, part);
+                let shares = match cell {
+                    Some(cell) => cell
+                        .get_or_init(|| open_part().map(InputShares::expand_integers))
+                        .clone(),
+                    None => open_part(),
+                };
+                match shares {
                     Ok(shares) => InputOutput::Shares(plan, input, shares),
                     Err(error) => InputOutput::Unopened(request, error),
                 }
@@ -119,9 +131,18 @@ impl InputStore for MaskedInputs {
     ) {
         let (plan, input, priority) = (request.plan, request.input, request.priority);
         let (bank, header) = (input.source.get_party(), record.bundle.header.digest);
-        if let Some(shares) =
-            (self.expanded_inputs).take_shares(&(job.instance.get_id(), bank), header)
-        {
+        let id = job.instance.get_id();
+        let mut shares = (self.expanded_inputs).take_shares(&(id.clone(), bank), header);
+        let cell = job
+            .get_report()
+            .map(|_| self.set_inputs.acquire_cell(id, header, plan));
+        if let Some(cell) = &cell {
+            let known = shares
+                .map(|shares| cell.get_or_init(|| Ok(shares)))
+                .or(cell.get());
+            shares = known.and_then(|shares| shares.clone().ok());
+        }
+        if let Some(shares) = shares {
             context
                 .outbox
                 .spawn_task(priority, move || InputOutput::Shares(plan, input, shares));
@@ -135,6 +156,7 @@ impl InputStore for MaskedInputs {
             let load = InputLoad {
                 opener,
                 request,
+                cell,
                 blobs,
             };
             self.loads.insert((plan, input), load);
@@ -227,5 +249,6 @@ impl InputStore for MaskedInputs {
     fn handle_tick(&mut self, _: &mut Context, _: &mut Content, directory: &Directory) {
         let is_running = |id: &JobId| directory.get_job(id).is_some_and(|job| !job.has_ended());
         self.expanded_inputs.retain_jobs(is_running);
+        self.set_inputs.retain_jobs(is_running);
     }
 }

@@ -5,6 +5,7 @@ mod dealt_headers;
 mod expanded;
 mod masked;
 mod opener;
+mod set_inputs;
 mod share_repair;
 #[cfg(test)]
 mod tests;

@@ -30,7 +30,13 @@ impl Runs {
         if job.is_collecting() || job.has_ended() || self.get_started_decision(id).is_some() {
             return None;
         }
-        let plan = (job.get_plan().cloned()).or_else(|| job.build_plan(Certainty::Probable))?;
+        let plan = (job.get_plan().cloned()).or_else(|| {
+            let plan = resources
+                .directory
+                .get_input_owner(job)
+                .build_plan(Certainty::Probable)?;
+            Some(plan.derive_report(id.get_report()))
+        })?;
         if !self.jobs_by_plan.contains_key(&plan.digest) {
             self.stop_run(context, resources, id);
         } else if plan.decision.is_none() {
@@ -44,6 +50,7 @@ impl Runs {
             None => plan.value.check_runnable(parameters.threshold),
         };
         match key_epoch.and_then(|epoch| self.randomness.find_source(directory, job, epoch)) {
+            Ok(_) if job.get_report_set().is_some() => {}
             Ok(source) => {
                 let assignment = assign_plan(parameters, &plan, job.get_program()?, source?);
                 self.started_plans.insert(id.clone(), plan.clone());

@@ -61,6 +61,7 @@ impl Runs {
         let threshold = resources.directory.get_roster().get_parameters().threshold;
         if context.get_wall_time() - due_at > RECENT_DURATION
             && plan.value.check_runnable(threshold).is_ok()
+            && resources.directory.iter_reports(id).next().is_none()
             && !self.jobs_by_plan.contains_key(&plan.digest)
             && !resources.engine.is_restoring(plan.digest)
         {
@@ -79,8 +80,9 @@ impl Runs {
         was_closing: bool,
     ) {
         self.activate_job(context, resources, id);
+        resources.directory.advance_set(context.now, id);
         self.repair_order.update_job(resources, id);
-        if was_closing {
+        if was_closing && id.get_report().is_none() {
             randomness::endorse_plan(&mut resources.directory, id);
         }
         randomness::bind_dealt_randomness(context, resources, id);

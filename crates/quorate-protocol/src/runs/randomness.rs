@@ -59,8 +59,9 @@ impl Randomness {
     ) {
         if let Self::Dealt(keys, jobs) = self
             && !job.has_ended()
+            && job.get_report_set().is_none()
             && let Some(program) = job.get_program()
-            && jobs.insert(job.digest, job.instance.get_id()).is_none()
+            && jobs.insert(job.digest, job.get_id()).is_none()
         {
             let suppliers = job.instance.get_specification().suppliers.iter();
             let banks = suppliers.map(|bank| bank.to_index());
@@ -112,7 +113,7 @@ pub(super) fn pass_decisions(
     engine: &mut Engine,
     job: &Job,
 ) {
-    let group = job.instance.get_id().to_group();
+    let group = job.get_id().to_group();
     for (key, value) in directory.get_registers().iter_group(&group) {
         pass_decision(context, engine, job, key.index, value);
     }
@@ -135,6 +136,8 @@ pub(super) fn pass_decision(
 /// Returns the continuity value whose randomness the decided plan of the job may consume. After
 /// `None`, the job is advanced when its plan is bound.
 pub(super) fn bind_decided_plan(directory: &mut Directory, id: &JobId) -> Option<ContinuityValue> {
+    // The plan of a report is a function of its set's, so one binding covers all.
+    let id = &id.with_report(None);
     let plan = directory.get_job(id)?.get_plan()?.digest;
     (directory.get_registers_mut()).bind_decided_plan(&id.to_group(), plan)
 }

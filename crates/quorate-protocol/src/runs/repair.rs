@@ -191,7 +191,7 @@ impl RepairOrder {
             return;
         };
         let lost_banks = resources.find_lost_banks(job);
-        let program = job.instance.get_specification().program.digest;
+        let program = job.get_program_blob().digest;
         if !lost_banks.is_empty() {
             let message = LostInputs(id.clone(), lost_banks).into();
             (context.outbox).send_message(context.responsive_peers, message, Delivery::Control);

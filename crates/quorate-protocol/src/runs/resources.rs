@@ -40,7 +40,8 @@ impl Resources {
             (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
                 || self.inputs.is_lost(&self.content, bundle.header.digest)
         };
-        let records = (job.get_slots().iter()).map(|slot| slot.find_end(Certainty::Decided).record);
+        let records = (self.directory.get_input_owner(job).get_slots().iter())
+            .map(|slot| slot.find_end(Certainty::Decided).record);
         ((0..).zip(records))
             .filter(|(_, record)| !job.has_ended() && record.is_some_and(is_lost))
             .map(|(bank, _)| PartyId(bank))

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
+use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 
 pub(crate) use self::pending::Requester;
@@ -174,6 +175,14 @@ impl Service {
             | RequestBody::GetResult(job)
             | RequestBody::GetStatus(job) => job.clone(),
         };
+        let is_read = matches!(
+            body,
+            RequestBody::GetResult(_) | RequestBody::GetContent(..) | RequestBody::GetStatus(_)
+        );
+        if job.get_report().is_some() && !is_read {
+            return requester
+                .send_response(context, ResponseBody::Refused(Refusal::UnknownJob(job)));
+        }
         let request = PendingRequest {
             job,
             body,
@@ -199,7 +208,12 @@ impl Service {
             self.releases.remove_job(id);
         }
         for requester in self.requests.find_requesters(id) {
-            if let Some(request) = self.requests.remove_request(requester) {
+            let is_affected = id.get_report().is_none()
+                || self
+                    .requests
+                    .get_request(requester)
+                    .is_some_and(|request| request.job == *id);
+            if is_affected && let Some(request) = self.requests.remove_request(requester) {
                 self.serve_request(context, resources, runs, requester, request);
             }
         }

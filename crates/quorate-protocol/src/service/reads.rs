@@ -45,7 +45,13 @@ pub(super) fn load_content(
     let Some(definition) = directory.get_definition(id) else {
         return Ok(None);
     };
-    if !(definition.value.specification.iter_content()).any(|blob| blob.digest == digest) {
+    let table = match (id.get_report(), directory.get_job(id)) {
+        (Some(_), None) => return Ok(None),
+        (_, job) => job.map(|job| job.get_program_blob()),
+    };
+    if !(definition.value.specification.iter_content().chain(table))
+        .any(|blob| blob.digest == digest)
+    {
         let cause = format!("job {id} has no content {digest}");
         return Err(Refusal::InvalidRequest(cause));
     }

@@ -65,7 +65,10 @@ impl Releases {
         let Some(job) = resources.directory.find_job(id)? else {
             return Ok(None);
         };
-        let view = job.instance.get_specification().find_view(member);
+        if job.get_report_set().is_some() {
+            return Err(Refusal::ReportRequired(id.clone()));
+        }
+        let view = job.find_view(member);
         let view = view.ok_or_else(|| Refusal::NotRecipient(id.clone()))?;
         if let Some(failure) = job.get_failure() {
             return Ok(Some(ResponseBody::Failed(failure.clone())));
@@ -110,7 +113,7 @@ impl Releases {
                 continue;
             };
             let is_waiting = matches!(&request.body, RequestBody::GetResult(job) if job == id)
-                && job.instance.get_specification().find_view(member) == Some(view);
+                && job.find_view(member) == Some(view);
             if !is_waiting || std::mem::replace(&mut request.is_started, true) {
                 continue;
             }
@@ -121,8 +124,13 @@ impl Releases {
                 let body = match Sealed::seal_plaintext(&keys, sealing_context, &share, &mut random)
                 {
                     Ok(share) => ResponseBody::ResultShare(Box::new(ResultShare {
+                        signature: sign_statement(
+                            &identity,
+                            &PlanFinished {
+                                plan: decided.compute_digest(),
+                            },
+                        ),
                         plan: Arc::unwrap_or_clone(decided),
-                        signature: sign_statement(&identity, &PlanFinished { plan }),
                         attempt,
                         field,
                         share,

@@ -46,10 +46,14 @@ pub(super) fn read_status(
             job => job,
         },
     };
-    if job
+    let reports = job
+        .iter()
+        .flat_map(|job| directory.iter_reports(&job.get_id()));
+    if reports
+        .chain(job)
         .filter(|job| !job.has_ended())
-        .and_then(|job| job.get_plan())
-        .is_some_and(|plan| resources.engine.is_restoring(plan.digest))
+        .filter_map(Job::get_plan)
+        .any(|plan| resources.engine.is_restoring(plan.digest))
     {
         return Ok(Some(ResponseBody::Busy));
     }
@@ -76,7 +80,11 @@ pub(super) fn list_jobs(
             || job.instance.get_opening_time() <= context.get_wall_time();
         (job.has_ended() && job.get_failure().is_none()) || (has_opened && !is_last_finished)
     };
-    let mut jobs: Vec<&Job> = candidates.map(|(_, job)| job).filter(is_listed).collect();
+    let mut jobs: Vec<&Job> = candidates
+        .map(|(_, job)| job)
+        .filter(|job| job.get_report().is_none())
+        .filter(is_listed)
+        .collect();
     jobs.sort_by_cached_key(|job| std::cmp::Reverse(job.instance.get_opening_time()));
     let max_count = if is_last_finished {
         1
@@ -126,12 +134,23 @@ pub(super) fn is_unfinished(context: &Context, resources: &Resources, id: &JobId
 
 fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) -> JobView {
     let directory = &resources.directory;
-    let started_plan = runs.get_started_plan(&job.instance.get_id());
-    let run = started_plan.and_then(|plan| resources.engine.get_status(context, plan.digest));
+    let started_plan = runs.get_started_plan(&job.get_id());
+    // A set shows the run of the report that is furthest behind, or that finished last.
+    let report_plans = directory
+        .iter_reports(&job.get_id())
+        .filter_map(|report| runs.get_started_plan(&report.get_id()));
+    let run = report_plans
+        .chain(started_plan)
+        .filter_map(|plan| resources.engine.get_status(context, plan.digest))
+        .min_by_key(|run| (run.finished_at.map(std::cmp::Reverse), run.committed_layer));
     let state = match run.as_ref().map(|run| &run.state) {
         _ if job.get_failure().is_some() => JobState::Failed,
         _ if job.has_ended() => JobState::Finished,
-        _ if job.is_collecting() && !job.should_close(context.get_wall_time()) => {
+        _ if job.is_collecting()
+            && !directory
+                .get_input_owner(job)
+                .should_close(context.get_wall_time()) =>
+        {
             JobState::Collecting
         }
         Some(RunState::Paused) => JobState::Paused,
@@ -142,7 +161,7 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
     let known_plan = job.get_plan().or(started_plan);
     let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
     let is_due = due_at < deadline_at || deadline_at <= context.get_wall_time();
-    let participation = (job.get_slots().iter())
+    let participation = (directory.get_input_owner(job).get_slots().iter())
         .map(|slot| match slot.find_end(Certainty::Decided) {
             end if end.fresh_count > 0 => Participation::Fresh,
             end if end.record.is_some() => Participation::Stale,
@@ -150,7 +169,7 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         })
         .collect();
     JobView {
-        id: job.instance.get_id(),
+        id: job.get_id(),
         state,
         failure: job.get_failure().cloned(),
         plan: job.get_plan().map(|plan| plan.digest),

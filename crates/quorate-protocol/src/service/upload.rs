@@ -16,6 +16,7 @@ use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{LinkStatus, RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
+use quorate_circuit::report::MAX_REPORT_COUNT;
 
 use self::link_reservation::LinkReservation;
 use self::list_prefetch::ListPrefetch;
@@ -280,7 +281,11 @@ impl Uploads {
         {
             return Err(Refusal::BankAsCreator);
         }
-        check_size(&blobs, 2, MAX_PROGRAM_BYTES + MAX_COUNTERPARTY_LIST_BYTES)?;
+        check_size(
+            &blobs,
+            2 + MAX_REPORT_COUNT,
+            MAX_PROGRAM_BYTES + MAX_COUNTERPARTY_LIST_BYTES,
+        )?;
         let pinned_until = context.get_wall_time() + CREATION_PIN_DURATION;
         let uploader = Uploader::Client(requester);
         self.spawn_verification(context, uploader, blobs, pinned_until, |_, _| Ok(None));

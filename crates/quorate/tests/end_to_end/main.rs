@@ -20,6 +20,7 @@ mod lifecycle;
 mod options;
 mod privacy;
 mod programs;
+mod report_sets;
 mod resources;
 mod results;
 mod submissions;

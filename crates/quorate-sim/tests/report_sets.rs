@@ -1,0 +1,22 @@
+//! Report sets under the faults of random scenarios.
+
+use quorate_sim::{FIRST_DEALT_SEED, RunError, Scenario};
+
+fn run_sets(first_seed: u64) -> Result<(), RunError> {
+    let has_set = |scenario: &Scenario| scenario.jobs[0].get_set().is_some();
+    ((first_seed..)
+        .map(Scenario::from_seed)
+        .filter(has_set)
+        .take(8))
+    .try_for_each(|scenario| scenario.run_simulation().map(drop))
+}
+
+#[test]
+fn sets_keep_the_promises_with_prss() -> Result<(), RunError> {
+    run_sets(1000)
+}
+
+#[test]
+fn sets_keep_the_promises_with_dealt_randomness() -> Result<(), RunError> {
+    run_sets(FIRST_DEALT_SEED + 1000)
+}
