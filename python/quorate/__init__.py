@@ -13,6 +13,7 @@ from quorate.errors import (
     ProgramError,
     QuorateError,
     RefusedError,
+    SkippedIdsWarning,
     UnfinishedError,
 )
 from quorate.functions import (
@@ -26,7 +27,7 @@ from quorate.functions import (
     where,
 )
 from quorate.program import Program
-from quorate.records import ClusterStatus, JobStatus, ProgramResult, Report, ReportRow
+from quorate.records import ClusterStatus, Counterparty, JobStatus, ProgramResult, Report, ReportRow
 
 atexit.register(_native.stop_runtime)
 
@@ -37,6 +38,7 @@ __all__ = [
     "Client",
     "ClusterStatus",
     "ClusterTimeoutError",
+    "Counterparty",
     "InvalidInputError",
     "JobFailedError",
     "JobStatus",
@@ -48,6 +50,7 @@ __all__ = [
     "RefusedError",
     "Report",
     "ReportRow",
+    "SkippedIdsWarning",
     "UnfinishedError",
     "broadcast_to",
     "concatenate",

@@ -3,6 +3,7 @@
 import json
 import operator
 import os
+import warnings
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -18,11 +19,12 @@ from quorate._tables import (
     convert_exposures,
     convert_set_list,
 )
-from quorate.errors import InvalidInputError, QuorateError
+from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
 from quorate.program import BankArrays, Program, decode_outputs
 from quorate.records import (
     AuditDocument,
     ClusterStatus,
+    Counterparty,
     Duration,
     ExposureOptions,
     FileOptions,
@@ -119,13 +121,16 @@ class Client:
         counterparty list. An amount with more than 2 decimal places is refused unless `round`.
 
         `as_of` is the time that the amounts refer to. It selects the occurrence of a series.
+        A `SkippedIdsWarning` names the IDs that `skip_unknown` has skipped.
         """
-        receipt = self._get_client().submit_exposures(
+        receipt, skipped_ids = self._get_client().submit_exposures(
             (job_id, _format_time("as_of", as_of)),
             (convert_exposures(exposures, "column" in options), _encode_options(options)),
             replace,
             self._format_submission_timeout(timeout),
         )
+        if skipped_ids:
+            warnings.warn(SkippedIdsWarning(job_id, skipped_ids), stacklevel=2)
         return cast("AuditDocument", json.loads(receipt))
 
     def submit_arrays(
@@ -197,6 +202,13 @@ class Client:
     def get_program(self, job_id: str, *, timeout: Duration | None = None) -> Program:
         """Downloads the program of a job, for review."""
         return Program(self._get_client().get_program(job_id, self._format_timeout(timeout)))
+
+    def get_counterparties(
+        self, job_id: str, *, timeout: Duration | None = None
+    ) -> list[Counterparty]:
+        """Downloads the counterparty list of a report."""
+        rows = self._get_client().get_counterparties(job_id, self._format_timeout(timeout))
+        return [Counterparty(*row) for row in rows]
 
     def get_status(self, job_id: str, *, timeout: Duration | None = None) -> JobStatus:
         """Returns the state and the progress of a job."""

@@ -27,3 +27,11 @@ class UnfinishedError(QuorateError):
 
 class ClusterTimeoutError(QuorateError, TimeoutError):
     """Too few parties answered. The outcome is unknown, so repeat the call."""
+
+
+class SkippedIdsWarning(UserWarning):
+    """A saved input omits the IDs `ids`, which are not in the list of its job."""
+
+    def __init__(self, job_id: str, ids: list[str]) -> None:
+        super().__init__(f"skipped the IDs that are not in the list of job {job_id}: {ids}")
+        self.ids = ids

@@ -49,6 +49,7 @@ class ExposureOptions(FileOptions, total=False):
     expect_rows: int
     expect_total: float | Decimal | str
     allow_empty: bool
+    skip_unknown: bool
 
 
 class ReportOptions(JobOptions, TableOptions, total=False):
@@ -90,6 +91,14 @@ class ClusterStatus(TypedDict):
     ready_count: int
     slack: int
     parties: list[dict[str, Any]]
+
+
+class Counterparty(NamedTuple):
+    """One row of a counterparty list."""
+
+    counterparty_id: str
+    name: str
+    group_id: str | None
 
 
 class ReportRow(NamedTuple):

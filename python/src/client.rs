@@ -96,6 +96,29 @@ impl Client {
         })
     }
 
+    /// Returns the ID, the name and the group ID of each row.
+    fn get_counterparties(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        timeout: &str,
+    ) -> PyResult<Vec<(String, String, Option<String>)>> {
+        let id = parse_job_id(id)?;
+        self.run_operation(python, timeout, async move |client, deadline| {
+            let job = client.get_job(&id, deadline).await?;
+            let rows = job.require_counterparties()?.iter_counterparties();
+            Ok(rows
+                .map(|row| {
+                    (
+                        row.id.into(),
+                        row.name.into(),
+                        row.group_id.map(str::to_owned),
+                    )
+                })
+                .collect())
+        })
+    }
+
     fn cancel_job(&self, python: Python<'_>, id: &str, timeout: &str) -> PyResult<()> {
         let id = parse_job_id(id)?;
         self.run_operation(python, timeout, async move |client, deadline| {
@@ -131,7 +154,7 @@ impl Client {
         })
     }
 
-    /// `input` is the table and the JSON of its options.
+    /// `input` is the table and the JSON of its options. Returns the receipt and the skipped IDs.
     fn submit_exposures(
         &self,
         python: Python<'_>,
@@ -139,22 +162,25 @@ impl Client {
         input: (ExposureTable, String),
         is_replacement: bool,
         timeout: SubmissionTimeout,
-    ) -> PyResult<String> {
+    ) -> PyResult<(String, Vec<String>)> {
         let (table, options) = (input.0, decode_options(&input.1)?);
         let parse_table = || table.parse_exposures(options);
-        self.submit_values(
+        let (client, (sender, skipped_ids)) = (self.client.clone(), std::sync::mpsc::channel());
+        let receipt = self.submit_values(
             python,
             selector,
             is_replacement,
             timeout,
             parse_table,
-            |exposures, job| {
-                let values = exposures
-                    .compute_values(&job)
+            move |exposures, job| {
+                let (values, ids) = exposures
+                    .compute_values(&client, &job)
                     .map_err(convert_client_error)?;
+                sender.send(ids).ok();
                 Ok((values, job))
             },
-        )
+        )?;
+        Ok((receipt, skipped_ids.try_recv().unwrap_or_default()))
     }
 
     /// `program` is the one that `input` was encoded for, with whether the caller approves it.

@@ -94,8 +94,12 @@ impl ExposureTable {
 }
 
 impl ParsedExposures {
-    /// Returns the values that a bank submits to the report `job`.
-    pub(crate) fn compute_values(self, job: &Job) -> Result<Vec<i64>, ClientError> {
+    /// Returns the values that a bank submits to the report `job`, and the skipped IDs.
+    pub(crate) fn compute_values(
+        self,
+        client: &NetworkClient,
+        job: &Job,
+    ) -> Result<(Vec<i64>, Vec<String>), ClientError> {
         let exposures = match self {
             Self::ById(exposures) => *exposures,
             Self::InListOrder(amounts, options) => {
@@ -108,7 +112,7 @@ impl ParsedExposures {
                 )?
             }
         };
-        job.compute_values(&exposures)
+        client.compute_report_values(job, &exposures)
     }
 }
 

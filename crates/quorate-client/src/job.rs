@@ -49,6 +49,12 @@ impl Job {
         self.instance.get_id()
     }
 
+    /// Returns the counterparty list, which a user's program lacks.
+    pub fn require_counterparties(&self) -> Result<&Arc<CounterpartyList>, ClientError> {
+        (self.counterparties.as_ref())
+            .ok_or_else(|| ClientError::InvalidCounterparties(self.get_id()))
+    }
+
     /// Returns another one-based `occurrence` of the same series, or `None` for any other job.
     pub fn with_occurrence(&self, occurrence: u32) -> Option<Self> {
         let instance = JobInstance {

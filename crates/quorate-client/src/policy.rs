@@ -46,6 +46,9 @@ pub struct Policy {
     /// The hexadecimal digests of the users' programs that the bank submits to. A digest covers the
     /// program's recipients, so `recipients` applies only to reports.
     pub programs: Vec<String>,
+    /// The largest share of a file's distinct IDs that `skip_unknown` may skip. A list that omits more
+    /// chooses the rows that reach the top.
+    pub max_skipped_percent: u8,
 }
 
 impl Default for Policy {
@@ -64,6 +67,7 @@ impl Default for Policy {
             max_input_age_seconds: None,
             currencies: Vec::new(),
             programs: Vec::new(),
+            max_skipped_percent: 1,
         }
     }
 }
@@ -129,6 +133,9 @@ pub enum PolicyViolation {
     /// See [`Policy::programs`].
     #[error("its program, with the digest {0}, is not in `programs` and has no other approval")]
     Program(String),
+    /// See [`Policy::max_skipped_percent`].
+    #[error("its list lacks {0} of the file's {1} IDs, and `max_skipped_percent` is {2}")]
+    SkippedIds(usize, usize, u8),
 }
 
 impl Policy {
@@ -150,6 +157,22 @@ impl Policy {
     pub(crate) fn get_min_bank_count(&self, supplier_count: usize) -> usize {
         self.min_bank_count
             .map_or(supplier_count, |count| count.min(supplier_count))
+    }
+
+    /// Checks that a file with `id_count` distinct IDs may have `skipped_count` unlisted ones.
+    pub fn check_skipped_ids(
+        &self,
+        skipped_count: usize,
+        id_count: usize,
+    ) -> Result<(), PolicyViolation> {
+        let percent = self.max_skipped_percent;
+        (100 * skipped_count <= usize::from(percent) * id_count)
+            .then_some(())
+            .ok_or(PolicyViolation::SkippedIds(
+                skipped_count,
+                id_count,
+                percent,
+            ))
     }
 
     /// Returns the first rule that `job` breaks.

@@ -10,7 +10,9 @@ use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters, ReportVi
 use quorate_files::{CounterpartyList, Exposures, Groups, ListFile, Report, ReportRow};
 use quorate_types::time::Timestamp;
 
+use crate::client::Client;
 use crate::creation::JobParameters;
+use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::job::Job;
 use crate::result::JobResult;
@@ -79,20 +81,32 @@ impl Job {
     ///
     /// Refuses exposures that state another currency or as-of time, and an all-zero input to a series.
     pub fn compute_values(&self, exposures: &Exposures) -> Result<Vec<i64>, ClientError> {
+        self.check_qualifiers(exposures)?;
+        let (list, groups) = self.get_input_rows()?;
+        self.finish_values(exposures, exposures.compute_net_amounts(list)?, groups)
+    }
+
+    fn check_qualifiers(&self, exposures: &Exposures) -> Result<(), ClientError> {
         let specification = self.instance.get_specification();
         let as_of =
             (self.instance.get_as_of_time()).map(|time| UNIX_EPOCH + (time - Timestamp::default()));
-        exposures.check_qualifiers(specification.currency.as_deref(), as_of)?;
-        let values = self.sum_groups(exposures)?;
-        if specification.series.is_some() {
+        Ok(exposures.check_qualifiers(specification.currency.as_deref(), as_of)?)
+    }
+
+    fn finish_values(
+        &self,
+        exposures: &Exposures,
+        amounts: Vec<i64>,
+        groups: Option<Groups>,
+    ) -> Result<Vec<i64>, ClientError> {
+        let values = Self::sum_groups(amounts, groups)?;
+        if self.instance.get_specification().series.is_some() {
             exposures.check_series_values(&values)?;
         }
         Ok(values)
     }
 
-    fn sum_groups(&self, exposures: &Exposures) -> Result<Vec<i64>, ClientError> {
-        let (list, groups) = self.get_input_rows()?;
-        let amounts = exposures.compute_net_amounts(list)?;
+    fn sum_groups(amounts: Vec<i64>, groups: Option<Groups>) -> Result<Vec<i64>, ClientError> {
         let Some(groups) = groups else {
             return Ok(amounts);
         };
@@ -133,6 +147,25 @@ impl Job {
             }
         }
         Err(ClientError::InvalidCounterparties(self.get_id()))
+    }
+}
+
+impl<E: Environment> Client<E> {
+    /// Like [`Job::compute_values`], but applies the option `skip_unknown` within the bank's policy, and
+    /// also returns the skipped IDs.
+    pub fn compute_report_values(
+        &self,
+        job: &Job,
+        exposures: &Exposures,
+    ) -> Result<(Vec<i64>, Vec<String>), ClientError> {
+        job.check_qualifiers(exposures)?;
+        let (list, groups) = job.get_input_rows()?;
+        let (amounts, skipped_ids) = exposures.compute_listed_amounts(list)?;
+        (self
+            .policy
+            .check_skipped_ids(skipped_ids.len(), exposures.get_id_count()))
+        .map_err(|violation| ClientError::Policy(job.get_id(), violation))?;
+        Ok((job.finish_values(exposures, amounts, groups)?, skipped_ids))
     }
 }
 

@@ -194,6 +194,17 @@ pub enum FileErrorKind {
     /// An ID is not in the job's list.
     #[error("unknown counterparty_id {0:?}: it is not in the job's counterparty list")]
     UnknownId(String),
+    /// Several IDs are not in the job's list: the first, and the others with their lines.
+    #[error(
+        "unknown counterparty_id {first:?}: it is not in the job's counterparty list, and neither is {}",
+        .others.iter().map(|(id, line)| format!("{id:?} (line {line})")).collect::<Vec<_>>().join(", ")
+    )]
+    UnknownIds {
+        /// The first unknown ID.
+        first: String,
+        /// Each further one, with its first line.
+        others: Vec<(String, usize)>,
+    },
     /// A list has an ID twice.
     #[error(
         "duplicate counterparty_id {id:?}, first on line {first_line} (letter case is ignored)"

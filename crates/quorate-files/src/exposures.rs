@@ -38,6 +38,7 @@ pub struct Exposures {
     layout: TableLayout,
     outside_rows: Vec<OutsideRow>,
     is_empty_allowed: bool,
+    is_skip_allowed: bool,
 }
 
 impl fmt::Debug for Exposures {
@@ -143,6 +144,11 @@ impl Exposures {
         self.row_count
     }
 
+    /// Returns the number of distinct IDs.
+    pub fn get_id_count(&self) -> usize {
+        self.net_exposures.get_entries().len()
+    }
+
     /// Returns the sum of all rows in hundredths.
     pub fn get_total(&self) -> i128 {
         let entries = self.net_exposures.get_entries();
@@ -174,8 +180,25 @@ impl Exposures {
         Err(LineError::from(FileErrorKind::EmptyInput).attach_file(&self.file_name))
     }
 
-    /// Returns the net amount in hundredths of each counterparty of `list`, or the first unknown ID.
+    /// Returns the net amount in hundredths of each counterparty of `list`, or all unknown IDs.
     pub fn compute_net_amounts(&self, list: &CounterpartyList) -> Result<Vec<i64>, FileError> {
+        Ok(self.match_list(list, false)?.0)
+    }
+
+    /// Like [`Self::compute_net_amounts`], but with the option `skip_unknown` it returns the unknown
+    /// IDs beside the amounts.
+    pub fn compute_listed_amounts(
+        &self,
+        list: &CounterpartyList,
+    ) -> Result<(Vec<i64>, Vec<String>), FileError> {
+        self.match_list(list, self.is_skip_allowed)
+    }
+
+    fn match_list(
+        &self,
+        list: &CounterpartyList,
+        is_skip_allowed: bool,
+    ) -> Result<(Vec<i64>, Vec<String>), FileError> {
         self.check_outside_rows(
             list.iter_counterparties()
                 .map(|counterparty| counterparty.id),
@@ -196,18 +219,27 @@ impl Exposures {
                 amounts.push(net.map_or(0, |net| *net.hundredths as i64));
             }
         }
+        let mut unknown_ids = Vec::new();
         if known_count < table.get_entries().len() {
             let known_ids: HashSet<_> = ids.collect();
-            if let Some(net) = (table.get_entries().iter())
-                .find(|net| !known_ids.contains(&normalize_id(table.get_spelling(net))))
-            {
-                let kind = FileErrorKind::UnknownId(table.get_spelling(net).to_owned());
-                return Err(kind
-                    .attach_line(net.first_line as usize)
-                    .attach_file(&self.file_name));
-            }
+            unknown_ids.extend(
+                (table.get_entries().iter())
+                    .filter(|net| !known_ids.contains(&normalize_id(table.get_spelling(net))))
+                    .map(|net| (table.get_spelling(net).to_owned(), net.first_line as usize)),
+            );
         }
-        Ok(amounts)
+        if is_skip_allowed || unknown_ids.is_empty() {
+            return Ok((amounts, unknown_ids.into_iter().map(|(id, _)| id).collect()));
+        }
+        let (first, line) = unknown_ids.remove(0);
+        let kind = match unknown_ids.is_empty() {
+            true => FileErrorKind::UnknownId(first),
+            false => FileErrorKind::UnknownIds {
+                first,
+                others: unknown_ids,
+            },
+        };
+        Err(kind.attach_line(line).attach_file(&self.file_name))
     }
 
     /// Refuses a row outside the table that has one of `known_ids` and a number.
@@ -368,6 +400,7 @@ impl<'a> ExposuresBuilder<'a> {
             layout: TableLayout::default(),
             outside_rows: Vec::new(),
             is_empty_allowed: self.options.allow_empty,
+            is_skip_allowed: self.options.skip_unknown,
         };
         self.options
             .check_control_totals(exposures.row_count, exposures.get_total())?;

@@ -24,6 +24,8 @@ pub struct InputOptions {
     pub expect_total: Option<String>,
     /// Accepts exposures for a series although all their net amounts are zero.
     pub allow_empty: bool,
+    /// Skips the IDs that are not in the job's list, up to the policy's `max_skipped_percent`.
+    pub skip_unknown: bool,
 }
 
 impl InputOptions {
@@ -103,9 +105,10 @@ impl InputOptions {
         }
     }
 
-    /// Refuses control totals, for the input of a program, which declares its own element count.
+    /// Refuses control totals and `skip_unknown`, for the input of a program, which declares its own element count.
     pub(crate) fn refuse_control_totals(&self) -> Result<(), FileErrorKind> {
         let name = match (self.expect_rows, &self.expect_total) {
+            (None, None) if self.skip_unknown => "skip-unknown",
             (None, None) => return Ok(()),
             (Some(_), _) => "expect-rows",
             (None, Some(_)) => "expect-total",

@@ -41,6 +41,8 @@ struct SavedInput {
     job_id: String,
     /// The number of data rows.
     row_count: usize,
+    /// The IDs that `skip_unknown` skipped. No other member learns them.
+    skipped_ids: Vec<String>,
     /// The signed receipt, which `quorate audit verify` checks offline.
     #[schema(value_type = Object)]
     receipt: AuditDocument,
@@ -53,6 +55,8 @@ struct CheckedInput {
     job_id: String,
     /// The number of data rows.
     row_count: usize,
+    /// The IDs that `skip_unknown` would skip.
+    skipped_ids: Vec<String>,
     /// The sum of all rows.
     total: String,
     #[serde(flatten)]
@@ -63,6 +67,7 @@ struct CheckedInput {
 struct ValidInput {
     job: Job,
     values: Vec<i64>,
+    skipped_ids: Vec<String>,
     row_count: usize,
     total: String,
     layout: TableLayout,
@@ -101,6 +106,7 @@ async fn submit_input(
     let receipt = client.submit_input(&input.job, input.values, query.replace, deadline);
     Ok(Json(SavedInput {
         receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt.await?),
+        skipped_ids: input.skipped_ids,
         job_id: input.job.get_id().to_string(),
         row_count: input.row_count,
     }))
@@ -124,6 +130,7 @@ async fn check_input(
     Ok(Json(CheckedInput {
         job_id: input.job.get_id().to_string(),
         row_count: input.row_count,
+        skipped_ids: input.skipped_ids,
         total: input.total,
         layout: input.layout,
     }))
@@ -153,9 +160,12 @@ async fn read_input<T>(
             .await?)
     };
     let ((exposures, permit), job) = tokio::try_join!(read_exposures, read_job)?;
+    let client = state.client.clone();
     let validate_input = move || {
+        let (values, skipped_ids) = client.compute_report_values(&job, &exposures)?;
         Ok(ValidInput {
-            values: job.compute_values(&exposures)?,
+            values,
+            skipped_ids,
             job,
             row_count: exposures.get_row_count(),
             total: format_amount(exposures.get_total()),

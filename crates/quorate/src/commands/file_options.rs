@@ -24,6 +24,9 @@ pub struct InputArguments {
     /// Accept exposures for a series although all their net amounts are zero
     #[arg(long)]
     allow_empty: bool,
+    /// Skip and name the IDs that are not in the job's list, up to the policy's max_skipped_percent
+    #[arg(long)]
+    skip_unknown: bool,
 }
 
 impl InputArguments {
@@ -36,6 +39,7 @@ impl InputArguments {
             expect_rows: self.expect_rows,
             expect_total: self.expect_total.clone(),
             allow_empty: self.allow_empty,
+            skip_unknown: self.skip_unknown,
         }
     }
 }

@@ -182,7 +182,8 @@ impl CheckCommand {
                 InputFile::read_file(&self.file, self.input.to_options())?.into_exposures()?;
             match &self.counterparties {
                 Some(path) => {
-                    drop(exposures.compute_net_amounts(&CounterpartyList::read_file(path)?)?)
+                    let list = CounterpartyList::read_file(path)?;
+                    report_skipped_ids(&exposures.compute_listed_amounts(&list)?.1);
                 }
                 None => print_progress(
                     "The IDs are not compared with a list; name a job or pass --counterparties",
@@ -239,10 +240,17 @@ fn read_values(
         ));
     }
     let exposures = file.into_exposures()?;
-    Ok((
-        job.compute_values(&exposures)?,
-        summarize_exposures(&exposures),
-    ))
+    let (values, skipped_ids) = client.compute_report_values(job, &exposures)?;
+    report_skipped_ids(&skipped_ids);
+    Ok((values, summarize_exposures(&exposures)))
+}
+
+fn report_skipped_ids(ids: &[String]) {
+    if !ids.is_empty() {
+        print_progress(format_args!(
+            "Skipped the IDs that are not in the list: {ids:?}"
+        ));
+    }
 }
 
 fn summarize_exposures(exposures: &Exposures) -> FileSummary {

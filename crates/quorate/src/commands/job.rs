@@ -27,6 +27,9 @@ pub enum JobCommand {
         /// Print the job's program file instead, to review it
         #[arg(long, conflicts_with = "json")]
         program: bool,
+        /// Print the job's counterparty list instead, as CSV
+        #[arg(long, conflicts_with_all = ["json", "program"])]
+        counterparties: bool,
     },
     /// Show the state and the progress of a job
     Status(JobQuery),
@@ -104,20 +107,25 @@ impl JobCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
             Self::Create(command) => command.run_command(),
-            Self::Show { query, program } => {
-                query.connection.run_with_client(async |client, deadline| {
-                    let job = client.get_job(&query.id, deadline).await?;
-                    if program {
-                        let program = job
-                            .get_custom_program()
-                            .ok_or(ClientError::NotCustomProgram(query.id.clone()))?;
-                        return Ok(print_result(&program.to_json())?);
-                    }
-                    let JobDescription { job, report } = job.build_description(client.get_roster());
-                    let description = FlatDescription { job, report };
-                    Ok(print_result(&format_record(&description, query.json)?)?)
-                })
-            }
+            Self::Show {
+                query,
+                program,
+                counterparties,
+            } => query.connection.run_with_client(async |client, deadline| {
+                let job = client.get_job(&query.id, deadline).await?;
+                if counterparties {
+                    return Ok(print_result(&job.require_counterparties()?.to_csv())?);
+                }
+                if program {
+                    let program = job
+                        .get_custom_program()
+                        .ok_or(ClientError::NotCustomProgram(query.id.clone()))?;
+                    return Ok(print_result(&program.to_json())?);
+                }
+                let JobDescription { job, report } = job.build_description(client.get_roster());
+                let description = FlatDescription { job, report };
+                Ok(print_result(&format_record(&description, query.json)?)?)
+            }),
             Self::Status(query) => query.connection.run_with_client(async |client, deadline| {
                 let status = client.get_status(&query.id, deadline).await?;
                 report_missing_quorum(&status);
