@@ -6,6 +6,7 @@ use bytes::Bytes;
 use quorate_api::dealt_bundle::DealtHeader;
 use quorate_api::plan::JobFailure;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
+use quorate_api::specification::derive_report_digest;
 use quorate_api::transfer::BundleData;
 use quorate_math::{Field, reconstruct_vector};
 use quorate_protocol::dealing::SegmentId;
@@ -245,8 +246,20 @@ impl Simulation {
                     .flat_map(|record| record.bundle.iter_content());
                 let mut blobs: BTreeSet<_> =
                     inputs.map(|blob| BlobName::Content(blob.digest)).collect();
-                blobs.insert(BlobName::Checkpoint(share.plan.compute_digest()));
                 let job = share.plan.job.get_id().to_string();
+                let report_count = self
+                    .oracle
+                    .0
+                    .get(&job)
+                    .and_then(|script| script.report_count);
+                for report in
+                    report_count.map_or(vec![None], |count| (0..count as u8).map(Some).collect())
+                {
+                    blobs.insert(BlobName::Checkpoint(derive_report_digest(
+                        share.plan.compute_digest(),
+                        report,
+                    )));
+                }
                 self.observer.ended_jobs.insert(job.clone());
                 self.observer.required_blobs.insert(job, blobs);
             }

@@ -50,7 +50,7 @@ pub struct Simulation {
     pub(crate) faults: Vec<Fault>,
     pub(crate) observer: Observer,
     pub(crate) message_filter: Option<MessageFilter>,
-    oracle: JobOracle,
+    pub(crate) oracle: JobOracle,
 }
 
 /// Why a run has failed.

@@ -109,7 +109,8 @@ impl Round<'_> {
         let (measurement, job_count) = (&mut self.measurement, self.shape.job_count);
         measurement.merge_round(jobs);
         let after_results = CostSample::sample_cluster(&cluster);
-        after_results.measure_floors(&before_submissions, &cluster, job_count, measurement)?;
+        let run_count = job_count * self.shape.set.map_or(1, |set| set.report_count);
+        after_results.measure_floors(&before_submissions, &cluster, run_count, measurement)?;
 
         // The total cost includes what the slow party fetches afterwards.
         change_party_links(&cluster, targets[0], LinkChange::Heal)?;

@@ -42,6 +42,7 @@ fn build_job(parameters: ReportParameters, draw: Distribution, seed: u64) -> Tes
         .create_context(SharingParameters::new(BANK_COUNT, 3)?)
         .dealers;
     job.set_dealers(dealers, 0);
+    job.context.is_dealt = job.parameters.algorithm == TopKAlgorithm::Tournament;
     Ok(job)
 }
 

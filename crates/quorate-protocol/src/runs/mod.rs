@@ -94,7 +94,8 @@ impl Runs {
             return;
         };
         let plan = job.get_plan().map(|plan| plan.digest);
-        if plan.is_some_and(|plan| self.backlog.is_deferred(plan)) {
+        // A set can end while it is deferred.
+        if plan.is_some_and(|plan| self.backlog.is_deferred(plan)) && !job.has_ended() {
             self.active_jobs.remove(id);
             return;
         }

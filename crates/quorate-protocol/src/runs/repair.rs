@@ -119,7 +119,10 @@ impl RepairOrder {
         backlog: &Backlog,
     ) -> usize {
         let (directory, content) = (&resources.directory, &resources.content);
-        let plans = self.iter_scanned_jobs(directory).filter_map(Job::get_plan);
+        let plans = self
+            .iter_scanned_jobs(directory)
+            .filter(|job| job.get_report_set().is_none())
+            .filter_map(Job::get_plan);
         let results = plans.filter(|plan| resources.engine.may_lack_result(context, plan.digest));
         let ranks = LazyCell::new(|| self.rank_input_blobs(directory, backlog));
         content.get_missing_count()

@@ -22,7 +22,7 @@ fn set_policy(cluster: &TestCluster, bank: usize, permissions: &[&str], max_top_
     let path = cluster.get_client_config_path(to_party(bank));
     let text = std::fs::read_to_string(&path).unwrap();
     let policy = format!(
-        "[policy]\nrecipients = ['risk-desk', 'bank-01']\nmax_top_count = {max_top_count}\n{} = true\n",
+        "[policy]\nmin_bank_count = 0\nrecipients = ['risk-desk', 'bank-01']\nmax_top_count = {max_top_count}\n{} = true\n",
         permissions.join(" = true\n")
     );
     std::fs::write(

@@ -1,0 +1,37 @@
+"""Report sets against real parties."""
+
+from decimal import Decimal
+
+import pandas as pd
+import pytest
+
+from quorate import InvalidInputError
+
+
+def test_a_set_takes_its_columns_from_a_data_frame(clients):
+    desk, *banks = clients
+    counterparties = pd.DataFrame(
+        {
+            "counterparty_id": ["A", "B", "C"],
+            "sector": ["énergie", "retail", "énergie"],
+            "parent": [7, 7, 8],
+            "limit": [3.5, 8, 100],
+        }
+    )
+    reports = [
+        {"name": "energy", "top": 1, "where": {"sector": "énergie"}},
+        {"name": "parents", "group_by": "parent"},
+        {"name": "breaches", "above": "limit"},
+    ]
+    with pytest.raises(InvalidInputError, match="sector"):
+        desk.create_report("frame-set", ["A", "B", "C"], reports=reports)
+    desk.create_report("frame-set", counterparties, reports=reports)
+    for bank in banks:
+        bank.submit_exposures("frame-set", {"A": 1, "B": 2, "C": 3})
+    expected = {"energy": [("C", 12)], "parents": [("7", 12), ("8", 12)], "breaches": [("A", 4)]}
+    for name, rows in expected.items():
+        report = desk.get_report("frame-set", report=name)
+        assert [(row.counterparty_id, row.total_exposure) for row in report.rows] == rows
+    assert report.limits == {"A": Decimal("3.50")}
+    with pytest.raises(InvalidInputError, match="one of energy, parents, breaches"):
+        desk.get_report("frame-set")
