@@ -1,5 +1,7 @@
 # The top-k algorithm for each cluster size
 
+The [tournament](tournament.md) is now a third candidate of this choice, and wins for the main job from 14 parties.
+
 ## Problem
 
 The shuffle applies t+1 permutations, and with dealt randomness every shared bit of a mask or an input

@@ -9,7 +9,7 @@ use std::time::Instant;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
-use quorate_circuit::stage::{InputSource, Step};
+use quorate_circuit::stage::{Encoding, InputSource, Opening, Step};
 use quorate_circuit::{CostEstimate, Phase, Program, ProgramContext};
 use quorate_math::SharingParameters;
 use rand::{Rng, SeedableRng};
@@ -107,8 +107,12 @@ fn print_stages(
         let sizes: Vec<usize> = (0..stage.get_round_count())
             .map(|round| stage.get_round_size_bytes(round))
             .collect();
+        let mask_bit_count: usize = (stage.openings.iter())
+            .filter(|opening| opening.encoding != Encoding::Elements && !opening.is_revealed)
+            .map(Opening::get_mask_length)
+            .sum();
         println!(
-            "stage {}: {} bytes {sizes:?}, {} nodes, {} openings, {:?} MB of memory, built in {build_time:.1?}",
+            "stage {}: {} bytes {sizes:?}, {mask_bit_count} mask bits, {} nodes, {} openings, {:?} MB of memory, built in {build_time:.1?}",
             evaluator.get_revealed().len(),
             sizes.iter().sum::<usize>(),
             stage.nodes.len(),
