@@ -7,7 +7,7 @@ use std::time::Duration;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{MemberId, PartyId};
 use quorate_types::roster::Roster;
-use quorate_types::time::Timestamp;
+use quorate_types::time::{Timestamp, scale_timeout};
 
 use crate::environment::{Channel, Environment};
 use crate::error::ClientError;
@@ -87,6 +87,11 @@ impl<E: Environment> Client<E> {
     pub fn check_policy(&self, job: &Job) -> Result<(), ClientError> {
         (self.policy.check_job(&self.roster, job))
             .map_err(|violation| ClientError::Policy(job.get_id(), violation))
+    }
+
+    /// Returns when `timeout`, scaled to the size of the cluster, expires.
+    pub(crate) fn compute_scaled_deadline(&self, timeout: Duration) -> Timestamp {
+        self.compute_deadline(scale_timeout(timeout, self.roster.get_parties().len()))
     }
 
     pub(crate) fn get_quorum_size(&self) -> usize {

@@ -57,8 +57,8 @@ impl Relay {
             nonce,
             body: encode_value(body).into(),
         };
-        self.next_attempt_at =
-            self.next_attempt_at + estimate_transfer_time(request.body.len() as u64);
+        self.next_attempt_at = client.compute_scaled_deadline(ATTEMPT_INTERVAL)
+            + estimate_transfer_time(request.body.len() as u64);
         let request = Box::new(Signed::new(&client.identity, client.member, request));
         channel.send_request(
             relay.into_iter().collect(),

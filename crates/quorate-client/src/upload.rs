@@ -212,12 +212,13 @@ impl<'a, E: Environment> Upload<'a, E> {
         self.send_query(party, true);
         self.phase = Phase::Queued(Gateway {
             party,
-            silent_at: now
-                + if party == self.id.bank {
+            silent_at: self
+                .client
+                .compute_scaled_deadline(if party == self.id.bank {
                     OWN_PARTY_TIMEOUT
                 } else {
                     SILENCE_TIMEOUT
-                },
+                }),
             active_at: now,
             activity_bytes: 0,
         });
@@ -341,7 +342,8 @@ impl<'a, E: Environment> Upload<'a, E> {
             {
                 let queue_time =
                     Duration::from_millis(status.queued_bytes / QUEUE_BYTES_PER_MILLISECOND);
-                gateway.silent_at = now + SILENCE_TIMEOUT + queue_time.min(STALL_TIMEOUT);
+                gateway.silent_at = self.client.compute_scaled_deadline(SILENCE_TIMEOUT)
+                    + queue_time.min(STALL_TIMEOUT);
                 if status.activity_bytes > gateway.activity_bytes {
                     is_active |= gateway.activity_bytes > 0;
                     (gateway.activity_bytes, gateway.active_at) = (status.activity_bytes, now);

@@ -278,7 +278,7 @@ impl Registers {
 
     /// Returns the next event. When none is left, it starts one write for all changes so far.
     pub fn poll_event(&mut self, context: &mut Context) -> Option<RegisterEvent> {
-        if self.events.is_empty() {
+        if self.events.is_empty() && self.writer.is_batch_due(context.now) {
             self.advance_registers(context);
         }
         self.events.extend(self.continuity.poll_event());

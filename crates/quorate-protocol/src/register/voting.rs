@@ -17,7 +17,7 @@ use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
 use crate::retry::RetryTimer;
-use crate::time::Timestamp;
+use crate::time::{Timestamp, scale_timeout};
 
 /// Above this number of undecided registers, the caller cannot open another.
 pub const MAX_UNDECIDED_COUNT: usize = 1 << 16;
@@ -33,6 +33,9 @@ const MAX_BALLOT_TIMEOUT_FACTOR: u32 = 5;
 
 /// Timeouts are extended by the time to broadcast the value at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 2.5e6;
+
+/// In a large cluster, timeouts are also extended by what [`scale_timeout`] adds to this time.
+const QUEUEING_TIME: Duration = Duration::from_millis(400);
 
 /// A message with a longer value stays off the control connection.
 const MAX_CONTROL_VALUE_BYTES: usize = 16 << 10;
@@ -160,6 +163,7 @@ impl Registers {
             return;
         }
         let has_quorum = self.get_responsive_quorum(context).is_some();
+        let queueing_time = scale_timeout(QUEUEING_TIME, context.peers.len() + 1) - QUEUEING_TIME;
         let mut retries = Vec::new();
         for (
             key,
@@ -174,8 +178,8 @@ impl Registers {
                 .round
                 .clamp(1, MAX_BALLOT_TIMEOUT_FACTOR);
             let broadcast_bytes = get_value_length(&instance.vote) * context.peers.len();
-            let transfer_time =
-                Duration::from_secs_f64(broadcast_bytes as f64 / MIN_BYTES_PER_SECOND);
+            let transfer_time = queueing_time
+                + Duration::from_secs_f64(broadcast_bytes as f64 / MIN_BYTES_PER_SECOND);
             let timeout = BALLOT_TIMEOUT * factor + transfer_time;
             let mut draw_ballot_time =
                 || context.now + self.entropy.random_range(timeout..timeout * 2);

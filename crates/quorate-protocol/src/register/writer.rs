@@ -18,6 +18,10 @@ use crate::time::Timestamp;
 
 /// The pause after a failed write.
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Each write causes a message to every peer. Above [`MAX_UNPACED_PARTY_COUNT`], each further party
+/// adds this pause between writes, which bounds the rate of vote messages that a party receives.
+const BATCH_INTERVAL_PER_PARTY: Duration = Duration::from_micros(800);
+const MAX_UNPACED_PARTY_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Writer {
@@ -26,6 +30,8 @@ pub(super) struct Writer {
     is_write_needed: bool,
     pending_write: Option<PendingWrite>,
     retry_at: Timestamp,
+    /// Until this time, votes are only recorded, so that they are evaluated and written as a batch.
+    next_batch_at: Timestamp,
     durable_vector: IncarnationVector,
     /// `Action::MarkDiskIntact` is due once a completed sync is durable.
     pub is_disk_damaged: bool,
@@ -47,6 +53,10 @@ impl Writer {
 
     pub fn mark_vote_dirty(&mut self, key: RegisterKey) {
         self.mark_dirty(RecordName::Subject(Subject::Register(key)));
+    }
+
+    pub fn is_batch_due(&self, now: Timestamp) -> bool {
+        now >= self.next_batch_at
     }
 
     /// Adds `name` to the next write without causing one.
@@ -110,9 +120,12 @@ impl Registers {
         if !writer.is_write_needed
             || writer.pending_write.is_some()
             || context.now < writer.retry_at
+            || !writer.is_batch_due(context.now)
         {
             return;
         }
+        let paced_count = (context.peers.len() + 1).saturating_sub(MAX_UNPACED_PARTY_COUNT);
+        writer.next_batch_at = context.now + BATCH_INTERVAL_PER_PARTY * paced_count as u32;
         writer.is_write_needed = false;
         let names = std::mem::take(&mut writer.dirty_records);
         let records = names.iter().map(|name| self.encode_record(name)).collect();

@@ -20,7 +20,7 @@ use quorate_api::request::{RequestBody, ResponseBody};
 
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
-use self::proposals::{cancel_job, commit_input, create_job};
+use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer};
 use self::reads::{Outcome, load_content, read_definition, read_slot};
 pub use self::relay::RelayMessage;
 use self::relay::{Relay, forward_request};
@@ -134,9 +134,8 @@ impl Service {
             self.relay.renew_origin(context.now, requester.origin);
         }
         // A relayed copy shares its ID with the request that this party itself has to answer.
-        if !matches!(body, RequestBody::Relay(..)) {
-            self.requests.remove_request(requester);
-        }
+        let is_repeated = !matches!(body, RequestBody::Relay(..))
+            && self.requests.remove_request(requester).is_some();
         let job = match &body {
             RequestBody::Withdraw => return,
             RequestBody::Relay(targets, request) => {
@@ -183,10 +182,15 @@ impl Service {
             return requester
                 .send_response(context, ResponseBody::Refused(Refusal::UnknownJob(job)));
         }
+        let parameters = resources.directory.get_roster().get_parameters();
+        let is_left_to_peers = matches!(body, RequestBody::CommitInput { .. })
+            && !is_repeated
+            && (requester.origin.relay)
+                .is_some_and(|(relay, _)| !is_first_proposer(parameters, relay, context.party));
         let request = PendingRequest {
             job,
             body,
-            is_started: false,
+            is_started: is_left_to_peers,
             is_acknowledged: false,
         };
         self.serve_request(context, resources, runs, requester, request);

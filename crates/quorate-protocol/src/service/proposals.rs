@@ -7,16 +7,20 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, ResponseBody};
 use quorate_api::specification::Definition;
 use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
+use quorate_math::SharingParameters;
 
 use super::reads::{Outcome, get_bank, read_definition};
 use crate::context::Context;
 use crate::decided_plan::ProposalState;
-use crate::directory::{Job, JobRegister};
+use crate::directory::{Job, JobRegister, JobRegisters};
 use crate::identity::Identity;
-use crate::ids::{MemberId, PartyId};
+use crate::ids::{MemberId, PartyId, encode_value};
 use crate::roster::Roster;
 use crate::runs::{Resources, Runs};
 use crate::signed::Signed;
+
+/// The average number of storage receipts that a party verifies per relayed input.
+const RECEIPT_CHECK_COUNT: usize = 11;
 
 pub(super) fn create_job(
     context: &Context,
@@ -55,6 +59,18 @@ pub(super) fn create_job(
     }
     resources.propose_value(context, (id, JobRegister::Definition), definition);
     Ok(None)
+}
+
+/// Returns whether `party` checks and proposes an input that `relay` passes on for the first time.
+/// The other parties vote for the proposal of these, and propose only if the request is repeated.
+pub(super) fn is_first_proposer(
+    parameters: SharingParameters,
+    relay: PartyId,
+    party: PartyId,
+) -> bool {
+    let party_count = parameters.party_count;
+    let distance = (party.to_index() + party_count - relay.to_index()) % party_count;
+    distance * parameters.get_quorum_size() < RECEIPT_CHECK_COUNT * party_count
 }
 
 /// Answers once the register at `position` of the member's slot is decided.
@@ -101,10 +117,19 @@ pub(super) fn commit_input(
     {
         return Ok(None);
     }
+    let register = JobRegister::Slot {
+        bank: bank.to_index(),
+        position,
+    };
+    // A peer has checked the proposal that this party votes for.
+    let probable = directory
+        .get_registers()
+        .get_probable(&id.to_register_key(register));
+    if probable.is_some_and(|probable| *probable == encode_value(&value)) {
+        return Ok(None);
+    }
     check_proposal(directory.get_roster(), job, bank, position, proposal)
         .map_err(Refusal::InvalidRequest)?;
-    let bank = bank.to_index();
-    let register = JobRegister::Slot { bank, position };
     resources.propose_value(context, (id, register), &value);
     Ok(None)
 }

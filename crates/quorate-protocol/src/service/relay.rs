@@ -23,6 +23,8 @@ use crate::time::Timestamp;
 
 /// A relayed request has no connection that could close, so it is dropped unless it is repeated.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// Every bank's submissions are relayed by its own party, so the limit grows with the cluster.
+const ORIGIN_COUNT_PER_PARTY: usize = 256;
 /// A request or response of up to this size does not wait behind bulk data.
 const MAX_CONTROL_BYTES: usize = 8 << 10;
 
@@ -141,7 +143,7 @@ impl Relay {
                 };
                 build_requester(member, None).send_response(context, body);
             }
-            Payload::Request(_) if self.relayed_origins.len() >= MAX_PENDING_REQUEST_COUNT => {}
+            Payload::Request(_) if self.is_full() => {}
             Payload::Request(request) => {
                 let requester = build_requester(request.signer, Some((peer, request.value.nonce)));
                 let roster = self.roster.clone();
@@ -154,6 +156,11 @@ impl Relay {
                 });
             }
         }
+    }
+
+    fn is_full(&self) -> bool {
+        let scaled_count = ORIGIN_COUNT_PER_PARTY * self.roster.get_parties().len();
+        self.relayed_origins.len() >= MAX_PENDING_REQUEST_COUNT.max(scaled_count)
     }
 
     pub fn renew_origin(&mut self, now: Timestamp, origin: Origin) {
