@@ -55,6 +55,8 @@ pub struct PartyStatistics {
     pub responsive_peer_count: usize,
     /// Bytes that this party sent around cut links, its own and those of others.
     pub forwarded_bytes: u64,
+    /// Bytes of other banks' inputs that came straight from their clients or parties.
+    pub received_upload_bytes: u64,
     /// The parties whose shares t+1 parties have found wrong.
     #[serde(skip)]
     pub faulty_parties: PartySet,
@@ -283,12 +285,18 @@ impl Party {
         (self.components.resources.engine).get_used_preparation(plan)
     }
 
+    /// Returns whether the bank's uploads or its list need a slow link. Other bulk data should then wait.
+    pub fn is_link_reserved(&self, now: Timestamp) -> bool {
+        self.components.service.get_uploads().is_link_reserved(now)
+    }
+
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         PartyStatistics {
             is_ready: self.components.resources.directory.is_ready(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             forwarded_bytes: self.forwarded_bytes,
+            received_upload_bytes: self.components.service.get_uploads().get_received_bytes(),
             clock_error_seconds: self.clocks.get_host_error_seconds(),
             faulty_parties: (self.components.resources.engine).get_faulty_parties(),
             engine: (self.components.resources.engine).get_statistics(),

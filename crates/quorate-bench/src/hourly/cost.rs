@@ -71,7 +71,12 @@ impl CostSample {
         );
         if let Some(clients) = self.get_client_increase(earlier) {
             let input_count = job_count * self.stored_bytes.len() as f64;
-            let uploaded_mb = clients.written_bytes / MEGA / input_count;
+            // In release 0.1.0, which lacks this metric, the clients send every copy themselves.
+            let uploads = self
+                .parties
+                .get_increases(&earlier.parties, "quorate_received_upload_bytes");
+            let uploaded_bytes = uploads.into_iter().reduce(|sum, bytes| sum + bytes);
+            let uploaded_mb = uploaded_bytes.unwrap_or(clients.written_bytes) / MEGA / input_count;
             measurement.add_to_mean("total_uploaded_mb", [uploaded_mb]);
             measurement.add_to_mean("client_cpu_seconds", [clients.cpu_seconds / input_count]);
         }

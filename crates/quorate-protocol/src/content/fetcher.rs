@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -19,6 +20,8 @@ const MAX_JOB_BYTES: u64 = 64 << 20;
 const INITIAL_JOB_WINDOW_BYTES: u64 = 12 << 20;
 const MAX_REPAIR_BYTES: u64 = 16 << 20;
 const INITIAL_REPAIR_WINDOW_BYTES: u64 = 1 << 20;
+/// While the link is reserved, a request lasts until no chunk has arrived for this long.
+const RESERVED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most chunks of one request. Larger blobs come from several peers at once.
 pub(super) const MAX_REQUEST_CHUNK_COUNT: u32 = 32;
 /// The most blobs that one pass over a queue skips because their sources are busy.
@@ -46,6 +49,8 @@ struct Request {
     chunks: Range<u32>,
     pending_chunks: BTreeSet<u32>,
     start: RequestStart,
+    /// When the request was sent, or its last chunk arrived.
+    progressed_at: Timestamp,
 }
 
 /// A blob and the first chunk of a request.
@@ -173,6 +178,7 @@ impl Fetcher {
         let mut finished_key = None;
         if let Some((&key, request)) = answered {
             request.pending_chunks.remove(&index);
+            request.progressed_at = context.now;
             let lane = &mut self.lanes[request.urgency.get_lane_index()];
             lane.requested_bytes -= size_bytes;
             (lane.get_window_mut(peer)).record_delivery(context.now, request.start, size_bytes);
@@ -234,6 +240,13 @@ impl Fetcher {
             let Some(blob) = self.blobs.get_mut(&key.0) else {
                 continue;
             };
+            // The party's own link is slow, and a withdrawn request still fills socket buffers.
+            if self.paused_urgency == Some(Urgency::Ahead(0))
+                && matches!(request.urgency, Urgency::Needed(_))
+                && context.now - request.progressed_at < RESERVED_LINK_TIMEOUT
+            {
+                continue;
+            }
             let lane_index = request.urgency.get_lane_index();
             let window = self.lanes[lane_index].get_window_mut(request.peer);
             let has_timed_out = window.check_timeout(context.now, &mut request.start);
@@ -321,6 +334,7 @@ impl Fetcher {
             urgency,
             chunks: chunks.clone(),
             pending_chunks: chunks.clone().collect(),
+            progressed_at: context.now,
             start: window.start_request(context.now, size_bytes),
         };
         lane.requested_bytes += size_bytes;

@@ -75,6 +75,10 @@ impl Service {
         &mut self.host
     }
 
+    pub fn get_uploads(&self) -> &Uploads {
+        &self.uploads
+    }
+
     pub fn get_uploads_mut(&mut self) -> &mut Uploads {
         &mut self.uploads
     }

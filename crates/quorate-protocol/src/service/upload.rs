@@ -41,8 +41,6 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_UPLOAD_COUNT: usize = 4096;
 /// How long a program and a counterparty list are kept without a job that names them.
 const CREATION_PIN_DURATION: Duration = Duration::from_secs(3600);
-/// After the inputs of due jobs.
-const LIST_PRIORITY: u64 = 1 << 62;
 
 /// Who learns the outcome of an upload.
 enum Uploader {
@@ -95,6 +93,15 @@ impl Uploads {
             list_prefetch: ListPrefetch::default(),
             link_reservation: LinkReservation::default(),
         }
+    }
+
+    /// Returns whether this party's bank needs its link now.
+    pub fn is_link_reserved(&self, now: Timestamp) -> bool {
+        self.transfers.is_link_saturated(now) || self.link_reservation.is_needed(now)
+    }
+
+    pub fn get_received_bytes(&self) -> u64 {
+        self.transfers.get_uploaded_bytes()
     }
 
     pub(super) fn remove_quotas(&mut self, id: &JobId) {
@@ -167,9 +174,12 @@ impl Uploads {
             .collect();
         let prefetch = &mut self.list_prefetch;
         for list in prefetch.update_lists(context.now, missing) {
-            resources.content.load_blob(context, list, LIST_PRIORITY);
+            resources.content.load_blob(context, list, CLIENT_PRIORITY);
         }
-        if self.transfers.is_link_saturated(context.now) || prefetch.is_fetching(context.now) {
+        prefetch.record_fetched_bytes(context.now, resources.content.get_fetched_bytes());
+        let is_list_slow =
+            prefetch.needs_link(context.now, |list| resources.content.is_fetching(list));
+        if self.transfers.is_link_saturated(context.now) || is_list_slow {
             resources
                 .content
                 .reserve_link_until(context.now + link_reservation::MIN_DURATION);

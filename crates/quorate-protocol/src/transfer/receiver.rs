@@ -77,6 +77,7 @@ pub struct Receiver {
     reachable_until: Vec<Timestamp>,
     complete_bundles: VecDeque<(TransferId, BundleData)>,
     next_sweep_at: Timestamp,
+    uploaded_bytes: u64,
 }
 
 impl Receiver {
@@ -96,12 +97,18 @@ impl Receiver {
             reachable_until: vec![Timestamp::default(); parameters.party_count],
             complete_bundles: VecDeque::new(),
             next_sweep_at: Timestamp::default(),
+            uploaded_bytes: 0,
         }
     }
 
     /// Returns whether the bank's uploads fill a slow link, which other traffic should leave to them.
     pub fn is_link_saturated(&self, now: Timestamp) -> bool {
         self.own_sender.is_link_saturated(now)
+    }
+
+    /// Returns the size of the ranges that have come straight over another bank's link.
+    pub fn get_uploaded_bytes(&self) -> u64 {
+        self.uploaded_bytes
     }
 
     /// Takes a bundle to verify and store. Answer with [`Self::handle_outcome`].
@@ -143,6 +150,9 @@ impl Receiver {
                 range.get_end(),
                 range.size_bytes
             )));
+        }
+        if id.bank != self.party && (upstream.is_client() || upstream == Upstream::Peer(id.bank)) {
+            self.uploaded_bytes += range.data.len() as u64;
         }
         range.targets = range.targets & context.peers;
         let transfer = self.open_transfer(now, &range).ok_or(Refusal::NotBank)?;

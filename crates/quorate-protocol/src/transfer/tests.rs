@@ -369,3 +369,15 @@ fn clients_of_one_bank_are_admitted_a_few_at_a_time() {
     network.run_for(Duration::from_secs(4));
     assert_eq!(list_admitted(&network), [0, 1, 2, 3, 4].into());
 }
+
+#[test]
+fn a_cluster_in_which_every_link_is_slow_stores_the_bundles() {
+    let mut network = Network::new(10);
+    network
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.bandwidth_mbit = 10);
+    network.start_transfers(3);
+    network.run_for(Duration::from_secs(12));
+    assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 3);
+}

@@ -18,6 +18,13 @@ pub(super) struct LinkReservation {
 }
 
 impl LinkReservation {
+    /// Returns whether the link is needed, and has been for longer than a fast link would be.
+    pub(super) fn is_needed(&self, now: Timestamp) -> bool {
+        (self.needed_at).is_some_and(|time| {
+            now - time < MIN_DURATION / 2 && time - self.needed_since >= MAX_FAST_LINK_NEED
+        })
+    }
+
     /// Records that the link is needed, and returns the end of the reservation.
     pub(super) fn record_need(&mut self, now: Timestamp) -> Timestamp {
         if (self.needed_at.replace(now)).is_none_or(|time| now - time > MIN_DURATION) {

@@ -11,8 +11,11 @@ use crate::time::Timestamp;
 
 /// Over a fast link, the creator's own upload arrives within this time.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
-/// A list that is still missing after this time may be lost, or may not fit on the disk.
-const MAX_FETCH_DURATION: Duration = Duration::from_secs(120);
+/// Without any fetched byte for this long, the link is not what delays a list.
+const STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// A link that delivers this much in one interval needs no reservation for [`STALL_TIMEOUT`].
+const FAST_LINK_BYTES: u64 = 2 << 20;
+const RATE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 enum ListState {
@@ -23,6 +26,11 @@ enum ListState {
 #[derive(Default)]
 pub(super) struct ListPrefetch {
     lists: BTreeMap<Digest, ListState>,
+    fetched_bytes: u64,
+    fetched_at: Timestamp,
+    /// The start of the current [`RATE_INTERVAL`], and `fetched_bytes` at that time.
+    interval_start: (Timestamp, u64),
+    fast_until: Timestamp,
 }
 
 impl ListPrefetch {
@@ -48,9 +56,27 @@ impl ListPrefetch {
         missing.into_iter().filter(start_fetch).collect()
     }
 
-    /// Returns whether a list needs the link.
-    pub(super) fn is_fetching(&self, now: Timestamp) -> bool {
-        (self.lists.values()).any(|state| matches!(*state, ListState::FetchedSince(time) if now - time < MAX_FETCH_DURATION))
+    /// Records the total size of all that the party has fetched.
+    pub(super) fn record_fetched_bytes(&mut self, now: Timestamp, fetched_bytes: u64) {
+        if std::mem::replace(&mut self.fetched_bytes, fetched_bytes) < fetched_bytes {
+            self.fetched_at = now;
+        }
+        if now - self.interval_start.0 > RATE_INTERVAL {
+            self.interval_start = (now, fetched_bytes);
+        } else if fetched_bytes - self.interval_start.1 >= FAST_LINK_BYTES {
+            self.fast_until = now + STALL_TIMEOUT;
+        }
+    }
+
+    /// Returns whether a list is arriving slowly. `is_fetching` tells whether one is being requested.
+    pub(super) fn needs_link(&self, now: Timestamp, is_fetching: impl Fn(Digest) -> bool) -> bool {
+        let is_arriving = |(&list, state): (&Digest, &ListState)| match *state {
+            ListState::FetchedSince(time) => {
+                now - time.max(self.fetched_at) < STALL_TIMEOUT && is_fetching(list)
+            }
+            ListState::MissingSince(_) => false,
+        };
+        now >= self.fast_until && self.lists.iter().any(is_arriving)
     }
 }
 
@@ -59,15 +85,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_list_is_fetched_once_and_needs_the_link_for_a_bounded_time() {
+    fn a_list_is_fetched_once_and_needs_the_link_only_while_it_arrives_slowly() {
         let (mut prefetch, list) = (ListPrefetch::default(), Digest([1; 32]));
         assert_eq!(prefetch.update_lists(Timestamp(0), [list].into()), []);
-        assert!(!prefetch.is_fetching(Timestamp(0)));
+        assert!(!prefetch.needs_link(Timestamp(0), |_| true));
         let now = Timestamp(0) + FETCH_DELAY;
         assert_eq!(prefetch.update_lists(now, [list].into()), [list]);
         assert_eq!(prefetch.update_lists(now, [list].into()), []);
-        assert!(prefetch.is_fetching(now) && !prefetch.is_fetching(now + MAX_FETCH_DURATION));
-        prefetch.update_lists(now, BTreeSet::new());
-        assert!(!prefetch.is_fetching(now));
+        assert!(prefetch.needs_link(now, |_| true) && !prefetch.needs_link(now, |_| false));
+        let now = now + STALL_TIMEOUT;
+        let needs = [0, 1, 1 + FAST_LINK_BYTES].map(|size_bytes| {
+            prefetch.record_fetched_bytes(now, size_bytes);
+            prefetch.needs_link(now, |_| true)
+        });
+        assert_eq!(needs, [false, true, false]);
     }
 }
