@@ -125,6 +125,12 @@ impl Job {
         Some(&self.report.as_ref()?.1)
     }
 
+    /// Returns what is added to the times that rank this job. The reports of a set then have one
+    /// order in the preparations, the dealing and the engine.
+    pub fn get_rank_offset(&self) -> Duration {
+        Duration::from_micros(self.report.as_ref().map_or(0, |&(index, _)| index.into()))
+    }
+
     /// Returns the program, if it is known and is a set.
     pub fn get_report_set(&self) -> Option<&ReportSet> {
         match &*self.program.as_ref()?.0 {

@@ -52,7 +52,8 @@ impl Runs {
         match key_epoch.and_then(|epoch| self.randomness.find_source(directory, job, epoch)) {
             Ok(_) if job.get_report_set().is_some() => {}
             Ok(source) => {
-                let assignment = assign_plan(parameters, &plan, job.get_program()?, source?);
+                let mut assignment = assign_plan(parameters, &plan, job.get_program()?, source?);
+                assignment.due_at = assignment.due_at + job.get_rank_offset();
                 self.started_plans.insert(id.clone(), plan.clone());
                 self.jobs_by_plan.insert(plan.digest, id.clone());
                 engine.start_job(context, assignment);

@@ -22,12 +22,12 @@ fn build_demand<'a>(
     expected_key_epoch: u64,
     state: AttemptState,
 ) -> Option<Demand<'a>> {
-    let deadline = job.instance.get_deadline();
+    let deadline = job.instance.get_deadline() + job.get_rank_offset();
     Some(Demand {
         job: job.digest,
         program: job.get_prepared_program()?,
         priority: match plan {
-            Some(plan) => Priority::Due(plan.get_due_time()),
+            Some(plan) => Priority::Due(plan.get_due_time() + job.get_rank_offset()),
             None if now < job.instance.get_opening_time() => Priority::Upcoming(deadline),
             None => Priority::Open(deadline),
         },
@@ -122,7 +122,8 @@ impl Runs {
         {
             let assignment = Assignment {
                 plan: preparation.id.digest,
-                due_at: Priority::Open(job.instance.get_deadline()).to_rank(),
+                due_at: Priority::Open(job.instance.get_deadline() + job.get_rank_offset())
+                    .to_rank(),
                 program,
                 program_context: ProgramContext {
                     phase: Phase::Preparation,

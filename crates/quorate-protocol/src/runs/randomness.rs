@@ -69,7 +69,7 @@ impl Randomness {
             engine.open_stock(OpenJob {
                 job: job.digest,
                 opening_time: job.instance.get_opening_time(),
-                deadline: job.instance.get_deadline(),
+                deadline: job.instance.get_deadline() + job.get_rank_offset(),
                 program_context: ProgramContext {
                     included_banks: banks.collect(),
                     ..program.create_context(directory.get_roster().get_parameters())
