@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import time
+import urllib.parse
 import urllib.request
 from datetime import UTC, datetime
 
@@ -108,6 +109,36 @@ def test_the_risk_desk_sees_the_report_with_names_as_text(page, cluster, tmp_pat
         expect(page.locator("#report")).to_have_text(
             "bank-01 is not a recipient of this job's result."
         )
+
+
+def test_the_risk_desk_chooses_a_report_of_a_set(page, cluster, tmp_path):
+    reports = "[[report]]\nname = 'top'\ntop = 1\n[[report]]\nname = 'breaches'\nabove = 'limit'\n"
+    amounts = [("counterparty_id", "exposure"), ("A", 2), ("B", 1)]
+    input_path = write_csv(tmp_path / "input.csv", amounts)
+    with cluster.start_server(RISK_DESK) as server:
+        request = urllib.request.Request(
+            urllib.parse.urljoin(
+                server.url, f"/v1/jobs/menu?reports={urllib.parse.quote(reports)}"
+            ),
+            b"counterparty_id,name,limit\nA,Acme,8\nB,Bolt,3.5\n",
+            {"Authorization": f"Bearer {server.token}"},
+            method="PUT",
+        )
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            assert json.load(response)["report"]["reports"][1]["above"] == "limit"
+        for bank in cluster.banks:
+            cluster.run_as(bank, "input", "submit", "menu", input_path)
+        sign_in(page, server)
+        page.get_by_role("link", name="menu").click()
+        cells = page.locator("#report tbody td")
+        expect(cells).to_have_text(["1", "Acme", "A", "8.00"])
+        page.select_option("#report-name", "breaches")
+        expect(cells).to_have_text(["1", "Bolt", "B", "4.00", "3.50"])
+        expect(page.locator("#qualifiers")).to_contain_text("Only totals above limit")
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Export CSV").click()
+        assert download.value.suggested_filename == "menu-breaches.csv"
+        assert "1,B,4.00,3.50,Bolt" in download.value.path().read_text()
 
 
 def test_a_bank_sees_whether_its_party_may_go_down(page, executable, tmp_path):

@@ -247,14 +247,8 @@ impl Simulation {
                 let mut blobs: BTreeSet<_> =
                     inputs.map(|blob| BlobName::Content(blob.digest)).collect();
                 let job = share.plan.job.get_id().to_string();
-                let report_count = self
-                    .oracle
-                    .0
-                    .get(&job)
-                    .and_then(|script| script.report_count);
-                for report in
-                    report_count.map_or(vec![None], |count| (0..count as u8).map(Some).collect())
-                {
+                let script = self.oracle.0.get(&job);
+                for report in script.map_or(vec![None], |script| script.list_reports()) {
                     blobs.insert(BlobName::Checkpoint(derive_report_digest(
                         share.plan.compute_digest(),
                         report,

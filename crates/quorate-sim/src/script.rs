@@ -58,6 +58,11 @@ pub struct SubmissionScript {
 }
 
 impl JobScript {
+    /// Returns the index of each report of a set, or one `None` for any other job.
+    pub fn list_reports(&self) -> Vec<Option<u8>> {
+        (self.report_count).map_or(vec![None], |count| (0..count as u8).map(Some).collect())
+    }
+
     /// Returns the report set, if the job is one.
     pub fn get_set(&self) -> Option<GeneratedSet> {
         Some(GeneratedSet {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::RequestBody;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_client::{
-    Channel, Client, ClientError, Environment, JobId, JobParameters, JobResult, JobState, Policy,
-    Series,
+    Channel, Client, ClientError, Environment, JobId, JobParameters, JobResult, JobState,
+    JobStatus, Policy, Series,
 };
 use quorate_files::{Counterparty, CounterpartyList};
 use quorate_types::identity::Identity;
@@ -74,8 +75,7 @@ impl Workload {
             deadline: job.instance.get_deadline() - START_TIMESTAMP,
             no_fault_time: script.no_fault_time,
         });
-        // Each report of a set has its own layers.
-        let watched_id = job.get_id().with_report(script.report_count.map(|_| 0));
+        let reports = script.list_reports();
         for submission in script.submissions {
             self.runtime.spawn_task(self.clone().submit_input(
                 job.get_id(),
@@ -84,7 +84,7 @@ impl Workload {
             ));
         }
         self.runtime
-            .spawn_task(self.clone().poll_status(watched_id));
+            .spawn_task(self.clone().poll_status(job.get_id(), reports));
         if let Some(delay) = script.cancel_delay {
             self.runtime
                 .spawn_task(self.clone().cancel_job(job.get_id(), delay));
@@ -241,22 +241,40 @@ impl Workload {
         }
     }
 
-    async fn poll_status(self, id: JobId) {
+    /// Records the progress of a job. That of a set is the sum over its `reports`.
+    async fn poll_status(self, id: JobId, reports: Vec<Option<u8>>) {
         let client = self.start_risk_desk();
+        let ids = Vec::from_iter(reports.into_iter().map(|report| id.with_report(report)));
+        let count_state = |statuses: &[JobStatus], state| {
+            statuses
+                .iter()
+                .filter(|status| status.state == state)
+                .count()
+        };
         loop {
             self.runtime.sleep_for(STATUS_INTERVAL).await;
             let requested_at = self.runtime.get_time();
-            match client
-                .get_status(&id, client.compute_deadline(COMMAND_TIMEOUT))
-                .await
-            {
-                Ok(status) if status.state > JobState::Running => return,
-                Ok(status) if status.state == JobState::Running => {
+            let deadline = client.compute_deadline(COMMAND_TIMEOUT);
+            match try_join_all(ids.iter().map(|id| client.get_status(id, deadline))).await {
+                Ok(statuses)
+                    if count_state(&statuses, JobState::Failed) > 0
+                        || count_state(&statuses, JobState::Finished) == ids.len() =>
+                {
+                    return;
+                }
+                Ok(statuses)
+                    if statuses
+                        .iter()
+                        .all(|status| status.state >= JobState::Running) =>
+                {
                     self.runtime.record_event(EventKind::StatusReceived {
                         job: id.with_report(None).to_string(),
                         requested_at,
-                        layer: status.layer.into(),
-                        committed_layer: status.committed_layer.into(),
+                        layer: statuses.iter().map(|status| u64::from(status.layer)).sum(),
+                        committed_layer: statuses
+                            .iter()
+                            .map(|status| u64::from(status.committed_layer))
+                            .sum(),
                     });
                 }
                 Ok(_) => {}
