@@ -17,6 +17,7 @@ GROUPS: dict[str, Callable[[Options], list[str]]] = {
     "hourly": hourly.measure_hourly,
     "arrivals": hourly.measure_arrivals,
     "slow-bank": hourly.measure_slow_bank,
+    "hourly-set": hourly.measure_set,
     "single": scenarios.measure_single,
     "burst": scenarios.measure_burst,
     "faults": scenarios.measure_faults,

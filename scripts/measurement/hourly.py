@@ -64,6 +64,15 @@ def measure_slow_bank(options: Options) -> list[str]:
     return [format_figure_rows(figures, {"`slow-bank`": run_rounds(options, "slow-bank", 3)})]
 
 
+def measure_set(options: Options) -> list[str]:
+    """Measures a set of 30 reports with one bank at 10 Mbit/s."""
+    figures = [
+        Figure("wait without a slow bank, s", "no_fault_wait_seconds", format_spread),
+        Figure("wait at 10 Mbit/s, s", "wait_at_10_mbit_seconds", format_spread),
+    ]
+    return [format_figure_rows(figures, {"`hourly-set`": run_rounds(options, "hourly-set", 3)})]
+
+
 def measure_variants(
     options: Options, variants: Mapping[str, Variant], run_count: int
 ) -> list[str]:

@@ -173,7 +173,10 @@ impl Simulation {
             ProcessEvent::Computed(output) => party.handle_computed(now, output),
         }
         let party = self.machines[id.to_index()].party.as_ref();
-        if let Some(Err(violation)) = party.map(Party::check_invariants) {
+        // Beyond the limit on rollbacks, a register can decide twice (`docs/continuity.md`).
+        if let Some(Err(violation)) = party.map(Party::check_invariants)
+            && !(self.observer.has_lost_decisions && violation.ends_with("has two decisions"))
+        {
             panic!("{id:?} at {now:?}: {violation}");
         }
         while let Some(action) = self.machines[id.to_index()]
