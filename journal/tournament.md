@@ -42,7 +42,8 @@ multiplication. At t=33 a mask then takes 13 additions and three summands instea
 At t=5 the transform saves nothing, so m is 1.
 
 **Spare groups.** The first selection may keep more than k groups. With one spare per 48 groups, 8.6% of 1,000 runs needed a third
-stage, so it is one per 36. A selection that ends after one stage repeats a comparison in the second, because every later
+stage, and with one per 36, 6.9%. A seventh pivot, and a limit of 12,288 comparisons in the last stage, bring both selections under 6%.
+They add about 2 MB to the figures on this page. A selection that ends after one stage repeats a comparison in the second, because every later
 segment would otherwise have the wrong size.
 
 ## Measurements

@@ -109,7 +109,7 @@ fn the_stages_of_a_tournament_match_their_snapshot() {
     }));
     assert_eq!(
         Digest::from_value("snapshot", &digests).to_string(),
-        "7a09b5850e756d551b490fc0fdea65cb879b3c67b4321555675060a1a5181d1d"
+        "4dde3052d2b58d21f5346ed565d3562f5540fca2978ad1ef227d4bf2d7288ca4"
     );
 }
 

@@ -23,11 +23,12 @@ pub(in crate::report) const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 16;
 const MAX_LEVEL_COUNT: usize = 5;
 const MAX_ARITY: usize = 4;
 
-/// The first stages of a selection compare each row with this many pivots, on average.
+/// The first stages of a selection compare each row with this many pivots, on average. The first pass
+/// has no third stage, and so takes one more.
 const PIVOT_COUNT: usize = 6;
 const PARTITION_STAGE_COUNT: usize = 2;
-/// The limit of the later stages, which covers all pairs of 128 rows.
-const MIN_COMPARISON_LIMIT: usize = 1 << 13;
+/// The limit of the later stages, which covers all pairs of 157 rows.
+const MIN_COMPARISON_LIMIT: usize = 12 << 10;
 
 /// The passes of a report: one over the maxima of `groups`, if there are any, and one over rows.
 #[derive(Clone, Debug)]
@@ -120,7 +121,10 @@ impl Pass {
     pub fn get_comparison_limit(&self, step: usize) -> usize {
         let row_count = self.shuffle.row_count;
         let is_large = step < PARTITION_STAGE_COUNT || self.is_sorted;
-        let pivot_count = if is_large { PIVOT_COUNT } else { 1 };
+        let pivot_count = match is_large {
+            true => PIVOT_COUNT + usize::from(!self.is_last),
+            false => 1,
+        };
         ((pivot_count * row_count).max(MIN_COMPARISON_LIMIT)).min(count_pairs(row_count))
     }
 
