@@ -9,6 +9,7 @@ use quorate_circuit::{InputPart, Program};
 use quorate_math::SharingParameters;
 use rand::CryptoRng;
 
+use super::claim::Offer;
 use crate::bundle::{Bundle, BundleError, VerifiedHeader};
 use crate::content::ContentId;
 use crate::dealing::{DealtBundle, DealtHeader, PairwiseKeys};
@@ -37,39 +38,47 @@ pub(super) struct BundleCodec {
     pub roster: Arc<Roster>,
     pub identity: Arc<Identity>,
     pub party: PartyId,
+    pub keys: Arc<PairwiseKeys>,
     pub program: Arc<Program>,
     /// The digest of the generation.
     pub binding: Digest,
 }
 
 impl BundleCodec {
-    /// Draws and shares a bundle. Returns the blobs of its [`super::claim::Offer`].
+    /// Draws and shares a bundle. Returns its offer, and one blob for all parties or one for each.
     pub fn deal_bundle(
         &self,
         random: &mut impl CryptoRng,
-    ) -> Result<Vec<(ContentId, Bytes)>, BundleError> {
+    ) -> Result<(Offer, Vec<(ContentId, Bytes)>), BundleError> {
         let (roster, identity, party, binding) =
             (&self.roster, &self.identity, self.party, self.binding);
         let parameters = roster.get_parameters();
         let layout = &self.program.get_dealer_layout(parameters);
         let values = &self.program.draw_dealer_parts(parameters, random);
+        let build_offer = |content| Offer {
+            dealer: party,
+            content,
+        };
         if parameters.is_dealt {
             let bundle = DealtBundle::share_values(
                 roster, identity, party, binding, layout, values, random,
             )?;
             let corrections = bundle.corrections.into_iter();
-            return Ok(Vec::from_iter(
-                corrections.map(|parts| join_blob(&bundle.header, &parts)),
+            let blobs = corrections.map(|parts| join_blob(&bundle.header, &parts));
+            return Ok((
+                build_offer(ContentId::from_bytes(&bundle.header)),
+                blobs.collect(),
             ));
         }
         let bundle = Bundle::mask_values(roster, identity, party, binding, layout, values, random)?;
-        Ok(vec![join_blob(&bundle.encode_header(), &bundle.parts)])
+        let (id, blob) = join_blob(&bundle.encode_header(), &bundle.parts);
+        Ok((build_offer(id), vec![(id, blob)]))
     }
 
-    /// Returns this party's shares of each part in its `blob` of the bundle of `dealer`.
+    /// Returns this party's shares of each part in its `blob` of the bundle of `offer`.
     pub fn open_bundle(
         &self,
-        dealer: PartyId,
+        offer: &Offer,
         mut blob: Bytes,
     ) -> Result<Vec<Arc<InputShares>>, BundleError> {
         let length = blob.first_chunk().ok_or(BundleError::Malformed)?;
@@ -82,18 +91,25 @@ impl BundleCodec {
         let header = take_bytes(LENGTH_BYTES + header_bytes)?.slice(LENGTH_BYTES..);
         let parameters = self.roster.get_parameters();
         if parameters.is_dealt {
-            let keys = PairwiseKeys::new(&self.roster, &self.identity, self.party);
+            if ContentId::from_bytes(&header) != offer.content {
+                return Err(BundleError::WrongBinding);
+            }
             let parts = DealtHeader::decode_parts(&header, parameters, self.party)?;
             return Result::from_iter(parts.iter().map(|part| {
                 let correction = part.correction.map(|_| take_bytes(part.get_size_bytes()));
-                let share = part.decrypt_share(&keys, correction.transpose()?.as_deref());
+                let share = part.decrypt_share(&self.keys, correction.transpose()?.as_deref());
                 Ok(Arc::new(InputShares::from_explicit(share)))
             }));
         }
         let layout = self.program.get_dealer_layout(parameters);
-        let bundle =
-            VerifiedHeader::decode_header(&header, &self.roster, dealer, self.binding, &layout)?
-                .open_seeds(&self.roster, &self.identity, self.party)?;
+        let bundle = VerifiedHeader::decode_header(
+            &header,
+            &self.roster,
+            offer.dealer,
+            self.binding,
+            &layout,
+        )?
+        .open_seeds(&self.roster, &self.identity, self.party)?;
         Result::from_iter(layout.iter().enumerate().map(|(index, part)| {
             let masked = take_bytes(part.get_size_bytes())?;
             Ok(Arc::new(bundle.open_part(index, masked)?.expand_integers()))

@@ -15,19 +15,15 @@ use crate::register::ContinuityValue;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     pub(super) dealer: PartyId,
-    /// One blob for all parties with PRSS, and one for each party with dealt randomness.
-    pub(super) blobs: Vec<ContentId>,
+    /// With PRSS, the blob of all parties. With dealt randomness, the header, which is in each
+    /// party's blob and has the digests of all shares.
+    pub(super) content: ContentId,
 }
 
 impl Offer {
-    /// Returns the blob from which `party` derives its shares.
-    pub(super) fn get_blob(&self, party: PartyId) -> Option<ContentId> {
-        (self.blobs.get(party.to_index()).or(self.blobs.first())).copied()
-    }
-
     /// Returns a short name. A dealer that has restarted offers a bundle with another one.
     pub(super) fn get_fingerprint(&self) -> u64 {
-        (self.blobs.first()).map_or(0, |blob| blob.digest.to_prefix())
+        self.content.digest.to_prefix()
     }
 }
 

@@ -1,6 +1,6 @@
 //! The bundles of one generation at one party: dealing its own, and fetching the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::entropy::Entropy;
 use crate::evaluation::InputShares;
 use crate::ids::{Digest, PartyId, PartySet};
-use crate::time::Timestamp;
+use crate::time::{Timestamp, scale_timeout};
 
 /// While a generation has no claim, one more party deals after each such interval.
 const SPARE_DEALER_INTERVAL: Duration = Duration::from_secs(2);
@@ -29,7 +29,7 @@ pub struct TaskOutput {
 }
 
 enum Computed {
-    Dealt(Vec<(ContentId, Bytes)>),
+    Dealt(Offer, Vec<(ContentId, Bytes)>),
     Opened(Offer, Vec<Arc<InputShares>>),
 }
 
@@ -48,6 +48,8 @@ pub(super) struct Generation {
     is_claimed: bool,
     /// By dealer.
     bundles: BTreeMap<PartyId, (Offer, BundleState)>,
+    /// By dealer, the blobs that this party has dealt, or the one that it fetches.
+    blobs: BTreeMap<PartyId, Vec<ContentId>>,
 }
 
 impl Generation {
@@ -59,6 +61,7 @@ impl Generation {
             entropy: Some(entropy),
             is_claimed: false,
             bundles: BTreeMap::new(),
+            blobs: BTreeMap::new(),
         }
     }
 
@@ -88,8 +91,9 @@ impl Generation {
         });
         // A due job waits for no dealer, whichever parties are about to fail.
         let slack = parameters.party_count - parameters.get_quorum_size();
+        let spare_interval = scale_timeout(SPARE_DEALER_INTERVAL, parameters.party_count);
         let spare_count = slack * usize::from(priority.is_due())
-            + (context.now - self.started_at).div_duration_f32(SPARE_DEALER_INTERVAL) as usize;
+            + (context.now - self.started_at).div_duration_f32(spare_interval) as usize;
         if (order.iter().take(dealer_count + spare_count)).any(|&party| party == context.party) {
             self.deal_bundle(context);
         }
@@ -99,6 +103,7 @@ impl Generation {
                 (holdings.get_holding(peer, binding)).and_then(|known| known.offer.as_ref());
             if let Some(offer) = offer.filter(|offer| offer.dealer == peer) {
                 self.add_offer(context, content, offer);
+                self.locate_blob(holdings, offer);
             }
         }
         let mut claimable = Vec::new();
@@ -145,6 +150,7 @@ impl Generation {
         }
         for offer in offers {
             self.add_offer(context, content, offer);
+            self.locate_blob(holdings, offer);
             self.fetch_bundle(context, content, holdings, offer, priority);
         }
     }
@@ -171,6 +177,10 @@ impl Generation {
         let own_bundle = self.bundles.get(&self.codec.party);
         Holding {
             offer: (own_bundle.filter(|_| !self.is_claimed)).map(|(offer, _)| offer.clone()),
+            blobs: (self.blobs.get(&self.codec.party))
+                .filter(|_| self.codec.keys.parameters.is_dealt)
+                .cloned()
+                .unwrap_or_default(),
             fingerprints: (self.bundles.values())
                 .filter(|(_, state)| matches!(state, BundleState::Held(_)))
                 .map(|(offer, _)| offer.get_fingerprint())
@@ -182,14 +192,15 @@ impl Generation {
     pub fn open_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) -> bool {
         let is_awaited = |offer: &Offer, state: &BundleState| {
             matches!(state, BundleState::Fetching)
-                && offer.get_blob(context.party).map(|blob| blob.digest) == Some(digest)
+                && get_blob(&self.blobs, offer.dealer, context.party).map(|blob| blob.digest)
+                    == Some(digest)
         };
         let mut bundles = self.bundles.values_mut();
         if let Some((offer, state)) = bundles.find(|(offer, state)| is_awaited(offer, state)) {
             *state = BundleState::Opening;
             let (offer, data) = (offer.clone(), data.clone());
             self.spawn_task(context, move |codec| {
-                let parts = codec.open_bundle(offer.dealer, data)?;
+                let parts = codec.open_bundle(&offer, data)?;
                 Ok(Computed::Opened(offer, parts))
             });
             return true;
@@ -204,13 +215,10 @@ impl Generation {
         output: TaskOutput,
     ) {
         match output.outcome {
-            Ok(Computed::Dealt(_)) if self.is_claimed => {}
-            Ok(Computed::Dealt(blobs)) => {
-                let offer = Offer {
-                    dealer: context.party,
-                    blobs: blobs.iter().map(|(id, _)| *id).collect(),
-                };
+            Ok(Computed::Dealt(..)) if self.is_claimed => {}
+            Ok(Computed::Dealt(offer, blobs)) => {
                 self.add_offer(context, content, &offer);
+                (self.blobs).insert(offer.dealer, blobs.iter().map(|(id, _)| *id).collect());
                 for (id, data) in blobs {
                     self.open_blob(context, id.digest, &data);
                     content.hold_volatile_blob(id.digest, data);
@@ -235,7 +243,7 @@ impl Generation {
         is_dropped: impl Fn(&Offer) -> bool,
     ) {
         for (_, (offer, _)) in (self.bundles).extract_if(.., |_, (offer, _)| is_dropped(offer)) {
-            for blob in offer.blobs {
+            for blob in self.blobs.remove(&offer.dealer).unwrap_or_default() {
                 content.drop_volatile_blob(context, blob.digest);
             }
         }
@@ -245,7 +253,8 @@ impl Generation {
         if let Some(mut entropy) = self.entropy.take() {
             let mut random = entropy.create_generator();
             self.spawn_task(context, move |codec| {
-                codec.deal_bundle(&mut random).map(Computed::Dealt)
+                let (offer, blobs) = codec.deal_bundle(&mut random)?;
+                Ok(Computed::Dealt(offer, blobs))
             });
         }
     }
@@ -255,6 +264,19 @@ impl Generation {
         if (self.bundles.get(&offer.dealer)).is_none_or(|(known, _)| known != offer) {
             self.drop_bundles(context, content, |known| known.dealer == offer.dealer);
             (self.bundles).insert(offer.dealer, (offer.clone(), BundleState::Fetching));
+        }
+    }
+
+    /// Records this party's blob of `offer`. With dealt randomness, only the dealer can name it.
+    fn locate_blob(&mut self, holdings: &Holdings, offer: &Offer) {
+        if let btree_map::Entry::Vacant(entry) = self.blobs.entry(offer.dealer) {
+            if !self.codec.keys.parameters.is_dealt {
+                entry.insert(vec![offer.content]);
+            } else if let Some(holding) = holdings.get_holding(offer.dealer, self.codec.binding)
+                && holding.fingerprints.contains(&offer.get_fingerprint())
+            {
+                entry.insert(holding.blobs.clone());
+            }
         }
     }
 
@@ -275,9 +297,8 @@ impl Generation {
             false => context.responsive_peers,
         };
         let sources = holdings.find_holders(candidates, self.codec.binding, offer);
-        let blob = offer
-            .get_blob(context.party)
-            .filter(|_| !sources.is_empty());
+        let blob =
+            get_blob(&self.blobs, offer.dealer, context.party).filter(|_| !sources.is_empty());
         if let Some(blob) = blob {
             content.fetch_volatile_blob(context, blob, sources, priority.to_urgency());
         }
@@ -298,4 +319,14 @@ impl Generation {
             output
         });
     }
+}
+
+/// Returns the blob from which `party` derives its shares of the bundle of `dealer`.
+fn get_blob(
+    blobs: &BTreeMap<PartyId, Vec<ContentId>>,
+    dealer: PartyId,
+    party: PartyId,
+) -> Option<ContentId> {
+    let blobs = blobs.get(&dealer)?;
+    blobs.get(party.to_index()).or(blobs.first()).copied()
 }

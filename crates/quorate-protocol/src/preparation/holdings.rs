@@ -6,8 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::claim::Offer;
+use crate::action::Delivery;
+use crate::content::ContentId;
+use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
-use crate::time::Timestamp;
+use crate::time::{Timestamp, scale_timeout};
 
 /// Changes are announced at once. Everything is repeated at the first interval while a generation
 /// lacks a claim, and at the second otherwise.
@@ -21,6 +24,8 @@ const MAX_GENERATION_COUNT: usize = 4096;
 pub(super) struct Holding {
     /// Its own bundle, until the generation has a claim.
     pub offer: Option<Offer>,
+    /// With dealt randomness, each party's blob of its own bundle. A message has only the receiver's.
+    pub blobs: Vec<ContentId>,
     /// The fingerprints of the bundles that it has opened.
     pub fingerprints: Vec<u64>,
 }
@@ -32,6 +37,31 @@ pub struct Message {
     is_complete: bool,
     /// `None` for a generation that the sender has left.
     holdings: Vec<(Digest, Option<Holding>)>,
+}
+
+impl Message {
+    pub(super) fn send_to(self, context: &mut Context, receivers: PartySet) {
+        let mut holdings = self.holdings.iter().flat_map(|(_, holding)| holding);
+        if holdings.all(|holding| holding.blobs.is_empty()) {
+            return context
+                .outbox
+                .send_message(receivers, self.into(), Delivery::Control);
+        }
+        for receiver in receivers.iter() {
+            context
+                .outbox
+                .send_control(receiver, self.restrict_blobs(receiver).into());
+        }
+    }
+
+    /// Returns a copy that names only the blobs of `receiver`.
+    fn restrict_blobs(&self, receiver: PartyId) -> Self {
+        let mut message = self.clone();
+        for holding in message.holdings.iter_mut().flat_map(|(_, holding)| holding) {
+            holding.blobs = Vec::from_iter(holding.blobs.get(receiver.to_index()).copied());
+        }
+        message
+    }
 }
 
 /// The holdings of all parties, this one included.
@@ -82,7 +112,7 @@ impl Holdings {
             true => DEALING_REPEAT_INTERVAL,
             false => IDLE_REPEAT_INTERVAL,
         };
-        if now - self.repeated_at >= interval {
+        if now - self.repeated_at >= scale_timeout(interval, self.parties.len()) {
             self.repeated_at = now;
             return Some(self.build_complete_message());
         }
@@ -139,6 +169,21 @@ mod tests {
 
     fn list_memberships(receiver: &Holdings) -> [bool; 2] {
         GENERATIONS.map(|generation| receiver.get_holding(PartyId(0), generation).is_some())
+    }
+
+    #[test]
+    fn a_dealer_names_only_the_blob_of_the_receiver() {
+        let blobs = Vec::from_iter((0..100).map(|index| ContentId::from_bytes(&[index])));
+        let holding = Holding {
+            blobs: blobs.clone(),
+            ..Holding::default()
+        };
+        let message =
+            Holdings::new(PartyId(0), 100).set_own(START, [(GENERATIONS[0], holding)].into(), true);
+        let mut receiver = Holdings::new(PartyId(7), 100);
+        receiver.handle_message(PartyId(0), message.unwrap().restrict_blobs(PartyId(7)));
+        let holding = receiver.get_holding(PartyId(0), GENERATIONS[0]).unwrap();
+        assert_eq!(holding.blobs, [blobs[7]]);
     }
 
     #[test]

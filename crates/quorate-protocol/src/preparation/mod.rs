@@ -24,18 +24,21 @@ use self::generation::Generation;
 pub use self::generation::TaskOutput;
 use self::holdings::Holdings;
 pub use self::holdings::Message;
-use crate::action::Delivery;
 use crate::content::Content;
 use crate::context::Context;
+use crate::dealing::PairwiseKeys;
 use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::register::ContinuityValue;
 use crate::roster::Roster;
-use crate::time::Timestamp;
+use crate::time::{Timestamp, scale_timeout};
 
 /// Without an event, the demands are evaluated at this interval.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// An evaluation can send a message to every peer, so a large cluster pauses after it for what
+/// [`scale_timeout`] adds to this time.
+const BATCH_INTERVAL: Duration = Duration::from_millis(60);
 /// How many preparations of an open job are replaced after a failed check. The due job counts
 /// further failures as its own.
 const MAX_REJECTION_COUNT: usize = 3;
@@ -76,12 +79,15 @@ struct JobState {
 pub struct Preparations {
     roster: Arc<Roster>,
     identity: Arc<Identity>,
+    keys: Arc<PairwiseKeys>,
     entropy: Entropy,
     /// The jobs that fit the budget.
     jobs: BTreeMap<Digest, JobState>,
     generations: BTreeMap<Digest, Generation>,
     holdings: Holdings,
     next_advance_at: Timestamp,
+    /// The end of the pause after the last evaluation.
+    paused_until: Timestamp,
     events: VecDeque<Event>,
 }
 
@@ -95,6 +101,8 @@ impl Preparations {
     ) -> Self {
         Self {
             entropy,
+            keys: Arc::new(PairwiseKeys::new(&roster, &identity, party)),
+            paused_until: Timestamp::default(),
             holdings: Holdings::new(party, roster.get_parameters().party_count),
             roster,
             identity,
@@ -117,7 +125,7 @@ impl Preparations {
 
     /// Returns whether [`Self::advance_jobs`] has anything to do.
     pub fn should_advance(&self, now: Timestamp) -> bool {
-        now >= self.next_advance_at
+        now >= self.next_advance_at.max(self.paused_until)
     }
 
     /// Records that a demand has changed.
@@ -143,7 +151,7 @@ impl Preparations {
     /// Repeats what `peer` may have missed.
     pub fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
         let message = self.holdings.build_complete_message();
-        context.outbox.send_control(peer, message.into());
+        message.send_to(context, PartySet::from_iter([peer]));
     }
 
     /// Applies a blob that the content store has loaded.
@@ -178,6 +186,8 @@ impl Preparations {
         mut demands: Vec<Demand>,
     ) {
         self.next_advance_at = context.now + ADVANCE_INTERVAL;
+        self.paused_until =
+            context.now + (scale_timeout(BATCH_INTERVAL, context.peers.len() + 1) - BATCH_INTERVAL);
         demands.sort_by_key(|demand| (demand.priority, demand.job));
         let has_due_job = (demands.first()).is_some_and(|demand| demand.priority.is_due());
         let mut previous_jobs = std::mem::take(&mut self.jobs);
@@ -214,7 +224,7 @@ impl Preparations {
         let is_dealing = !self.generations.values().all(Generation::is_claimed);
         if let Some(message) = (self.holdings).set_own(context.now, holdings.collect(), is_dealing)
         {
-            (context.outbox).send_message(context.peers, message.into(), Delivery::Control);
+            message.send_to(context, context.peers);
         }
     }
 
@@ -320,6 +330,7 @@ impl Preparations {
                 roster: self.roster.clone(),
                 identity: self.identity.clone(),
                 party: pass.context.party,
+                keys: self.keys.clone(),
                 program: demand.program.program.clone(),
                 binding,
             };
