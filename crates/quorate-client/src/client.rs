@@ -94,6 +94,15 @@ impl<E: Environment> Client<E> {
         self.compute_deadline(scale_timeout(timeout, self.roster.get_parties().len()))
     }
 
+    /// Returns when a client stops relying on its bank's own party, which takes `timeout` in a small
+    /// cluster. If all banks' clients do so, the connections grow with the square of its size.
+    pub(crate) fn compute_fallback_deadline(&self, timeout: Duration) -> Timestamp {
+        const MAX_TIMEOUT: Duration = Duration::from_secs(15);
+        let timeout = scale_timeout(timeout, self.roster.get_parties().len());
+        self.compute_scaled_deadline(timeout)
+            .min(self.compute_deadline(MAX_TIMEOUT))
+    }
+
     pub(crate) fn get_quorum_size(&self) -> usize {
         self.roster.get_parameters().get_quorum_size()
     }

@@ -59,7 +59,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             unreachable_parties: PartySet::default(),
             relay: Relay::new(client.environment.get_time()),
             dial_at: (client.environment.is_dialing_deferred())
-                .then(|| client.compute_scaled_deadline(OWN_PARTY_TIMEOUT)),
+                .then(|| client.compute_fallback_deadline(OWN_PARTY_TIMEOUT)),
         }
     }
 
@@ -79,7 +79,10 @@ impl<'a, E: Environment> Exchange<'a, E> {
     pub(crate) fn relay_to_undialed_parties(&mut self) {
         if self.dial_at.is_some() && !self.relay.has_started() {
             self.relay.next_attempt_at = self.client.environment.get_time();
-            self.dial_at = Some(self.client.compute_scaled_deadline(RELAYED_REQUEST_TIMEOUT));
+            self.dial_at = Some(
+                self.client
+                    .compute_fallback_deadline(RELAYED_REQUEST_TIMEOUT),
+            );
         }
     }
 

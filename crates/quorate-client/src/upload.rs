@@ -214,7 +214,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             party,
             silent_at: self
                 .client
-                .compute_scaled_deadline(if party == self.id.bank {
+                .compute_fallback_deadline(if party == self.id.bank {
                     OWN_PARTY_TIMEOUT
                 } else {
                     SILENCE_TIMEOUT
@@ -342,7 +342,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             {
                 let queue_time =
                     Duration::from_millis(status.queued_bytes / QUEUE_BYTES_PER_MILLISECOND);
-                gateway.silent_at = self.client.compute_scaled_deadline(SILENCE_TIMEOUT)
+                gateway.silent_at = self.client.compute_fallback_deadline(SILENCE_TIMEOUT)
                     + queue_time.min(STALL_TIMEOUT);
                 if status.activity_bytes > gateway.activity_bytes {
                     is_active |= gateway.activity_bytes > 0;

@@ -96,6 +96,11 @@ impl Outgoing {
         self.payloads.len() == 1
     }
 
+    /// Returns the number of different copies.
+    pub(super) fn get_payload_count(&self) -> usize {
+        self.payloads.len()
+    }
+
     /// Returns the size of the largest copy.
     pub(super) fn get_size_bytes(&self) -> u64 {
         self.payloads.iter().map(Bytes::len).max().unwrap_or(0) as u64

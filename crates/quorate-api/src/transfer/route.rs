@@ -29,7 +29,7 @@ const DIRECT_TOLERANCE: Duration = Duration::from_millis(1200);
 /// How long direct copies last once every forwarder has failed.
 const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// A link is saturated while a sample of [`MIN_SATURATION_DURATION`] is below this rate.
-const SATURATION_MBIT: u64 = 25;
+pub(super) const SATURATION_MBIT: u64 = 25;
 const MIN_SATURATION_DURATION: Duration = Duration::from_millis(150);
 const SATURATION_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// A silent party is replaced after this time, which doubles until a bundle is stored.
@@ -346,6 +346,6 @@ pub(super) fn compute_forwarding_timeout(transfer: &Outgoing) -> Duration {
     FORWARDING_TIMEOUT + compute_transmission_time(transfer.get_total_bytes(), FORWARDER_MBIT)
 }
 
-fn compute_transmission_time(size_bytes: u64, bandwidth_mbit: u64) -> Duration {
+pub(super) fn compute_transmission_time(size_bytes: u64, bandwidth_mbit: u64) -> Duration {
     Duration::from_micros(size_bytes.saturating_mul(8) / bandwidth_mbit)
 }

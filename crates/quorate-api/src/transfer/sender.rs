@@ -8,7 +8,10 @@ use quorate_types::time::Timestamp;
 
 use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
 use super::outgoing::Outgoing;
-use super::route::{Route, RouteSelector, Strategy, compute_forwarding_timeout};
+use super::route::{
+    Route, RouteSelector, SATURATION_MBIT, Strategy, compute_forwarding_timeout,
+    compute_transmission_time,
+};
 
 /// On a link that may be slow, ranges grow from the first size to the second.
 const FIRST_RANGE_BYTES: u64 = 4 << 10;
@@ -16,8 +19,15 @@ const SLOW_RANGE_BYTES: u64 = 16_000;
 const SLOW_WINDOW_BYTES: u64 = 1 << 20;
 const FAST_RANGE_BYTES: u64 = 512 << 10;
 const FAST_WINDOW_BYTES: u64 = 32 << 20;
-/// Explicit shares go to all parties at once, however slow the link is.
-const SHARE_RANGE_BYTES: u64 = 32 << 10;
+/// Explicit shares go to all parties at once, however slow the link is. The size of their ranges
+/// grows with the cluster, so that the number of messages per bundle does not.
+const SHARE_RANGE_BYTES_PER_PARTY: u64 = 4 << 10;
+/// What all banks together may have in flight to one party, which is less than it can reserve.
+const TOTAL_SHARE_WINDOW_BYTES: u64 = 128 << 20;
+/// Explicit shares saturate a link once together they fall this far behind [`SATURATION_MBIT`].
+const SHARE_RATE_TOLERANCE: Duration = Duration::from_millis(500);
+/// Above this size of the finished transfers, the oldest one ends.
+const MAX_LINGERING_BYTES: u64 = 512 << 20;
 /// Explicit shares are expensive to repair, so they are sent until no copy has grown for this long.
 const SHARE_LINGER_DURATION: Duration = Duration::from_secs(10);
 
@@ -37,6 +47,8 @@ pub struct Sender {
     route: Route,
     transfers: Vec<Outgoing>,
     confirmed_bytes: u64,
+    /// While explicit shares lack receipts, when their confirmed bytes no longer prove a fast link.
+    saturated_at: Option<Timestamp>,
     outputs: Vec<Output>,
 }
 
@@ -49,6 +61,7 @@ impl Sender {
             route: Route::Probe(PartySet::default()),
             transfers: Vec::new(),
             confirmed_bytes: 0,
+            saturated_at: None,
             outputs: Vec::new(),
         }
     }
@@ -102,7 +115,22 @@ impl Sender {
 
     /// Returns whether the transfers fill a slow link.
     pub fn is_link_saturated(&self, now: Timestamp) -> bool {
-        self.selector.is_link_saturated(now)
+        match self.strategy {
+            Strategy::Direct => self.saturated_at.is_some_and(|time| now >= time),
+            _ => self.selector.is_link_saturated(now),
+        }
+    }
+
+    /// Returns whether the transfer has ended, or has its receipts and has reached all but a few of
+    /// the `responsive_parties`. It then need not delay the bank's next one.
+    pub fn is_delivered(&self, id: &TransferId, responsive_parties: PartySet) -> bool {
+        let transfer = self.transfers.iter().find(|entry| entry.get_id() == id);
+        transfer.is_none_or(|transfer| {
+            let lagging_count = (transfer.get_pending_receivers() & responsive_parties).len();
+            !transfer.is_shared()
+                && transfer.is_finished()
+                && lagging_count <= transfer.get_payload_count() / 8
+        })
     }
 
     /// Applies a status from `party`.
@@ -127,6 +155,10 @@ impl Sender {
         // The copy for the bank's own party does not cross the bank's link.
         if added_bytes > 0 && party != id.bank {
             let is_complete = confirmed_bytes == transfer.get_size_bytes();
+            if let Some(time) = &mut self.saturated_at {
+                let credit = compute_transmission_time(added_bytes, SATURATION_MBIT);
+                *time = (*time + credit).min(now + SHARE_RATE_TOLERANCE);
+            }
             self.selector.record_confirmed_bytes(now, added_bytes);
             self.selector
                 .record_rate(now, party, status.rate, is_complete);
@@ -157,9 +189,15 @@ impl Sender {
     /// Runs the timers and returns what to send. `reachable_parties` are ordered nearest first.
     pub fn poll_outputs(&mut self, now: Timestamp, reachable_parties: &[PartyId]) -> Vec<Output> {
         self.remove_transfers(|transfer| is_expired(now, transfer));
+        self.limit_lingering_transfers();
         self.update_route(now, reachable_parties);
         let reachable: PartySet = reachable_parties.iter().copied().collect();
         let oldest_index = self.transfers.iter().position(|entry| !entry.is_finished());
+        self.saturated_at = oldest_index.map(|_| {
+            let time = self.saturated_at.unwrap_or(now + SHARE_RATE_TOLERANCE);
+            // The deficit is bounded, so that a link that has recovered soon counts as fast.
+            time + (now - time).saturating_sub(SHARE_RATE_TOLERANCE)
+        });
         let mut window_usage = [0; u8::MAX as usize + 1];
         for (index, transfer) in self.transfers.iter_mut().enumerate() {
             let mut parties = match self.route {
@@ -236,6 +274,20 @@ impl Sender {
         }
     }
 
+    fn limit_lingering_transfers(&mut self) {
+        let mut lingering =
+            (self.transfers.iter()).filter(|entry| entry.is_finished() && !entry.is_shared());
+        if lingering
+            .clone()
+            .map(Outgoing::get_total_bytes)
+            .sum::<u64>()
+            > MAX_LINGERING_BYTES
+            && let (Some(oldest), Some(_)) = (lingering.next(), lingering.next())
+        {
+            self.remove_transfer(&oldest.get_id().clone());
+        }
+    }
+
     fn remove_transfers(&mut self, is_removed: impl Fn(&Outgoing) -> bool) {
         for mut transfer in self.transfers.extract_if(.., |entry| is_removed(entry)) {
             let receivers = transfer.get_receivers();
@@ -274,15 +326,16 @@ fn fill_window(
     ranges: &mut Vec<(PartySet, TransferRange)>,
 ) {
     let is_shared = transfer.is_shared();
+    let payload_count = transfer.get_payload_count() as u64;
     let window_bytes = match route {
-        Route::Direct => FAST_WINDOW_BYTES,
+        Route::Direct => FAST_WINDOW_BYTES.min(TOTAL_SHARE_WINDOW_BYTES / payload_count),
         _ => SLOW_WINDOW_BYTES.max(transfer.get_size_bytes() / 4),
     };
     *used_bytes += transfer.get_unconfirmed_bytes(party);
     while let Some(range) = transfer.take_range(now, party, |offset| match route {
         _ if *used_bytes >= window_bytes => 0,
         Route::Direct if is_shared => FAST_RANGE_BYTES,
-        Route::Direct => SHARE_RANGE_BYTES,
+        Route::Direct => SHARE_RANGE_BYTES_PER_PARTY * payload_count,
         _ => offset.clamp(FIRST_RANGE_BYTES, SLOW_RANGE_BYTES),
     }) {
         *used_bytes += range.data.len() as u64;

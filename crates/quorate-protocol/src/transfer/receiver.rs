@@ -370,7 +370,7 @@ impl Receiver {
                 sender.record_outcome(now, party, id, &outcome);
             }
         }
-        if sender.get_progress(id).is_none() {
+        if sender.is_delivered(id, context.responsive_peers) {
             transfer.release_payload(now, party);
         }
         match (transfer.start_verification(party)).map(|payload| BundleData::from_payload(&payload))

@@ -22,7 +22,7 @@ use crate::content::{PartialData, Urgency, get_byte_range};
 use crate::context::Context;
 use crate::dealing::{DealtPart, HelperOrder, PairwiseKeys, ShareRecovery};
 use crate::ids::{Digest, PartyId, PartySet};
-use crate::time::Timestamp;
+use crate::time::{Timestamp, scale_timeout};
 
 /// How long the bank's upload may still be in flight, if a job waits for it and if none does.
 const URGENT_DELAY: Duration = Duration::from_millis(400);
@@ -88,6 +88,8 @@ pub(super) struct ShareRepair {
     queue: Vec<PartId>,
     requests: ChunkRequests,
     paused_urgency: Option<Urgency>,
+    /// When a missing part last arrived from its bank.
+    uploaded_at: Timestamp,
 }
 
 impl ShareRepair {
@@ -97,6 +99,7 @@ impl ShareRepair {
             queue: Vec::new(),
             requests: ChunkRequests::new(HelperOrder::new(keys.parameters)),
             paused_urgency: None,
+            uploaded_at: Timestamp::default(),
             keys,
         }
     }
@@ -112,12 +115,18 @@ impl ShareRepair {
         context: &mut Context,
         parts: BTreeMap<PartId, (DealtPart, Urgency)>,
     ) {
-        for (id, _) in self
+        for (id, missing) in self
             .missing_parts
             .extract_if(.., |id, _| !parts.contains_key(id))
         {
             self.requests.cancel_part(context, id, context.peers);
+            if missing.contributors.is_empty() {
+                self.uploaded_at = context.now;
+            }
         }
+        // A repair costs t+1 uploads, so a large cluster postpones it while late uploads arrive.
+        let party_count = self.keys.parameters.party_count;
+        let max_postponement = scale_timeout(BACKGROUND_DELAY, party_count) - BACKGROUND_DELAY;
         let mut overdue_parts = Vec::new();
         for (id, (part, urgency)) in parts {
             let missing = self.missing_parts.entry(id).or_insert_with(|| MissingPart {
@@ -129,7 +138,12 @@ impl ShareRepair {
                 contributors: PartySet::default(),
             });
             let lane_index = urgency.get_lane_index();
-            if context.now - missing.missing_since >= [URGENT_DELAY, BACKGROUND_DELAY][lane_index]
+            let delay = scale_timeout([URGENT_DELAY, BACKGROUND_DELAY][lane_index], party_count);
+            let waiting_since = (self.uploaded_at).clamp(
+                missing.missing_since,
+                missing.missing_since + max_postponement,
+            );
+            if context.now - waiting_since >= delay
                 && self.paused_urgency.is_none_or(|paused| urgency < paused)
             {
                 overdue_parts.push((urgency, id));
