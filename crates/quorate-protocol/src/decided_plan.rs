@@ -15,6 +15,12 @@ use crate::ids::Digest;
 pub struct DecidedPlan(Digest);
 
 impl DecidedPlan {
+    /// Takes the digest of a plan that has a certificate, whose votes each needed the decision, or
+    /// that of a preparation whose claim is decided.
+    pub(crate) fn from_decided_digest(digest: Digest) -> Self {
+        Self(digest)
+    }
+
     /// Returns a value for a test that has no registers.
     #[cfg(test)]
     pub fn from_test_digest(digest: Digest) -> Self {

@@ -178,7 +178,7 @@ mod tests {
     fn frame_matches_snapshot_and_carries_the_payload() {
         let message = Message::Engine(engine::Message::Job {
             plan: Digest([7; 32]),
-            attempt: 2,
+            attempt: engine::Attempt(2),
             body: engine::Body::Snapshot,
             payload: Bytes::from_static(b"data"),
         });

@@ -10,7 +10,7 @@ use quorate_api::specification::derive_report_digest;
 use quorate_api::transfer::BundleData;
 use quorate_math::{Field, reconstruct_vector};
 use quorate_protocol::dealing::SegmentId;
-use quorate_protocol::engine::{self, Body, PieceKind, StockBody, list_snapshot_names};
+use quorate_protocol::engine::{self, Body, PieceKind, PoolBody, list_snapshot_names};
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
 use quorate_protocol::transfer::Assembly;
@@ -102,14 +102,14 @@ impl Simulation {
     ) {
         let Message::Engine(engine::Message::Job {
             plan,
-            attempt,
+            attempt: engine::Attempt(attempt),
             body,
             payload,
         }) = message
         else {
             return;
         };
-        if let Body::Stock(StockBody::Correction(id, _)) = body {
+        if let Body::Pool(PoolBody::Correction(id, _)) = body {
             let label = format!("the correction of {sender} to {receivers:?} for {id:?}");
             self.observe_masked_value(label, payload);
         }

@@ -64,8 +64,8 @@ fn run_with_corruption(
 fn corrupt_field(field: &str, message: &mut engine::Message) {
     match message {
         engine::Message::Job { attempt, body, .. } => match (field, body) {
-            ("attempt", _) => *attempt ^= 1,
-            ("attempt out of range", _) => *attempt ^= 1 << 20,
+            ("attempt", _) => attempt.0 ^= 1,
+            ("attempt out of range", _) => attempt.0 ^= 1 << 20,
             ("transcript", Body::Piece(header, _)) => header.transcript.0[0] ^= 1,
             ("layer", Body::Piece(header, _)) => header.layer ^= 1,
             ("size", Body::Piece(header, _)) => header.size_bytes ^= 1 << 40,
@@ -75,11 +75,11 @@ fn corrupt_field(field: &str, message: &mut engine::Message) {
         engine::Message::Progress { jobs, .. } => {
             for (_, progress) in jobs {
                 match (field, &mut progress.certified) {
-                    ("attempt", _) => progress.attempt ^= 1,
-                    ("attempt out of range", _) => progress.attempt ^= 1 << 20,
+                    ("attempt", _) => progress.attempt.0 ^= 1,
+                    ("attempt out of range", _) => progress.attempt.0 ^= 1 << 20,
                     ("reported layer", _) => progress.layer ^= 1 << 20,
-                    ("snapshot layer", Some(mark)) => mark.layer ^= 1 << 20,
-                    ("result", Some(mark)) => mark.is_result = true,
+                    ("snapshot layer", Some(position)) => position.layer ^= 1 << 20,
+                    ("result", Some(position)) => position.is_result = true,
                     _ => {}
                 }
             }
@@ -125,7 +125,7 @@ fn one_corrupted_attempt_number_does_not_restart_a_bare_quorum() -> TestResult {
                 && let Some((_, progress)) = jobs.iter_mut().find(|(_, job)| job.layer > 8)
                 && std::mem::take(&mut is_pending)
             {
-                progress.attempt ^= 1 << bit;
+                progress.attempt.0 ^= 1 << bit;
             }
         })?;
     }

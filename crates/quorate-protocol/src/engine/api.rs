@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Outcome;
 use super::snapshot::Snapshot;
 use crate::dealing::PairwiseKeys;
+use crate::decided_plan::DecidedPlan;
 use crate::evaluation::JobRandomness;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::preparation::PreparationId;
@@ -20,7 +21,7 @@ use crate::time::Timestamp;
 /// A job that is due, or the preparation of a job.
 #[derive(Clone)]
 pub struct Assignment {
-    /// The digest of the plan, which determines all other fields except `is_final`.
+    /// The digest of the plan, which determines all other fields except `decided_plan`.
     pub plan: Digest,
     /// The position of the job in the order that all parties share.
     pub due_at: Timestamp,
@@ -34,14 +35,23 @@ pub struct Assignment {
     pub needs_dealers: bool,
     /// The preparation whose masks a result of version 0.1 has.
     pub v1_preparation: Option<Digest>,
-    /// Whether the plan is decided. Until it is, only masked values are opened, and nothing is
+    /// Present once the plan is decided. Until then only masked values are opened, and nothing is
     /// certified or stored.
-    pub is_final: bool,
+    pub decided_plan: Option<DecidedPlan>,
 }
 
 impl Assignment {
     pub(super) fn is_preparation(&self) -> bool {
         self.program_context.phase == Phase::Preparation
+    }
+
+    pub(super) fn is_decided(&self) -> bool {
+        self.decided_plan.is_some()
+    }
+
+    /// Returns whether the attempt of `base` needs a preparation and has none yet.
+    pub(super) fn lacks_dealers(&self, base: &Snapshot) -> bool {
+        self.needs_dealers && base.preparation.is_none()
     }
 
     /// Returns the randomness of the stages after `base`, unless it is dealt.
@@ -50,7 +60,7 @@ impl Assignment {
             return None;
         };
         let Some(PreparationId { digest, .. }) = base.preparation else {
-            let randomness = JobRandomness::new(keys, self.plan, base.mark.attempt);
+            let randomness = JobRandomness::new(keys, self.plan, base.position.attempt.0);
             return Some(match self.v1_preparation {
                 Some(digest) => randomness.with_preparation(keys, digest),
                 None => randomness,
@@ -61,7 +71,9 @@ impl Assignment {
             true => digest,
             false => Digest::from_value("quorate v2 prepared plan", &(self.plan, digest)),
         };
-        Some(JobRandomness::new(keys, label, base.mark.attempt).with_preparation(keys, digest))
+        Some(
+            JobRandomness::new(keys, label, base.position.attempt.0).with_preparation(keys, digest),
+        )
     }
 
     /// Returns the context that the stages after `base` are built with.
@@ -274,12 +286,13 @@ mod tests {
                 randomness: RandomnessSource::Prss(keys),
                 needs_dealers: true,
                 v1_preparation: None,
-                is_final: true,
+                decided_plan: None,
             };
-            let base = Snapshot::with_no_layers(0).with_preparation(PreparationId {
-                digest: Digest([preparation; 32]),
-                dealers: PartySet::with_all(1),
-            });
+            let base =
+                Snapshot::with_no_layers(Default::default()).with_preparation(PreparationId {
+                    digest: Digest([preparation; 32]),
+                    dealers: PartySet::with_all(1),
+                });
             let randomness = Arc::new(assignment.derive_randomness(&base).unwrap());
             let evaluator =
                 StageEvaluator::new(stage.clone(), randomness, Checkpoint::default(), [].into());

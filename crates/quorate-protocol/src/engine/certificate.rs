@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use quorate_math::{Field, SharingParameters, check_degree};
 use serde::{Deserialize, Serialize};
 
+use super::attempt::Attempt;
 use super::error::AttemptError;
+use super::withheld::Withheld;
 use crate::evaluation::{CheckShare, StateShare, verify_check};
 use crate::identity::{Identity, Signature};
 use crate::ids::{Digest, MemberId, PartyId};
@@ -36,23 +38,23 @@ pub struct CheckVote {
 
 impl CheckVote {
     /// Signs `share` for `claim`.
-    pub fn new(
+    pub fn sign_share(
         identity: &Identity,
         plan: Digest,
-        attempt: u32,
+        attempt: Attempt,
         claim: CheckClaim,
         share: CheckShare,
         state_share: Option<StateShare>,
-    ) -> Self {
+    ) -> Withheld<Self> {
         let signature = identity.sign_value(
             SIGNATURE_CONTEXT,
             &(plan, attempt, claim, &share, state_share),
         );
-        Self {
+        Withheld::new(Self {
             share,
             state_share,
             signature,
-        }
+        })
     }
 
     /// Returns whether `voter` has signed this vote for `claim`.
@@ -60,7 +62,7 @@ impl CheckVote {
         &self,
         roster: &Roster,
         voter: PartyId,
-        (plan, attempt): (Digest, u32),
+        (plan, attempt): (Digest, Attempt),
         claim: CheckClaim,
     ) -> bool {
         let value = (plan, attempt, claim, &self.share, self.state_share);
@@ -120,7 +122,7 @@ impl Certificate {
     }
 
     /// Verifies a certificate that was assembled elsewhere.
-    pub fn is_valid(&self, plan: Digest, attempt: u32, roster: &Roster) -> bool {
+    pub fn is_valid(&self, plan: Digest, attempt: Attempt, roster: &Roster) -> bool {
         let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
             vote.is_signed(roster, party, (plan, attempt), self.claim)
         };

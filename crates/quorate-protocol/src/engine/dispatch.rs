@@ -1,88 +1,110 @@
-//! Passes messages, storage outcomes and task outputs to the jobs that they concern.
+//! Passes ticks, messages, storage outcomes and task outputs to the jobs that they concern.
 
+use super::job::Job;
 use super::progress::Progress;
 use super::task::Output;
 use super::{Body, Engine, Message, PieceKind, TaskOutput, list_snapshot_names};
+use crate::action::Delivery;
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::storage::{ReadResult, WriteError, WriteId};
 use crate::time::Timestamp;
 
+/// The most jobs in one progress message.
+const MAX_ANNOUNCED_JOB_COUNT: usize = 512;
+
 impl Engine {
+    /// Runs all timers.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let (now, resources) = (context.now, &mut self.resources);
+        self.early_messages.expire_messages(now);
+        resources.catch_up.expire_requests(now);
+        (resources.catch_up).set_round_trip_times(now, resources.latencies.get_measured());
+        resources.mask_recovery.expire_requests(context);
+        self.advance_open_jobs(context);
+        self.resources.faults.start_audit(context);
+        // The peers have to learn that the link is reserved, and that it is free again.
+        let is_link_report_due = self.resources.health.is_link_reserved(now)
+            || self.announcer.get_suspects().contains(context.party);
+        if !self.scheduler.is_idle() || is_link_report_due {
+            let healthy_parties = self.get_preferred_dealers(context);
+            (self.scheduler)
+                .handle_tick(&mut self.resources.extend_context(context), healthy_parties);
+            self.announce_progress(context);
+            self.scheduler.deactivate_idle_jobs(context);
+        }
+    }
+
     /// Applies a peer's message.
     pub fn handle_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
         if let Message::Progress { suspects, .. } = &message {
-            self.shared
-                .health
-                .record_report(context.now, sender, *suspects);
+            (self.resources.health).record_report(context.now, sender, *suspects);
         }
         self.dispatch_message(context, sender, message);
     }
 
     /// Handles that this process was frozen until now.
     pub fn handle_thaw(&mut self, now: Timestamp) {
-        self.shared.health.record_thaw(now);
-        self.shared.catch_up.restart_timers(now);
+        self.resources.health.record_resumption(now);
+        self.resources.catch_up.restart_timers(now);
     }
 
     /// Handles that messages to and from `peer` may have been lost.
     pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
-        self.shared.catch_up.cancel_source(peer);
-        self.send_fault_report(context, PartySet::from_iter([peer]));
-        let plans = self.get_active_plans();
+        self.resources.catch_up.cancel_source(peer);
+        (self.resources.faults).send_report(context, PartySet::from_iter([peer]));
+        let plans = self.scheduler.list_active_plans();
         self.send_progress(context, PartySet::from_iter([peer]), &plans);
         for plan in plans {
-            self.update_job(context, plan, |job, context, shared| {
-                job.handle_link_reset(context, shared, peer)
+            self.update_job(context, plan, |job, context| {
+                job.handle_link_reset(context, peer)
             });
         }
     }
 
     /// Handles that `peer` has become responsive.
-    pub fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
-        for plan in &self.active_jobs {
-            self.jobs[plan].handle_peer_returned(context, &self.shared, peer);
+    pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+        for plan in Vec::from_iter(self.scheduler.iter_active_jobs().map(|(plan, _)| plan)) {
+            if let Some(job) = self.scheduler.get_job_mut(plan) {
+                job.handle_peer_returned(&mut self.resources.extend_context(context), peer);
+            }
         }
     }
 
-    /// Applies the outcome of a write. Returns whether it was a checkpoint's.
+    /// Applies the outcome of a write. Returns whether it was a job's.
     pub fn handle_written(
         &mut self,
         context: &mut Context,
         id: WriteId,
         outcome: &Result<(), WriteError>,
     ) -> bool {
-        let mut plans = self.active_jobs.iter().copied();
-        let Some(plan) = plans.find(|plan| self.jobs[plan].is_writing(id)) else {
+        let writer = (self.scheduler.iter_active_jobs())
+            .find(|(_, job)| job.state.commit.is_writing(id) || job.state.outcome.is_writing(id));
+        let Some((plan, _)) = writer else {
             return false;
         };
-        self.update_job(context, plan, |job, context, shared| {
-            job.handle_written(context, shared, id, outcome)
+        self.update_job(context, plan, |job, context| {
+            job.handle_written(context, id, outcome)
         });
         true
     }
 
     /// Applies the result of reading a checkpoint blob.
     pub fn handle_read(&mut self, context: &mut Context, name: Digest, result: ReadResult) {
-        let slot = usize::from(!self.jobs.contains_key(&name));
-        let plan = list_snapshot_names(name)[slot];
-        self.update_job(context, plan, |job, context, shared| {
-            job.handle_read(context, shared, slot, result)
+        let slot = usize::from(self.scheduler.get_job(name).is_none());
+        self.update_job(context, list_snapshot_names(name)[slot], |job, context| {
+            job.handle_read(context, slot, result)
         });
     }
 
     /// Applies the output of a task.
     pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
         match output.0 {
-            Output::Job {
-                plan,
-                attempt,
-                output,
-            } => self.update_job(context, plan, |job, context, shared| {
-                job.handle_output(context, shared, attempt, output);
+            Output::Job(plan, attempt, output) => self.update_job(context, plan, |job, context| {
+                job.handle_output(context, attempt, output);
             }),
-            Output::Audit(parties) => self.record_findings(context, parties),
-            Output::Stock(job, output) => self.handle_stock_output(context, job, output),
+            Output::Audit(parties) => self.resources.faults.record_findings(context, parties),
+            Output::Pool(job, output) => self.handle_pool_output(context, job, output),
         }
     }
 
@@ -92,55 +114,83 @@ impl Engine {
         }
     }
 
+    pub(super) fn send_progress(&self, context: &mut Context, peers: PartySet, plans: &[Digest]) {
+        let suspects = self.resources.health.get_own_suspects(context);
+        for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
+            let jobs = self.list_progress(plans);
+            Message::Progress { suspects, jobs }.send_to(context, peers, Delivery::Control);
+        }
+    }
+
+    fn list_progress(&self, plans: &[Digest]) -> Vec<(Digest, Progress)> {
+        let get_progress = |plan| self.scheduler.get_job(plan).map(Job::get_progress);
+        Vec::from_iter((plans.iter()).map(|&plan| (plan, get_progress(plan).unwrap_or_default())))
+    }
+
+    fn announce_progress(&mut self, context: &mut Context) {
+        let (now, peers, resources) = (context.now, context.peers, &mut self.resources);
+        let suspects = resources.health.get_own_suspects(context);
+        let is_full = self.announcer.poll_full_announcement(now, suspects);
+        if is_full {
+            if resources.faults.has_findings(context.party) {
+                resources.faults.send_report(context, peers);
+            }
+            let row = resources.latencies.publish_row(context.party);
+            Message::Latencies(row).send_to(context, peers, Delivery::Control);
+            if self.scheduler.is_idle() {
+                let jobs = Vec::new();
+                Message::Progress { suspects, jobs }.send_to(context, peers, Delivery::Control);
+            }
+        }
+        let interval = resources.mode.layer_announcement_interval * (peers.len() as u32 + 1);
+        let jobs = self.list_progress(&self.scheduler.list_active_plans());
+        let plans = self.announcer.select_plans(now, jobs, is_full, interval);
+        self.send_progress(context, peers, &plans);
+    }
+
     fn dispatch_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
-        match message {
-            Message::Progress { jobs, .. } => self.handle_progress(context, sender, jobs),
+        let (plan, attempt, body, payload) = match message {
+            Message::Progress { jobs, .. } => return self.handle_progress(context, sender, jobs),
             Message::FaultReport(report) => {
-                self.shared.health.faults.set_report(sender, report);
+                return self.resources.faults.set_report(sender, report);
             }
-            Message::Latencies(row) => self.shared.latencies.set_row(sender, row),
-            Message::Job {
-                plan: job,
-                body: Body::Stock(body),
-                payload,
-                ..
-            } => self.handle_stock_message(context, (job, sender), body, payload),
-            // The sender has missed that this party dropped a preparation.
-            Message::Job {
-                plan,
-                body: Body::RequestSnapshot { .. } | Body::RequestValue(_),
-                ..
-            } if !self.jobs.contains_key(&plan) => {
-                self.send_progress(context, PartySet::from_iter([sender]), &[plan]);
-            }
-            Message::Job { plan, .. } if !self.jobs.contains_key(&plan) => {
-                self.early_messages
-                    .add_message(context.now, plan, sender, message);
-            }
+            Message::Latencies(row) => return self.resources.latencies.set_row(sender, row),
             Message::Job {
                 plan,
                 attempt,
                 body,
                 payload,
-            } => {
-                if let Body::Piece(header, kind) = &body {
-                    if *kind == PieceKind::Shares {
-                        (self.shared.health.audit).add_shares(
-                            context.now,
-                            sender,
-                            *header,
-                            &payload,
-                        );
+            } => (plan, attempt, body, payload),
+        };
+        match (body, self.scheduler.get_job(plan)) {
+            (Body::Pool(body), _) => {
+                self.handle_pool_message(context, (plan, sender), body, payload)
+            }
+            // The sender has missed that this party dropped a preparation.
+            (Body::RequestSnapshot { .. } | Body::RequestValue(_), None) => {
+                self.send_progress(context, PartySet::from_iter([sender]), &[plan]);
+            }
+            (body, None) => {
+                let message = Message::Job {
+                    plan,
+                    attempt,
+                    body,
+                    payload,
+                };
+                (self.early_messages).add_message(context.now, plan, sender, message);
+            }
+            (body, Some(job)) => {
+                if let Body::Piece(header, kind) = body {
+                    if kind == PieceKind::Shares {
+                        (self.resources.faults).add_shares(context.now, sender, header, &payload);
                     }
-                    let is_over_budget = self.shared.statistics.buffered_bytes
-                        > self.shared.config.buffer_budget_bytes;
-                    if is_over_budget && !self.jobs[&plan].is_waiting_for(header.layer) {
+                    if self.resources.memory.is_buffer_full() && !job.is_waiting_for(header.layer) {
                         return;
                     }
-                    self.shared.statistics.buffered_bytes += payload.len();
+                    self.resources.memory.add_buffered_bytes(payload.len());
                 }
-                self.update_job(context, plan, |job, context, shared| {
-                    job.handle_message(context, shared, sender, attempt, body, payload);
+                self.update_job(context, plan, |job, context| {
+                    job.handle_message(context, sender, attempt, body, payload);
                 });
             }
         }
@@ -154,22 +204,17 @@ impl Engine {
     ) {
         let mut answered_plans = Vec::new();
         for (plan, progress) in jobs {
-            if !self.jobs.contains_key(&plan) {
-                let message = Message::Progress {
-                    suspects: PartySet::default(),
-                    jobs: vec![(plan, progress)],
-                };
-                self.early_messages
-                    .add_message(context.now, plan, sender, message);
+            if self.scheduler.get_job(plan).is_none() {
+                let (suspects, jobs) = (PartySet::default(), vec![(plan, progress)]);
+                let message = Message::Progress { suspects, jobs };
+                (self.early_messages).add_message(context.now, plan, sender, message);
             }
-            self.update_job(context, plan, |job, context, shared| {
-                if job.handle_progress(context, shared, sender, progress) {
+            self.update_job(context, plan, |job, context| {
+                if job.handle_progress(context, sender, progress) {
                     answered_plans.push(plan);
                 }
             });
         }
-        if !answered_plans.is_empty() {
-            self.send_progress(context, PartySet::from_iter([sender]), &answered_plans);
-        }
+        self.send_progress(context, PartySet::from_iter([sender]), &answered_plans);
     }
 }

@@ -4,13 +4,24 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::message::Message;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, PartyId, PartySet};
 use crate::time::Timestamp;
 
 const MAX_AGE: Duration = Duration::from_secs(3);
 const MAX_SIZE_BYTES: usize = 128 << 20;
 /// What a message counts as besides its payload.
 const OVERHEAD_BYTES: usize = 4096;
+
+/// What the recent progress messages of the peers say about a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReportedState {
+    /// A peer has a committed result.
+    Finished,
+    /// 2t peers have none.
+    Unfinished,
+    /// Fewer peers have reported, and they have none.
+    Unknown,
+}
 
 struct Entry {
     sender: PartyId,
@@ -45,13 +56,22 @@ impl EarlyMessages {
         }
     }
 
-    pub fn iter_plans(&self) -> impl Iterator<Item = Digest> {
-        self.entries.keys().copied()
-    }
-
-    pub fn iter_messages(&self, plan: Digest) -> impl Iterator<Item = (PartyId, &Message)> {
-        let entries = self.entries.get(&plan).into_iter().flatten();
-        entries.map(|entry| (entry.sender, &entry.message))
+    /// Returns the plans that peers have mentioned, with what they have reported.
+    pub fn iter_plans(&self, quorum_size: usize) -> impl Iterator<Item = (Digest, ReportedState)> {
+        self.entries.iter().map(move |(&plan, entries)| {
+            let (mut reporters, mut is_committed) = (PartySet::default(), false);
+            for entry in entries {
+                if let Message::Progress { jobs, .. } = &entry.message {
+                    is_committed |= jobs.iter().any(|(_, job)| job.is_result_committed);
+                    reporters.insert(entry.sender);
+                }
+            }
+            match is_committed {
+                true => (plan, ReportedState::Finished),
+                false if reporters.len() + 1 >= quorum_size => (plan, ReportedState::Unfinished),
+                false => (plan, ReportedState::Unknown),
+            }
+        })
     }
 
     pub fn take_messages(&mut self, plan: Digest) -> Vec<(PartyId, Message)> {

@@ -4,11 +4,13 @@ use bytes::Bytes;
 use quorate_math::Field;
 use serde::{Deserialize, Serialize};
 
+use super::attempt::Attempt;
 use super::certificate::{Certificate, CheckClaim, CheckVote};
-use super::job::DealtBody;
+use super::dealt::{PoolBody, RecoveryBody};
 use super::latency::LatencyRow;
 use super::progress::Progress;
-use super::stock::StockBody;
+use crate::action::Delivery;
+use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
 
 /// An engine message between parties.
@@ -23,10 +25,10 @@ pub enum Message {
     },
     /// A message about one job.
     Job {
-        /// The digest of the job's plan, or that of the job for [`Body::Stock`].
+        /// The digest of the job's plan, or that of the job for [`Body::Pool`].
         plan: Digest,
         /// The attempt that `body` belongs to.
-        attempt: u32,
+        attempt: Attempt,
         /// The content.
         body: Body,
         /// The bulk data of `body`, which follows the encoded message in its frame.
@@ -37,6 +39,21 @@ pub enum Message {
     Latencies(LatencyRow),
     /// The parties whose shares the sender has found wrong.
     FaultReport(PartySet),
+}
+
+impl Message {
+    pub(super) fn from_pool_body(job: Digest, body: PoolBody, payload: Bytes) -> Self {
+        Self::Job {
+            plan: job,
+            attempt: Attempt::default(),
+            body: Body::Pool(body),
+            payload,
+        }
+    }
+
+    pub(super) fn send_to(self, context: &mut Context, receivers: PartySet, delivery: Delivery) {
+        (context.outbox).send_message(receivers, self.into(), delivery);
+    }
 }
 
 /// The content of a [`Message::Job`].
@@ -62,9 +79,9 @@ pub enum Body {
         has_preparation: bool,
     },
     /// The recovery of shares of dealt masks.
-    Dealt(DealtBody),
+    Recovery(RecoveryBody),
     /// Dealing, which belongs to no plan or attempt.
-    Stock(StockBody),
+    Pool(PoolBody),
 }
 
 /// Identifies an opening. Pieces are combined only if their headers are equal.
@@ -99,6 +116,24 @@ impl PieceKind {
         match self {
             Self::SymbolShares(symbol) | Self::Symbol(symbol) => Some(symbol),
             Self::Shares | Self::Value => None,
+        }
+    }
+}
+
+/// A piece of the opening of a layer.
+#[derive(Clone)]
+pub struct Piece {
+    pub header: LayerHeader,
+    pub kind: PieceKind,
+    pub payload: Bytes,
+}
+
+impl Piece {
+    pub fn new(header: LayerHeader, kind: PieceKind, payload: Bytes) -> Self {
+        Self {
+            header,
+            kind,
+            payload,
         }
     }
 }

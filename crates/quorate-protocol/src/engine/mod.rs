@@ -1,61 +1,68 @@
-//! Job execution: openings, checkpoints, commit and handoff.
+//! Job execution: openings, snapshots, commit and handoff. `docs/architecture.md` has an overview.
 //!
-//! This file starts and removes jobs. `dispatch` passes events to them, and `scheduling` holds what
-//! concerns all jobs together.
+//! This file starts and removes jobs, and `dispatch` passes events to them.
 
+mod announcer;
 mod api;
-mod catch_up;
+mod attempt;
+mod catch_up_budget;
 mod certificate;
 mod config;
 mod corroboration;
+mod dealt;
 mod dispatch;
 mod early;
 mod error;
+mod faults;
 mod health;
 mod job;
 mod latency;
+mod memory;
 mod message;
+mod mode;
 mod opening;
 mod outcome;
 mod preparation;
 mod progress;
-mod queries;
+mod prss;
+mod resources;
 mod round;
-mod scheduling;
-mod shared;
+mod scheduler;
 mod snapshot;
-mod stock;
 mod task;
+#[cfg(test)]
+mod tests;
 mod wire_form;
+mod withheld;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_circuit::stage::InputId;
 
+use self::announcer::Announcer;
 pub use self::api::{
     Assignment, EngineEvent, EngineStatistics, OpenJob, RandomnessSource, RunState, RunStatus,
 };
-use self::catch_up::CatchUpBudget;
+pub use self::attempt::Attempt;
 pub use self::config::EngineConfig;
+use self::dealt::OpenJobs;
+pub use self::dealt::PoolBody;
 use self::early::EarlyMessages;
-use self::health::PeerHealth;
-pub use self::job::{DealtBody, PreparationGrant, list_snapshot_names};
+pub use self::early::ReportedState;
 use self::job::{Job, Summary, get_summary_key};
-use self::latency::LatencyMatrix;
+pub use self::job::{PreparationGrant, list_snapshot_names};
 pub use self::message::{Body, LayerHeader, Message, PieceKind};
 pub use self::outcome::Outcome;
 use self::outcome::{OutcomeAgreement, get_abandonment_key, list_abandoned_plans};
-pub use self::queries::ReportedState;
-use self::shared::Shared;
-use self::stock::OpenJobs;
-pub use self::stock::StockBody;
+use self::resources::{JobContext, Resources};
+use self::scheduler::Scheduler;
 pub use self::task::TaskOutput;
-use self::wire_form::LinkLoad;
+pub use self::withheld::Withheld;
 use crate::action::Action;
 use crate::context::Context;
-use crate::dealing::{RecoveryRequests, SegmentId};
+use crate::dealing::SegmentId;
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartySet};
@@ -66,19 +73,15 @@ use crate::time::Timestamp;
 
 /// Runs the due jobs of one party.
 pub struct Engine {
-    shared: Shared,
-    jobs: BTreeMap<Digest, Job>,
-    /// The jobs that are not idle.
-    active_jobs: BTreeSet<Digest>,
+    resources: Resources,
+    scheduler: Scheduler,
+    announcer: Announcer,
+    open_jobs: OpenJobs,
+    early_messages: EarlyMessages,
     /// The snapshots found at start whose jobs have not been assigned yet.
     stored_jobs: BTreeMap<Digest, Option<Summary>>,
     /// The plans that this party abandoned before it started.
     abandoned_plans: BTreeSet<Digest>,
-    open_jobs: OpenJobs,
-    early_messages: EarlyMessages,
-    announced_suspects: PartySet,
-    next_full_announcement_at: Timestamp,
-    next_layer_announcement_at: Timestamp,
 }
 
 impl Engine {
@@ -89,8 +92,6 @@ impl Engine {
         identity: Arc<Identity>,
         stored: &StoredState,
     ) -> Self {
-        let parameters = roster.get_parameters();
-        let party_count = parameters.party_count;
         let stored_jobs = stored.blobs.iter().filter_map(|name| {
             let BlobName::Checkpoint(plan) = *name else {
                 return None;
@@ -105,85 +106,71 @@ impl Engine {
             ))
         });
         Self {
-            shared: Shared {
-                committee_size: config
-                    .committee_size
-                    .unwrap_or(party_count)
-                    .clamp(parameters.get_quorum_size(), party_count),
-                events: VecDeque::new(),
-                health: PeerHealth::new(party_count, parameters.threshold),
-                catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
-                mask_recovery: RecoveryRequests::new(parameters, config.catch_up_window_bytes),
-                statistics: EngineStatistics::default(),
-                preparation_count: 0,
-                prepared_masks: Vec::new(),
-                execution_count: 0,
-                relaying: Relaying::default(),
-                latencies: LatencyMatrix::new(party_count),
-                link_load: LinkLoad::default(),
-                config,
-                roster,
-                identity,
-                parameters,
-            },
-            jobs: BTreeMap::new(),
-            active_jobs: BTreeSet::new(),
-            stored_jobs: stored_jobs.collect(),
-            abandoned_plans: list_abandoned_plans(stored).collect(),
+            resources: Resources::new(config, roster, identity),
+            scheduler: Scheduler::default(),
+            announcer: Announcer::default(),
             open_jobs: OpenJobs::default(),
             early_messages: EarlyMessages::default(),
-            announced_suspects: PartySet::default(),
-            next_full_announcement_at: Timestamp::default(),
-            next_layer_announcement_at: Timestamp::default(),
+            stored_jobs: stored_jobs.collect(),
+            abandoned_plans: list_abandoned_plans(stored).collect(),
         }
     }
 
-    /// Starts a job, or resumes it from the disk. A repeated call can only make the plan final.
+    /// Starts a job, or resumes it from the disk. A repeated call can only make the plan decided.
     pub fn start_job(&mut self, context: &mut Context, assignment: Assignment) {
         let plan = assignment.plan;
-        if self.jobs.contains_key(&plan) {
-            self.update_job(context, plan, |job, _, _| {
-                job.assignment.is_final |= assignment.is_final
+        if self.scheduler.get_job(plan).is_some() {
+            return self.update_job(context, plan, |job, _| {
+                let known = &mut job.state.assignment;
+                known.decided_plan = known.decided_plan.or(assignment.decided_plan);
             });
-            return;
         }
-        self.shared.preparation_count += usize::from(assignment.is_preparation());
-        let mut job = Job::new(context, &mut self.shared, assignment);
+        self.resources.link_load.preparation_count += usize::from(assignment.is_preparation());
+        let mut job = Job::new(&mut self.resources.extend_context(context), assignment);
         if self.abandoned_plans.contains(&plan) {
-            job.outcome = OutcomeAgreement::from_record();
+            job.state.outcome = OutcomeAgreement::from_record();
         }
         let [first, second] = list_snapshot_names(plan).map(|name| self.stored_jobs.remove(&name));
         match first.or(second) {
-            Some(Some(summary)) => job.restore_summary(summary),
-            Some(None) => job.read_snapshot(context),
+            Some(Some(summary)) => job.restore_summary(&summary),
+            Some(None) => job.state.commit.start_read(context, plan),
             None => {}
         }
         let job_digest =
-            (job.get_stock_mut()).map(|stock| self.open_jobs.hand_over_stock(stock, plan));
-        self.jobs.insert(plan, job);
+            (job.mode.get_pool_mut()).map(|pool| self.open_jobs.hand_over_pool(pool, plan));
+        self.scheduler.insert_job(job);
         for digest in job_digest.into_iter().chain([plan]) {
             self.dispatch_early_messages(context, digest);
         }
-        let healthy_parties = self.shared.health.get_healthy_parties(context);
-        self.update_job(context, plan, |job, context, shared| {
-            job.update_committee(context, shared, healthy_parties, false)
+        let healthy_parties = self.resources.health.get_healthy_parties(context);
+        self.update_job(context, plan, |job, context| {
+            job.update_members(context, healthy_parties, false)
         });
+    }
+
+    /// Stops a job or a preparation, and drops what it holds in memory.
+    pub fn stop_job(&mut self, context: &mut Context, plan: Digest) {
+        if let Some(mut job) = self.scheduler.remove_job(plan) {
+            job.cancel_traffic(&mut self.resources.extend_context(context));
+            self.announcer.forget_progress(plan);
+            let is_preparation = job.state.assignment.is_preparation();
+            self.resources.link_load.preparation_count -= usize::from(is_preparation);
+            if let Some(pool) = job.mode.get_pool_mut() {
+                self.open_jobs.return_pool(pool);
+            }
+        }
     }
 
     /// Stops a job and deletes what is stored of it, also if it was never started.
     pub fn remove_job(&mut self, context: &mut Context, plan: Digest) {
         self.stop_job(context, plan);
-        self.shared
-            .mask_recovery
-            .cancel_requests(|(other, _)| *other == plan);
-        let slot_count = 1 + usize::from(self.shared.parameters.is_dealt);
+        (self.resources.mask_recovery).cancel_requests(|(other, _)| *other == plan);
+        let slot_count = 1 + usize::from(self.resources.mode.has_private_masks);
         for name in list_snapshot_names(plan).into_iter().take(slot_count) {
             self.stored_jobs.remove(&name);
             let keys = [get_summary_key(name), get_abandonment_key(name)];
             (context.outbox).write_records(keys.map(|key| (key, None)).into());
-            context
-                .outbox
-                .push_action(Action::DeleteBlob(BlobName::Checkpoint(name)));
+            (context.outbox).push_action(Action::DeleteBlob(BlobName::Checkpoint(name)));
         }
     }
 
@@ -192,8 +179,8 @@ impl Engine {
         let Ok(outcome) = postcard::from_bytes(value) else {
             return tracing::error!(?plan, "the value of the outcome register does not decode");
         };
-        self.update_job(context, plan, |job, context, shared| {
-            job.apply_outcome(context, shared, outcome)
+        self.update_job(context, plan, |job, context| {
+            job.apply_outcome(context, outcome)
         });
     }
 
@@ -205,7 +192,18 @@ impl Engine {
         input: InputId,
         shares: Arc<InputShares>,
     ) {
-        self.update_job(context, plan, |job, _, _| job.provide_input(input, shares));
+        self.update_job(context, plan, |job, _| {
+            if let Some(run) = job.state.phase.get_run_mut() {
+                run.executor.provide_input(input, shares);
+            }
+        });
+    }
+
+    /// Abandons `plan` if it cannot go on without the inputs of `banks`, which no party can restore.
+    pub fn handle_lost_inputs(&mut self, context: &mut Context, plan: Digest, banks: PartySet) {
+        self.update_job(context, plan, |job, context| {
+            job.handle_lost_inputs(context, banks)
+        });
     }
 
     /// Asks for an [`EngineEvent::ReleaseReady`] as soon as the result is durable at this party.
@@ -216,62 +214,108 @@ impl Engine {
         view: usize,
         token: u64,
     ) {
-        self.update_job(context, plan, |job, _, _| job.request_release(view, token));
+        // Parties that lack the result, or hold that of another attempt, learn of this one.
+        self.announcer.forget_progress(plan);
+        self.update_job(context, plan, |job, _| {
+            job.state.commit.queue_release(view, token)
+        });
     }
 
     /// Returns this party's view of a job that has been started.
     pub fn get_status(&self, context: &Context, plan: Digest) -> Option<RunStatus> {
-        Some(self.jobs.get(&plan)?.get_status(context, &self.shared))
+        let has_quorum = context.responsive_peers.len() + 1 >= self.get_quorum_size();
+        Some((self.scheduler.get_job(plan)?).get_status(context.peers, has_quorum))
     }
 
     /// Returns whether the job's status is unknown until its stored snapshot has been read.
     pub fn is_restoring(&self, plan: Digest) -> bool {
+        let is_restoring = |job: &Job| job.state.commit.is_restoring() && !job.state.has_failed();
         (list_snapshot_names(plan).iter()).any(|name| self.stored_jobs.contains_key(name))
-            || self.jobs.get(&plan).is_some_and(Job::is_restoring)
+            || self.scheduler.get_job(plan).is_some_and(is_restoring)
+    }
+
+    /// Returns whether peers may have a result of `plan`, which has not ended at this party.
+    pub fn may_lack_result(&self, context: &Context, plan: Digest) -> bool {
+        self.scheduler.get_job(plan).is_none_or(|job| {
+            let list_reports = || job.state.reports.iter_progress(context.peers);
+            list_reports().count() <= self.resources.roster.get_parameters().threshold
+                || list_reports().any(|(_, peer)| peer.get_result().is_some())
+        })
+    }
+
+    /// Reports that this party has nothing of `plans`. Peers at which a job has ended answer with
+    /// their progress, and the others announce theirs periodically.
+    pub fn query_plans(&self, context: &mut Context, plans: &[Digest]) {
+        self.send_progress(context, context.peers, plans);
+    }
+
+    /// Returns the plans that peers have mentioned and that this party has not started.
+    pub fn iter_reported_plans(&self) -> impl Iterator<Item = (Digest, ReportedState)> {
+        self.early_messages.iter_plans(self.get_quorum_size())
     }
 
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> EngineStatistics {
-        let running_jobs = self
-            .active_jobs
-            .iter()
-            .map(|plan| &self.jobs[plan])
-            .filter(|job| job.is_running() && !job.assignment.is_preparation());
+        let list_jobs = || self.scheduler.iter_active_jobs().map(|(_, job)| job);
+        let admission = self.resources.memory.get_admission();
         EngineStatistics {
-            running_job_count: running_jobs.count(),
-            randomness_stock_bytes: (self.active_jobs.iter())
-                .map(|plan| self.jobs[plan].get_stock_sizes_bytes().0)
-                .chain([self.open_jobs.get_stock_bytes()])
+            running_job_count: list_jobs()
+                .filter(|job| job.state.is_running() && !job.state.assignment.is_preparation())
+                .count(),
+            admitted_job_count: admission.job_count,
+            admitted_bytes: admission.admitted_bytes,
+            buffered_bytes: self.resources.memory.get_buffered_bytes(),
+            randomness_stock_bytes: list_jobs()
+                .filter_map(|job| Some(job.mode.get_pool()?.get_sizes_bytes().0))
+                .chain([self.open_jobs.get_pool_bytes()])
                 .sum(),
-            ..self.shared.statistics.clone()
+            ..self.resources.statistics.clone()
         }
+    }
+
+    /// Returns the parties whose shares t+1 parties have found wrong.
+    pub fn get_faulty_parties(&self) -> PartySet {
+        self.resources.faults.get_faulty_parties()
     }
 
     /// Returns the current attempt of `plan`, and the segment that it has consumed last.
     pub fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
-        self.jobs.get(&plan)?.get_consumed_segment()
+        let job = self.scheduler.get_job(plan)?;
+        Some((job.state.attempt.0, job.mode.get_consumed_segment()?))
     }
 
     /// Returns the part of the memory budget that neither admitted jobs nor prepared masks need.
     pub fn get_free_budget_bytes(&self) -> usize {
-        let shared = &self.shared;
-        (shared.config.memory_budget_bytes)
-            .saturating_sub(shared.statistics.admitted_bytes + shared.count_prepared_mask_bytes())
+        self.resources.memory.get_free_bytes()
     }
 
     /// Returns the next event for the directory.
     pub fn poll_event(&mut self) -> Option<EngineEvent> {
-        self.shared.events.pop_front()
+        self.resources.events.pop_front()
     }
 
     /// Sets where messages need a relay.
     pub fn set_relaying(&mut self, relaying: Relaying) {
-        self.shared.relaying = relaying;
+        self.resources.relaying = relaying;
     }
 
     /// Sets the measured round-trip time to each party.
     pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
-        self.shared.latencies.set_measured(round_trip_times);
+        self.resources.latencies.set_measured(round_trip_times);
+    }
+
+    /// Keeps this party out of new jobs until `time`, while the others are a quorum without it.
+    pub fn reserve_link_until(&mut self, context: &Context, time: Timestamp) {
+        (self.resources.health).reserve_link_until(context.party, time);
+    }
+
+    /// Panics if the state of the engine contradicts itself.
+    pub fn check_invariants(&self) {
+        self.scheduler.check_invariants(&self.resources);
+    }
+
+    fn get_quorum_size(&self) -> usize {
+        self.resources.roster.get_parameters().get_quorum_size()
     }
 
     /// Applies `change` to a job, if it exists, and starts what has become possible.
@@ -279,39 +323,8 @@ impl Engine {
         &mut self,
         context: &mut Context,
         plan: Digest,
-        change: impl FnOnce(&mut Job, &mut Context, &mut Shared),
+        change: impl FnOnce(&mut Job, &mut JobContext),
     ) {
-        let Some(job) = self.jobs.get_mut(&plan) else {
-            return;
-        };
-        let memory_demand_bytes = job.get_memory_demand_bytes(context);
-        change(job, context, &mut self.shared);
-        job.advance_state(context, &mut self.shared);
-        if !job.is_idle(context) {
-            self.active_jobs.insert(plan);
-        }
-        if job.get_memory_demand_bytes(context) != memory_demand_bytes {
-            self.update_admission(context);
-        }
-        self.advance_preparation(context, plan);
-    }
-
-    /// Stops a job or a preparation, and drops what it holds in memory.
-    pub fn stop_job(&mut self, context: &mut Context, plan: Digest) {
-        if let Some(mut job) = self.jobs.remove(&plan) {
-            job.stop_run(context, &mut self.shared);
-            self.active_jobs.remove(&plan);
-            self.shared.preparation_count -= usize::from(job.assignment.is_preparation());
-            if let Some(stock) = job.into_stock() {
-                self.open_jobs.return_stock(stock);
-            }
-        }
-    }
-
-    /// Returns the jobs that are not idle, by rank.
-    fn get_active_plans(&self) -> Vec<Digest> {
-        let mut plans: Vec<_> = self.active_jobs.iter().copied().collect();
-        plans.sort_by_cached_key(|plan| self.jobs[plan].get_rank());
-        plans
+        (self.scheduler).update_job(&mut self.resources.extend_context(context), plan, change);
     }
 }

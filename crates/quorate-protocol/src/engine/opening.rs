@@ -105,7 +105,7 @@ pub struct Opening {
     value: Option<Bytes>,
     is_coded: bool,
     /// Whether the parties that use the coded form may still depend on this party's symbol.
-    is_symbol_owed: bool,
+    is_own_symbol_required: bool,
     is_value_started: bool,
     /// When the pieces of t+1 parties had arrived, for the first hop and for the second.
     majority_times: [Option<Timestamp>; 2],
@@ -126,7 +126,7 @@ impl Opening {
             senders: Default::default(),
             value: None,
             is_coded: false,
-            is_symbol_owed: true,
+            is_own_symbol_required: true,
             is_value_started: false,
             majority_times: [None; 2],
         }
@@ -203,7 +203,8 @@ impl Opening {
             }
             PieceKind::Symbol(symbol) => drop(self.symbols.insert(symbol, payload)),
             PieceKind::Value => {
-                self.is_symbol_owed &= self.shares.len() >= self.parameters.get_quorum_size();
+                self.is_own_symbol_required &=
+                    self.shares.len() >= self.parameters.get_quorum_size();
                 self.value = Some(payload);
                 self.own_shares = None;
                 (self.shares, self.symbol_shares, self.symbols) = Default::default();
@@ -229,7 +230,7 @@ impl Opening {
             self.is_value_started = true;
             return Some((PieceKind::Value, work));
         }
-        if !self.is_coded || !self.is_symbol_owed {
+        if !self.is_coded || !self.is_own_symbol_required {
             return None;
         }
         let symbols: PartySet = self.symbol_shares.keys().copied().chain([party]).collect();

@@ -6,33 +6,32 @@
 //! parties compute it again.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::{Assignment, Engine, PreparationGrant};
 use crate::context::Context;
+use crate::decided_plan::DecidedPlan;
 use crate::ids::{Digest, PartySet};
 use crate::preparation::{AttemptState, Preparation, PreparationId};
-use crate::time::Timestamp;
-
-/// How much earlier than its due job a preparation ranks, in layers. It covers the preparation's
-/// own layers and size, so that the jobs with the most layers left go first.
-const RANK_LEAD_LAYER_COUNT: u32 = 10;
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
     pub fn get_used_preparation(&self, plan: Digest) -> Option<Digest> {
-        self.jobs.get(&plan)?.get_used_preparation()
+        let job = &self.scheduler.get_job(plan)?.state;
+        let id = job.phase.get_run()?.source.get_preparation()?;
+        (!job.assignment.is_preparation()).then_some(id.digest)
     }
 
     /// Starts to compute `preparation`, whose digest and phase `assignment` has.
     pub fn start_preparation(
         &mut self,
         context: &mut Context,
-        assignment: Assignment,
+        mut assignment: Assignment,
         preparation: Arc<Preparation>,
     ) {
         let digest = assignment.plan;
-        if !self.jobs.contains_key(&digest) {
+        if self.scheduler.get_job(digest).is_none() {
+            // A register has decided the claim that the digest covers.
+            assignment.decided_plan = Some(DecidedPlan::from_decided_digest(digest));
             self.start_job(context, assignment);
             let grant = PreparationGrant {
                 preparation,
@@ -49,61 +48,39 @@ impl Engine {
         plan: Digest,
         grant: Option<PreparationGrant>,
     ) {
-        self.update_job(context, plan, |job, _, _| job.grant = grant);
+        self.update_job(context, plan, |job, _| job.state.grant = grant);
     }
 
     /// Stops computing the preparation `id`, and takes it from the job that has it.
     pub fn revoke_preparation(&mut self, context: &mut Context, id: PreparationId) {
         self.stop_job(context, id.digest);
-        let has_grant = |plan: &Digest| {
-            (self.jobs[plan].grant.as_ref()).is_some_and(|grant| grant.preparation.id == id)
-        };
-        if let Some(plan) = self.active_jobs.iter().copied().find(has_grant) {
+        let owner = (self.scheduler.iter_active_jobs())
+            .find(|(_, job)| (job.state.grant.iter()).any(|grant| grant.preparation.id == id));
+        if let Some((plan, _)) = owner {
             self.set_preparation(context, plan, None);
         }
     }
 
     /// Returns [`super::EngineConfig::memory_budget_bytes`].
     pub fn get_memory_budget_bytes(&self) -> usize {
-        self.shared.config.memory_budget_bytes
+        self.resources.config.memory_budget_bytes
     }
 
     /// Returns the plans that may still read a preparation.
     pub fn list_unshuffled_plans(&self, context: &Context) -> Vec<(Digest, AttemptState)> {
-        let find_state = |plan: &Digest| Some((*plan, self.jobs[plan].get_attempt_state(context)?));
-        self.active_jobs.iter().filter_map(find_state).collect()
+        (self.scheduler.iter_active_jobs())
+            .filter_map(|(plan, job)| Some((plan, job.get_attempt_state(context)?)))
+            .collect()
     }
 
     /// Returns whether the check of the preparation `digest` has failed before a due job needed it.
     pub fn has_unused_preparation_failed(&self, digest: Digest) -> bool {
-        (self.jobs.get(&digest)).is_some_and(|job| job.is_background() && job.has_failed())
+        (self.scheduler.get_job(digest))
+            .is_some_and(|job| job.state.is_background() && job.state.has_failed())
     }
 
     /// Returns the parties that neither are slow nor have sent corrupted data.
     pub fn get_preferred_dealers(&self, context: &Context) -> PartySet {
-        self.shared.health.get_healthy_parties(context) - self.get_faulty_parties()
-    }
-
-    /// Ranks the preparation of the job `plan` with that job, and passes its outcome on.
-    pub(super) fn advance_preparation(&mut self, context: &mut Context, plan: Digest) {
-        let Some(job) = self.jobs.get(&plan) else {
-            return;
-        };
-        if let Some(dependent) = job.dependent.filter(|_| !job.is_running()) {
-            return self.advance_preparation(context, dependent);
-        }
-        let layer_rank = Duration::from_millis(self.shared.config.layer_rank_ms.into());
-        let lead_us = (layer_rank * RANK_LEAD_LAYER_COUNT).as_micros() as u64;
-        let due_at = Timestamp(job.assignment.due_at.0.saturating_sub(lead_us));
-        let awaited = job.get_awaited_preparation();
-        let Some(preparation) = awaited.and_then(|digest| self.jobs.get_mut(&digest)) else {
-            return;
-        };
-        (preparation.dependent, preparation.assignment.due_at) = (Some(plan), due_at);
-        if let Some(outcome) = preparation.get_preparation_outcome() {
-            self.update_job(context, plan, |job, context, shared| {
-                job.accept_preparation(context, shared, outcome)
-            });
-        }
+        self.resources.health.get_healthy_parties(context) - self.get_faulty_parties()
     }
 }

@@ -4,18 +4,20 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-/// The position of a snapshot. A greater mark supersedes a smaller one.
+use super::attempt::Attempt;
+
+/// The position of a snapshot. A greater position supersedes a smaller one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Position {
     /// The attempt that produced the snapshot.
-    pub attempt: u32,
+    pub attempt: Attempt,
     /// Number of layers before the snapshot.
     pub layer: u32,
     /// Whether the snapshot is the masked result.
     pub is_result: bool,
 }
 
-impl Ord for Mark {
+impl Ord for Position {
     /// A recipient needs 2t+1 shares of one attempt, so parties that finished in different attempts
     /// converge on the earliest of them.
     fn cmp(&self, other: &Self) -> Ordering {
@@ -31,7 +33,7 @@ impl Ord for Mark {
     }
 }
 
-impl PartialOrd for Mark {
+impl PartialOrd for Position {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -41,15 +43,15 @@ impl PartialOrd for Mark {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// The party's current attempt.
-    pub attempt: u32,
+    pub attempt: Attempt,
     /// Whether `attempt` was the last and has failed.
     pub has_failed: bool,
     /// The party can serve the opened values from its certified snapshot up to this layer.
     pub layer: u32,
     /// The certified snapshot that the party can serve.
-    pub certified: Option<Mark>,
+    pub certified: Option<Position>,
     /// The snapshot on the party's disk.
-    pub stored: Option<Mark>,
+    pub stored: Option<Position>,
     /// Whether `stored` is a result that the party knows to be durable at 2t+1 parties.
     pub is_result_committed: bool,
     /// Whether the party is in the job's committee.
@@ -57,7 +59,7 @@ pub struct Progress {
     /// How often the party took over the job's state from a checkpoint.
     pub handoff_count: u32,
     /// With dealt randomness, the other snapshot on the party's disk.
-    pub retained: Option<Mark>,
+    pub retained: Option<Position>,
     /// With dealt randomness, whether the party can continue in `attempt`.
     pub readiness: Readiness,
 }
@@ -75,9 +77,9 @@ pub enum Readiness {
 }
 
 impl Progress {
-    /// Returns the mark of the party's result, if it has one.
-    pub fn get_result(&self) -> Option<Mark> {
-        self.certified.filter(|mark| mark.is_result)
+    /// Returns the position of the party's result, if it has one.
+    pub fn get_result(&self) -> Option<Position> {
+        self.certified.filter(|position| position.is_result)
     }
 
     /// Returns whether `other` reports the same snapshots in memory and on disk.
@@ -94,21 +96,21 @@ impl Progress {
     }
 
     /// Returns each snapshot that the party has in memory or on disk, once.
-    pub fn list_held_marks(self) -> impl Iterator<Item = Mark> {
+    pub fn list_positions(self) -> impl Iterator<Item = Position> {
         let on_disk = [self.stored, self.retained].into_iter();
         (on_disk
-            .filter(move |&mark| mark != self.certified)
+            .filter(move |&position| position != self.certified)
             .chain([self.certified]))
         .flatten()
     }
 
     /// Returns whether the party retains the opened value of `layer` in `attempt`.
-    pub fn has_value(&self, attempt: u32, layer: u32) -> bool {
+    pub fn has_value(&self, attempt: Attempt, layer: u32) -> bool {
         let certified = self
             .certified
-            .filter(|mark| mark.attempt == attempt || mark.is_result);
+            .filter(|position| position.attempt == attempt || position.is_result);
         self.attempt == attempt
-            && (certified.map_or(0, |mark| mark.layer)..self.layer).contains(&layer)
+            && (certified.map_or(0, |position| position.layer)..self.layer).contains(&layer)
     }
 }
 
@@ -118,18 +120,18 @@ mod tests {
 
     #[test]
     fn later_checkpoints_and_earlier_results_supersede() {
-        let marks = [
+        let positions = [
             (0, 6, false),
             (0, 12, false),
             (1, 6, false),
             (1, 28, true),
             (0, 28, true),
         ]
-        .map(|(attempt, layer, is_result)| Mark {
-            attempt,
+        .map(|(attempt, layer, is_result)| Position {
+            attempt: Attempt(attempt),
             layer,
             is_result,
         });
-        assert!(marks.is_sorted());
+        assert!(positions.is_sorted());
     }
 }

@@ -3,23 +3,94 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{Stage, Step};
-use quorate_math::{Field, SharingParameters};
+use quorate_math::SharingParameters;
 
-use super::Assignment;
 use super::error::AttemptError;
 use super::message::LayerHeader;
 use super::opening::{Coding, OwnShares};
-use super::progress::Mark;
+use super::progress::Position;
 use super::snapshot::Snapshot;
-use super::task::{Evaluated, StageCosts};
+use super::withheld::Withheld;
+use super::{Assignment, EngineEvent};
 use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
 use crate::ids::Digest;
+
+/// The output of an executor's task.
+pub enum Evaluated {
+    /// The stage after the executor's base snapshot.
+    Stage(CompiledStage),
+    Round(WaitingRound),
+    /// The stage is complete. Another one follows unless the snapshot is the result.
+    Snapshot(Box<StageEvaluator>, Arc<Snapshot>, Option<CompiledStage>),
+}
+
+/// An evaluator that waits for the value of `header`.
+pub struct WaitingRound {
+    pub evaluator: Box<StageEvaluator>,
+    pub header: LayerHeader,
+    pub unsent_shares: Option<LayerShares>,
+    pub has_deferred_work: bool,
+}
+
+/// This party's shares of a layer.
+pub enum LayerShares {
+    /// Every value has a mask of this plan alone.
+    Masked(OwnShares),
+    /// The stage starts from a preparation, which all plans of the job share.
+    Prepared(Withheld<OwnShares>),
+    /// Some value has no mask, so the state before the stage must also have passed its check.
+    Revealing(Withheld<OwnShares>),
+}
+
+/// A stage, and what scheduling needs to know about it.
+pub struct CompiledStage {
+    pub stage: Arc<Stage>,
+    /// The size of all opened values.
+    pub size_bytes: usize,
+    /// For each round, and for the end of the stage, the peak memory from there on.
+    pub memory_bytes: Vec<usize>,
+}
+
+impl WaitingRound {
+    pub fn run_deferred_work(mut self) -> Evaluated {
+        self.evaluator.run_deferred_work();
+        self.has_deferred_work = false;
+        Evaluated::Round(self)
+    }
+}
+
+impl CompiledStage {
+    /// Returns the stage after `checkpoint` in the attempt of `base`, or `None` if it is the result.
+    pub fn build_next(
+        assignment: &Assignment,
+        base: &Snapshot,
+        checkpoint: &Checkpoint,
+        bit_shares: BitShares,
+    ) -> Result<Option<Self>, AttemptError> {
+        let context = assignment.get_program_context(base);
+        let step = (assignment.program).build_step(&context, &checkpoint.revealed);
+        let Step::Stage(stage) = step.map_err(AttemptError::from_evaluation)? else {
+            return Ok(None);
+        };
+        let rounds = 0..stage.get_round_count();
+        let mut memory_bytes = stage.estimate_remaining_memory_bytes(bit_shares);
+        // A malformed stage has no estimate. It is admitted, and its evaluator reports the cause.
+        memory_bytes.resize(rounds.len() + 1, 0);
+        Ok(Some(Self {
+            size_bytes: rounds.map(|round| stage.get_round_size_bytes(round)).sum(),
+            memory_bytes,
+            stage: Arc::new(stage),
+        }))
+    }
+}
 
 /// Applies opened values, and computes the shares of the next layer or the next checkpoint.
 pub struct RoundTask {
     pub assignment: Assignment,
     pub parameters: SharingParameters,
+    pub bit_shares: BitShares,
     /// The form of the layer after `values`.
     pub coding: Coding,
     /// The snapshot before `stage`.
@@ -36,7 +107,7 @@ impl RoundTask {
         mut self,
         mut evaluator: Box<StageEvaluator>,
     ) -> Result<Evaluated, AttemptError> {
-        let first_layer = self.base.mark.layer;
+        let first_layer = self.base.position.layer;
         let end_layer = first_layer + self.stage.get_round_count() as u32;
         let mut header = self.header.unwrap_or_else(|| {
             self.build_header(first_layer, self.base.get_digest(self.assignment.plan))
@@ -63,17 +134,25 @@ impl RoundTask {
             evaluator.compute_shares().into(),
             &self.coding,
         );
-        Ok(Evaluated::Round {
+        let shares = if self.stage.has_reveal((header.layer - first_layer) as usize) {
+            LayerShares::Revealing(Withheld::new(shares))
+        } else if first_layer == 0 && self.base.preparation.is_some() {
+            LayerShares::Prepared(Withheld::new(shares))
+        } else {
+            LayerShares::Masked(shares)
+        };
+        Ok(Evaluated::Round(WaitingRound {
             evaluator,
             header,
-            shares: Some(shares),
-        })
+            unsent_shares: Some(shares),
+            has_deferred_work: true,
+        }))
     }
 
     fn build_header(&self, layer: u32, transcript: Digest) -> LayerHeader {
         let size_bytes = self
             .stage
-            .get_round_size_bytes((layer - self.base.mark.layer) as usize);
+            .get_round_size_bytes((layer - self.base.position.layer) as usize);
         LayerHeader {
             layer,
             transcript,
@@ -90,7 +169,8 @@ impl RoundTask {
         let checkpoint = evaluator.get_checkpoint();
         // The variables keep their hashes, which the event loop needs next.
         checkpoint.get_digest();
-        let next_stage = build_stage(&self.assignment, &self.base, &checkpoint)?;
+        let next_stage =
+            CompiledStage::build_next(&self.assignment, &self.base, &checkpoint, self.bit_shares)?;
         let context = self.assignment.get_program_context(&self.base);
         let needs_dealers = self.assignment.is_preparation()
             || (next_stage.is_some()
@@ -98,45 +178,20 @@ impl RoundTask {
                     .assignment
                     .program
                     .needs_dealers(&context, &checkpoint.revealed));
-        let mark = Mark {
-            attempt: self.base.mark.attempt,
+        let position = Position {
+            attempt: self.base.position.attempt,
             layer,
             is_result: next_stage.is_none(),
         };
-        let masks = evaluator.select_masks(&checkpoint);
-        Ok(Evaluated::Checkpoint {
-            evaluator,
-            snapshot: Arc::new(Snapshot {
-                mark,
-                checkpoint,
-                masks,
-                preparation: self.base.preparation,
-                needs_dealers,
-            }),
-            next_stage: next_stage.map(|stage| {
-                (
-                    stage.clone(),
-                    StageCosts::from_stage(&stage, self.parameters),
-                )
-            }),
-        })
+        let snapshot = Arc::new(Snapshot {
+            position,
+            masks: evaluator.select_masks(&checkpoint),
+            checkpoint,
+            preparation: self.base.preparation,
+            needs_dealers,
+        });
+        Ok(Evaluated::Snapshot(evaluator, snapshot, next_stage))
     }
-}
-
-/// Returns the stage after `checkpoint` in the attempt of `base`, or `None` if it is the result.
-pub fn build_stage(
-    assignment: &Assignment,
-    base: &Snapshot,
-    checkpoint: &Checkpoint,
-) -> Result<Option<Arc<Stage>>, AttemptError> {
-    let context = assignment.get_program_context(base);
-    let step = assignment
-        .program
-        .build_step(&context, &checkpoint.revealed);
-    Ok(match step.map_err(AttemptError::from_evaluation)? {
-        Step::Stage(stage) => Some(Arc::new(stage)),
-        Step::Release(_) => None,
-    })
 }
 
 /// Returns the stage with index `stage_index`, which precedes `checkpoint`.
@@ -155,13 +210,14 @@ pub fn build_earlier_stage(
     }
 }
 
-/// Returns this party's degree-t shares of one view of `result`.
+/// Returns the event with this party's degree-t shares of one view of `result`.
 pub fn compute_result_shares(
     assignment: &Assignment,
     result: &Snapshot,
     view: usize,
-) -> Result<(Field, Vec<u8>), AttemptError> {
-    let (plan, attempt) = (assignment.plan, result.mark.attempt);
+    token: u64,
+) -> Result<EngineEvent, AttemptError> {
+    let (plan, attempt) = (assignment.plan, result.position.attempt.0);
     let (context, checkpoint) = (&assignment.program_context, &result.checkpoint);
     let get_length = |variable| checkpoint.get_variable_length(variable);
     let release = (assignment.program).build_release(context, &checkpoint.revealed, get_length);
@@ -170,8 +226,11 @@ pub fn compute_result_shares(
         JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
     });
     let shares = compute_release(&release, view, &randomness, &result.checkpoint);
-    Ok((
-        release.field,
-        shares.map_err(AttemptError::from_evaluation)?,
-    ))
+    Ok(EngineEvent::ReleaseReady {
+        plan,
+        token,
+        attempt,
+        field: release.field,
+        shares: shares.map_err(AttemptError::from_evaluation)?,
+    })
 }

@@ -11,8 +11,9 @@ use quorate_circuit::stage::VariableId;
 use serde::{Deserialize, Serialize};
 
 use super::RandomnessSource;
+use super::attempt::Attempt;
 use super::certificate::Certificate;
-use super::progress::Mark;
+use super::progress::Position;
 use crate::evaluation::{Checkpoint, MaskShares, MaskedVariable};
 use crate::ids::{Digest, append_encoding, encode_value};
 use crate::preparation::PreparationId;
@@ -31,7 +32,7 @@ const SMALL_STATE_BYTES: usize = 1 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Snapshot {
     /// The position in the job.
-    pub mark: Mark,
+    pub position: Position,
     /// The masked live state.
     pub checkpoint: Checkpoint,
     /// With dealt randomness, this party's shares of the masks.
@@ -47,9 +48,9 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Returns the state before the first layer.
-    pub fn with_no_layers(attempt: u32) -> Self {
+    pub fn with_no_layers(attempt: Attempt) -> Self {
         Self {
-            mark: Mark {
+            position: Position {
                 attempt,
                 layer: 0,
                 is_result: false,
@@ -71,11 +72,11 @@ impl Snapshot {
     }
 
     /// Returns the snapshot as the base of `attempt`, which may be later than the one that made it.
-    pub fn move_to_attempt(&self, attempt: u32) -> Arc<Self> {
+    pub fn move_to_attempt(&self, attempt: Attempt) -> Arc<Self> {
         Arc::new(Self {
-            mark: Mark {
+            position: Position {
                 attempt,
-                ..self.mark
+                ..self.position
             },
             ..self.clone()
         })
@@ -84,7 +85,7 @@ impl Snapshot {
     /// Returns whether a snapshot with dealt masks is written. A large one is skipped unless its
     /// stage made a third of it, so that the writes of a job are proportional to its work. All
     /// parties skip the same ones.
-    fn is_worth_writing(&self) -> bool {
+    fn is_persisted(&self) -> bool {
         let last_stage_index = self.checkpoint.revealed.len() as u32 - 1;
         let sum_sizes = |first_stage_index| {
             let masks = self
@@ -95,12 +96,12 @@ impl Snapshot {
             masks.map(|(_, share)| share.len()).sum::<usize>()
         };
         let is_small = sum_sizes(0) <= SMALL_STATE_BYTES.max(3 * sum_sizes(last_stage_index));
-        self.mark.is_result || (is_small && !self.needs_dealers)
+        self.position.is_result || (is_small && !self.needs_dealers)
     }
 
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
     pub fn get_digest(&self, plan: Digest) -> Digest {
-        let content = (plan, self.mark, self.checkpoint.get_digest());
+        let content = (plan, self.position, self.checkpoint.get_digest());
         match self.preparation {
             None => Digest::from_value("quorate v1 snapshot", &content),
             Some(id) => {
@@ -195,7 +196,7 @@ impl CertifiedSnapshot {
                 .extend(ids.into_iter().zip(variables));
         }
         let is_valid = certificate.claim.digest == snapshot.get_digest(plan)
-            && certificate.is_valid(plan, snapshot.mark.attempt, roster);
+            && certificate.is_valid(plan, snapshot.position.attempt, roster);
         is_valid.then(|| Self {
             snapshot: Arc::new(snapshot),
             certificate,
@@ -225,7 +226,7 @@ impl CertifiedSnapshot {
         let sizes = masks.0.iter().map(|(&label, share)| (label, share.len()));
         if !sizes.eq(MaskShares::list_masks(
             &snapshot.checkpoint,
-            snapshot.mark.attempt,
+            snapshot.position.attempt.0,
         )) {
             return None;
         }
@@ -243,7 +244,7 @@ impl CertifiedSnapshot {
             masks,
             ..(**snapshot).clone()
         });
-        self.disk_form = self.snapshot.is_worth_writing().then(|| {
+        self.disk_form = self.snapshot.is_persisted().then(|| {
             Bytes::from_owner(Buffer::from(append_encoding(
                 &self.encoded,
                 &self.snapshot.masks,

@@ -51,6 +51,8 @@ pub struct Capacity {
 #[derive(Default)]
 pub struct LinkLoad {
     layers: BTreeMap<Digest, LayerDemand>,
+    /// Number of preparations that run or whose result is in memory.
+    pub preparation_count: usize,
 }
 
 impl LinkLoad {

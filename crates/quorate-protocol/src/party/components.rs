@@ -209,6 +209,7 @@ impl Components {
     }
 
     pub fn check_invariants(&self) -> Result<(), String> {
+        self.resources.engine.check_invariants();
         self.resources.directory.check_invariants()?;
         self.runs.check_invariants(&self.resources.directory)
     }

@@ -210,6 +210,6 @@ fn assign_plan(
         randomness,
         needs_dealers,
         v1_preparation,
-        is_final: plan.decision.is_some(),
+        decided_plan: plan.decision,
     }
 }

@@ -132,7 +132,7 @@ impl Runs {
                 randomness,
                 needs_dealers: true,
                 v1_preparation: None,
-                is_final: true,
+                decided_plan: None,
             };
             resources
                 .engine

@@ -1,15 +1,17 @@
 //! The certified snapshot of a job: what is in memory, what is on disk and what is committed.
 
-mod adoption;
+mod reading;
+mod slots;
 mod summary;
 mod writing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::slots::Slots;
+pub use self::slots::list_snapshot_names;
 pub use self::summary::{Summary, get_summary_key};
-use super::dealt::Slots;
-use crate::engine::progress::Mark;
+use crate::engine::progress::Position;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::ids::PartyId;
 use crate::storage::WriteId;
@@ -24,29 +26,29 @@ pub struct Commit {
     /// `None` with a stored result means that the result is read on demand.
     cache: Option<Arc<CertifiedSnapshot>>,
     last_used_at: Timestamp,
-    stored: Option<Mark>,
-    write: Option<(WriteId, Mark, Timestamp)>,
+    stored: Option<Position>,
+    write: Option<(WriteId, Position, Timestamp)>,
     next_write_at: Timestamp,
     is_reading: bool,
     /// For each slot, how often its current read has failed. The party repeats it.
     failed_read_counts: [u32; 2],
-    /// The greatest mark that 2t+1 parties have reported as stored.
-    committed: Option<Mark>,
+    /// The greatest position that 2t+1 parties have reported as stored.
+    committed: Option<Position>,
     finished_at: Option<Timestamp>,
     /// The peers that have asked for the snapshot, and whether each holds the job's preparation.
     waiting_peers: BTreeMap<PartyId, bool>,
     /// The view and the token of each requested release.
     waiting_releases: Vec<(usize, u64)>,
     next_release_at: Timestamp,
-    /// Present with dealt randomness. Then `stored` is the snapshot that was last in use, and a
-    /// greater mark does not stand in for a smaller one.
-    pub(super) slots: Option<Slots>,
+    /// Present if snapshots have private masks. Then `stored` is the snapshot that was last in use, and a
+    /// greater position does not stand in for a smaller one.
+    slots: Option<Slots>,
 }
 
 impl Commit {
-    pub fn new(is_dealt: bool) -> Self {
+    pub fn new(has_private_masks: bool) -> Self {
         Self {
-            slots: is_dealt.then(Slots::default),
+            slots: has_private_masks.then(Slots::default),
             ..Self::default()
         }
     }
@@ -61,33 +63,40 @@ impl Commit {
         self.cache.clone()
     }
 
-    pub fn get_retained(&self) -> Option<Mark> {
-        self.slots.as_ref()?.get_other_mark(self.stored)
+    pub fn get_retained(&self) -> Option<Position> {
+        self.slots.as_ref()?.get_other_position(self.stored)
     }
 
-    /// Returns whether the snapshot at `mark` needs no write.
-    pub fn is_on_disk(&self, mark: Mark) -> bool {
+    /// Returns whether the snapshot at `position` needs no write.
+    pub fn is_on_disk(&self, position: Position) -> bool {
         self.slots
             .as_ref()
-            .map_or(self.stored >= Some(mark), |slots| slots.contains(mark))
+            .map_or(self.stored >= Some(position), |slots| {
+                slots.contains(position)
+            })
     }
 
     pub fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
-        (self.slots.as_mut()).map_or_else(Vec::new, |slots| std::mem::take(&mut slots.loaded))
+        (self.slots.as_mut()).map_or_else(Vec::new, Slots::take_loaded_snapshots)
     }
 
-    pub fn get_certified(&self) -> Option<Mark> {
-        let cached = self.cache.as_ref().map(|certified| certified.snapshot.mark);
+    pub fn get_certified(&self) -> Option<Position> {
+        let cached = self
+            .cache
+            .as_ref()
+            .map(|certified| certified.snapshot.position);
         let is_final = self.slots.is_none() || self.is_result_committed();
-        cached.or(self.stored.filter(|mark| mark.is_result && is_final))
+        cached.or(self
+            .stored
+            .filter(|position| position.is_result && is_final))
     }
 
-    pub fn get_stored(&self) -> Option<Mark> {
+    pub fn get_stored(&self) -> Option<Position> {
         self.stored
     }
 
     pub fn get_committed_layer(&self) -> u32 {
-        self.committed.map_or(0, |mark| mark.layer)
+        self.committed.map_or(0, |position| position.layer)
     }
 
     pub fn get_finished_at(&self) -> Option<Timestamp> {
@@ -113,7 +122,7 @@ impl Commit {
             Some(_) => self.committed == self.stored,
             None => self.committed >= self.stored,
         };
-        self.stored.is_some_and(|mark| mark.is_result) && is_committed
+        self.stored.is_some_and(|position| position.is_result) && is_committed
     }
 
     /// Returns whether the result is committed and no longer in use.
@@ -121,8 +130,8 @@ impl Commit {
         self.is_result_committed() && self.cache.is_none() && !self.is_reading
     }
 
-    /// Drops the checkpoint of an attempt that has stopped.
-    pub fn discard_checkpoint(&mut self) {
+    /// Drops the snapshot of an attempt that has stopped.
+    pub fn discard_snapshot(&mut self) {
         self.cache = None;
     }
 }

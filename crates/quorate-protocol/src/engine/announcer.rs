@@ -1,0 +1,110 @@
+//! Which progress the peers have yet to be told.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::progress::Progress;
+use crate::ids::{Digest, PartySet};
+use crate::time::Timestamp;
+
+/// Changes are announced on the next tick; everything is repeated at this interval.
+const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What this party has announced last.
+#[derive(Default)]
+pub struct Announcer {
+    progress: BTreeMap<Digest, Progress>,
+    suspects: PartySet,
+    next_full_at: Timestamp,
+    next_layer_at: Timestamp,
+}
+
+impl Announcer {
+    pub fn get_suspects(&self) -> PartySet {
+        self.suspects
+    }
+
+    /// Makes the next announcement include `plan`, if it is active.
+    pub fn forget_progress(&mut self, plan: Digest) {
+        self.progress.remove(&plan);
+    }
+
+    /// Returns whether everything is to be announced now.
+    pub fn poll_full_announcement(&mut self, now: Timestamp, suspects: PartySet) -> bool {
+        let is_due =
+            now >= self.next_full_at || std::mem::replace(&mut self.suspects, suspects) != suspects;
+        if is_due {
+            self.next_full_at = now + FULL_ANNOUNCEMENT_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Returns those of `jobs` to announce. Changes of only the layer are `layer_interval` apart.
+    pub fn select_plans(
+        &mut self,
+        now: Timestamp,
+        jobs: Vec<(Digest, Progress)>,
+        is_full: bool,
+        layer_interval: Duration,
+    ) -> Vec<Digest> {
+        let (mut plans, is_layer_due) = (Vec::new(), now >= self.next_layer_at);
+        for (plan, progress) in jobs {
+            let (previous, layer) = (self.progress.get(&plan).copied(), progress.layer);
+            let is_known = previous.is_some_and(|previous| {
+                (!is_layer_due || previous.layer == layer)
+                    && Progress { layer, ..previous } == progress
+            });
+            if is_known && !is_full {
+                continue;
+            }
+            plans.push(plan);
+            // Peers follow a single party to another attempt only after a second report.
+            let get_attempt = |progress: Progress| (progress.attempt, progress.has_failed);
+            match previous.is_some_and(|previous| get_attempt(previous) != get_attempt(progress)) {
+                true => self.progress.remove(&plan),
+                false => self.progress.insert(plan, progress),
+            };
+        }
+        if is_layer_due && !plans.is_empty() {
+            self.next_layer_at = now + layer_interval;
+        }
+        plans
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::Attempt;
+
+    /// Returns whether each `(attempt, layer)` is announced, at one tick per millisecond.
+    fn announce_states<const N: usize>(states: [(u32, u32); N]) -> [bool; N] {
+        let (mut announcer, mut now) = (Announcer::default(), Timestamp(0));
+        states.map(|(attempt, layer)| {
+            let progress = Progress {
+                attempt: Attempt(attempt),
+                layer,
+                ..Progress::default()
+            };
+            now = now + Duration::from_millis(1);
+            let jobs = vec![(Digest([0; 32]), progress)];
+            !(announcer.select_plans(now, jobs, false, Duration::from_millis(2))).is_empty()
+        })
+    }
+
+    #[test]
+    fn new_attempt_is_announced_twice() {
+        assert_eq!(
+            announce_states([(0, 0), (1, 0), (1, 0), (1, 0)]),
+            [true, true, true, false]
+        );
+    }
+
+    #[test]
+    fn change_of_only_the_layer_waits_for_the_interval() {
+        assert_eq!(
+            announce_states([(0, 0), (0, 1), (0, 1)]),
+            [true, false, true]
+        );
+    }
+}

@@ -1,0 +1,210 @@
+//! Moving a job to fresh segments when fewer than 2t+1 responsive parties can use the current ones.
+//!
+//! Any party may start the next epoch, and the others follow if they are no quorum. A register
+//! decides the snapshot that the epoch continues from, so each of its segments masks one
+//! computation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::handoff::list_viable_positions;
+use super::pool::{Decision, SegmentPool, get_proposer_rank};
+use crate::engine::attempt::Attempt;
+use crate::engine::job::JobState;
+use crate::engine::mode::Transition;
+use crate::engine::progress::{Position, Progress, Readiness};
+use crate::engine::resources::JobContext;
+use crate::engine::snapshot::CertifiedSnapshot;
+use crate::engine::task::SnapshotSource;
+use crate::ids::PartySet;
+use crate::time::Timestamp;
+
+/// The first job starts an epoch after standing still for this long with a quorum, whatever the
+/// parties report. The time doubles with each epoch.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_STALL_DOUBLING_COUNT: u32 = 6;
+
+/// The decided bases of a job's epochs, and the timers of the current one.
+#[derive(Default)]
+pub struct Epochs {
+    /// `None` stands for the inputs.
+    bases: BTreeMap<Attempt, Option<Position>>,
+    current: Epoch,
+}
+
+#[derive(Default)]
+struct Epoch {
+    base: BaseState,
+    is_blocked: bool,
+    /// The leading layer, and since when a quorum has not moved it.
+    leading_layer: Option<(u32, Timestamp)>,
+    /// Since when too few members have been able to continue.
+    blocked_since: Option<Timestamp>,
+}
+
+#[derive(Default)]
+enum BaseState {
+    /// The executor has the snapshot that the attempt continues from.
+    #[default]
+    Adopted,
+    /// It lacks it. A quorum has reported its snapshots in this attempt since the given time.
+    Unproposed(Option<Timestamp>),
+    /// It lacks it, and this party has proposed one.
+    Proposed,
+}
+
+impl Epochs {
+    /// Drops the timers of the previous run of `job`.
+    pub fn reset_attempt(&mut self, job: &JobState) {
+        self.current = Epoch::default();
+        let is_empty = (job.phase.get_run()).is_some_and(|run| run.executor.get_base_layer() == 0);
+        if is_empty && job.numbering.count_epochs(job.attempt) > 0 {
+            self.current.base = BaseState::Unproposed(None);
+        }
+    }
+
+    pub fn record_base(&mut self, attempt: Attempt, base: Option<Position>) {
+        self.bases.insert(attempt, base);
+    }
+
+    /// Returns the base of `attempt` once it is decided. An inner `None` stands for the inputs.
+    pub fn get_base(&self, attempt: Attempt) -> Option<Option<Position>> {
+        self.bases.get(&attempt).copied()
+    }
+
+    pub fn lacks_base(&self) -> bool {
+        !matches!(self.current.base, BaseState::Adopted)
+    }
+
+    pub fn accept_base(&mut self) {
+        self.current.base = BaseState::Adopted;
+    }
+
+    /// Returns the transition to `certified`, unless the attempt has changed since it became the
+    /// target. Continuing from it would use this attempt's masks for other values than the peers do.
+    pub fn check_adoption(
+        &self,
+        job: &JobState,
+        source: SnapshotSource,
+        certified: Box<CertifiedSnapshot>,
+    ) -> Option<Transition> {
+        let position = certified.snapshot.position;
+        let is_base = self.get_base(job.attempt).flatten() == Some(position);
+        (position.is_result || position.attempt >= job.attempt || is_base)
+            .then_some(Transition::Adopt(source, certified))
+    }
+
+    pub fn set_blocked(&mut self, is_blocked: bool) {
+        self.current.is_blocked = is_blocked;
+    }
+
+    pub fn get_readiness(&self, job: &JobState) -> Readiness {
+        match self.current.is_blocked {
+            _ if job.commit.is_reading() => Readiness::Loading,
+            true => Readiness::Blocked,
+            false => Readiness::Ready,
+        }
+    }
+
+    /// Counts that the current epoch ends.
+    pub fn count_change(&self, context: &mut JobContext, job: &JobState) {
+        let base_layer = (self.get_base(job.attempt).flatten()).map_or(0, |base| base.layer);
+        let leading_layer = (job.reports).get_leading_layer(context.peers, self.get_progress(job));
+        let is_interrupted =
+            job.numbering.count_epochs(job.attempt) > 0 && leading_layer <= base_layer;
+        context.engine.statistics.epoch_change_count += 1;
+        context.engine.statistics.interrupted_epoch_count += u64::from(is_interrupted);
+    }
+
+    /// Proposes the base, and returns the later attempt that the job has to move to, if any.
+    pub fn handle_tick(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobState,
+        pool: &SegmentPool,
+        target: Option<Position>,
+        is_first: bool,
+    ) -> Option<Attempt> {
+        if !job.is_running() && !self.current.is_blocked {
+            return None;
+        }
+        self.propose_base(context, job, pool);
+        let (now, own, epoch) = (context.now, self.get_progress(job), &mut self.current);
+        let layer = job.reports.get_leading_layer(context.responsive_peers, own);
+        if !context.is_quorum(context.get_responsive_parties())
+            || target.is_some()
+            || epoch.leading_layer.is_none_or(|(known, _)| known != layer)
+        {
+            (epoch.leading_layer, epoch.blocked_since) = (Some((layer, now)), None);
+        }
+        if !is_first || !job.assignment.is_decided() {
+            epoch.leading_layer = Some((layer, now));
+        }
+        let moved_at =
+            (epoch.leading_layer).map_or(now, |(_, time)| time.max(pool.get_active_time()));
+        let doubling_count =
+            (job.numbering.count_epochs(job.attempt)).min(MAX_STALL_DOUBLING_COUNT);
+        let mut attempt = job.reports.find_corroborated_attempt(context, own);
+        if self.is_quorum_blocked(context, job)
+            || now - moved_at > STALL_TIMEOUT * (1 << doubling_count)
+        {
+            attempt = attempt.get_next();
+        }
+        (attempt > job.attempt).then_some(attempt)
+    }
+
+    fn get_progress(&self, job: &JobState) -> Progress {
+        job.get_progress(self.get_readiness(job))
+    }
+
+    fn is_quorum_blocked(&mut self, context: &JobContext, job: &JobState) -> bool {
+        let (now, own) = (context.now, self.get_progress(job));
+        let blocked_parties = job.reports.find_parties(context, own, |party| {
+            party.readiness == Readiness::Blocked
+                && (party.attempt == job.attempt || party.get_result().is_some())
+        });
+        let members = (job.reports).find_parties(context, own, |party| party.is_member);
+        if blocked_parties.is_empty() || context.is_quorum(members - blocked_parties) {
+            self.current.blocked_since = None;
+            return false;
+        }
+        now - *self.current.blocked_since.get_or_insert(now)
+            > context.engine.health.get_timeout(150, 2)
+    }
+
+    /// Proposes the latest snapshot of this retry that t+1 responsive parties hold.
+    fn propose_base(&mut self, context: &mut JobContext, job: &JobState, pool: &SegmentPool) {
+        let (now, attempt, own) = (context.now, job.attempt, self.get_progress(job));
+        let BaseState::Unproposed(reported_since) = &mut self.current.base else {
+            return;
+        };
+        if self.bases.contains_key(&attempt) || !job.assignment.is_decided() {
+            return;
+        }
+        let reporters = job.reports.find_parties(context, own, |party| {
+            party.attempt == attempt && party.readiness != Readiness::Loading
+        });
+        if !context.is_quorum(reporters) {
+            *reported_since = None;
+            return;
+        }
+        let candidates = reporters | PartySet::from_iter([context.party]);
+        let seed = job.assignment.plan.to_prefix() ^ u64::from(attempt.0);
+        let rank = get_proposer_rank(candidates, context.party, seed);
+        if now - *reported_since.get_or_insert(now)
+            >= context.engine.health.get_timeout(100, 2) * rank
+            && let Some(continuity) = pool.get_continuity()
+        {
+            // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.
+            let starts_from_inputs =
+                (job.grant.iter()).any(|grant| grant.preparation.attempt == attempt.0);
+            let position = list_viable_positions(context, job)
+                .filter(|base| !starts_from_inputs && !base.is_result)
+                .filter(|base| job.numbering.is_same_retry(base.attempt, attempt))
+                .max();
+            self.current.base = BaseState::Proposed;
+            let decision = Decision::Base { attempt, position };
+            context.push_event(decision.to_proposal(pool.job, continuity));
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Collecting this party's shares of the masks of a peer's snapshot.
+//!
+//! A share comes from an earlier snapshot, from the segment of its stage, or, at t+1 times its
+//! size, from t+1 parties that hold theirs. The certificate verifies all of them together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_circuit::machine::Buffer;
+use quorate_math::Field;
+use serde::{Deserialize, Serialize};
+
+use super::pool::SegmentPool;
+use crate::dealing::{Demand, PairwiseKeys, Segment, ShareRecovery};
+use crate::engine::Assignment;
+use crate::engine::job::JobState;
+use crate::engine::message::Body;
+use crate::engine::progress::Position;
+use crate::engine::resources::JobContext;
+use crate::engine::round::build_earlier_stage;
+use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
+use crate::engine::task::JobOutput;
+use crate::evaluation::{Label, MaskShares, SegmentLayout};
+use crate::ids::{PartyId, PartySet};
+use crate::register::ContinuityValue;
+
+const CHUNK_BYTES: usize = 256 << 10;
+const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
+
+/// The unit in which a mask is recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MaskChunk {
+    label: Label,
+    index: u32,
+    /// That of the receiver. After a rollback `label` can name another mask, which needs other pads.
+    continuity: ContinuityValue,
+}
+
+impl MaskChunk {
+    fn list_chunks(
+        continuity: ContinuityValue,
+        label: Label,
+        size_bytes: usize,
+    ) -> impl Iterator<Item = Self> {
+        (0..size_bytes.div_ceil(CHUNK_BYTES) as u32).map(move |index| Self {
+            label,
+            index,
+            continuity,
+        })
+    }
+
+    fn get_range(self, size_bytes: usize) -> Range<usize> {
+        let start = (self.index as usize * CHUNK_BYTES).min(size_bytes);
+        start..size_bytes.min(start + CHUNK_BYTES)
+    }
+}
+
+/// A chunk, and the t+1 helpers that each supply a piece of the receiver's share of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MaskRequest {
+    chunk: MaskChunk,
+    helpers: PartySet,
+}
+
+/// A message about the recovery of masks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryBody {
+    /// Asks a helper for its piece.
+    RequestMask(MaskRequest),
+    /// The payload is the answer to `RequestMask`.
+    MaskPiece(MaskRequest),
+}
+
+/// The output of a task.
+pub enum RecoveryOutput {
+    /// This party's share of a chunk.
+    Share(MaskRequest, Bytes),
+    /// The snapshot with this party's masks, or `None` if they do not match its certificate.
+    Completed(Position, Option<Box<CertifiedSnapshot>>),
+}
+
+/// Where the masks of a snapshot come from.
+#[derive(Default)]
+pub struct MaskSources {
+    /// The pieces of each mask that is available.
+    shares: BTreeMap<Label, Vec<Bytes>>,
+    segments: BTreeMap<u32, (Demand, Arc<Segment>, Vec<Label>)>,
+    /// The stages whose segments can still arrive.
+    awaited_stages: BTreeSet<u32>,
+    /// The chunks to recover, with their sizes.
+    missing_chunks: Vec<(MaskChunk, usize)>,
+}
+
+impl MaskSources {
+    fn complete_snapshot(
+        self,
+        assignment: &Assignment,
+        certified: &CertifiedSnapshot,
+    ) -> Option<CertifiedSnapshot> {
+        let join_pieces = |pieces: Vec<Bytes>| match &pieces[..] {
+            [share] => share.clone(),
+            _ => Bytes::from_owner(Buffer::from(pieces.concat())),
+        };
+        let shares = self.shares.into_iter();
+        let mut masks = MaskShares(
+            shares
+                .map(|(label, pieces)| (label, join_pieces(pieces)))
+                .collect(),
+        );
+        for (stage_index, (demand, segment, labels)) in self.segments {
+            let stage =
+                build_earlier_stage(assignment, &certified.snapshot.checkpoint, stage_index)?;
+            let layout = Some(SegmentLayout::new(&stage))
+                .filter(|layout| demand.covers_demand(layout.demand))?;
+            for label in labels {
+                masks.0.insert(label, layout.copy_mask(&segment, label)?);
+            }
+        }
+        certified.clone().with_masks(&assignment.randomness, masks)
+    }
+
+    pub fn get_missing_bytes(&self) -> usize {
+        self.missing_chunks.iter().map(|(_, size)| size).sum()
+    }
+
+    pub fn iter_awaited_stages(&self) -> impl Iterator<Item = u32> {
+        self.awaited_stages.iter().copied()
+    }
+
+    /// Requests as many missing chunks from `holders` as the budget allows.
+    pub fn request_chunks(self, context: &mut JobContext, job: &JobState, holders: PartySet) {
+        for (chunk, size_bytes) in self.missing_chunks {
+            let (requests, item) = (
+                &mut context.engine.mask_recovery,
+                (job.assignment.plan, chunk),
+            );
+            if let Some(helpers) = requests.start_request(&context.base, item, size_bytes, holders)
+            {
+                let body = RecoveryBody::RequestMask(MaskRequest { chunk, helpers });
+                (job.get_channel()).send_control(context, helpers, Body::Recovery(body));
+            }
+        }
+    }
+
+    /// Adds the masks to the `public` part of their snapshot, and verifies them.
+    pub fn start_completion(
+        self,
+        context: &mut JobContext,
+        job: &JobState,
+        public: CertifiedSnapshot,
+    ) {
+        let (assignment, position) = (job.assignment.clone(), public.snapshot.position);
+        job.get_channel().spawn_task(context, move || {
+            let certified = self.complete_snapshot(&assignment, &public).map(Box::new);
+            JobOutput::Recovery(RecoveryOutput::Completed(position, certified))
+        });
+    }
+}
+
+/// The masks that one handoff has recovered from peers.
+#[derive(Default)]
+pub struct MaskCollector {
+    recovered: BTreeMap<MaskChunk, Bytes>,
+    helpers: PartySet,
+    /// Set after a mismatch with a certificate, which this party's own masks may have caused.
+    recovers_all_masks: bool,
+}
+
+impl MaskCollector {
+    pub fn add_share(&mut self, request: MaskRequest, share: Bytes) {
+        self.recovered.insert(request.chunk, share);
+        self.helpers = self.helpers | request.helpers;
+    }
+
+    /// Starts again with other helpers, because the masks do not match their certificate.
+    pub fn discard_masks(&mut self, context: &mut JobContext) {
+        let (now, helpers) = (context.now, std::mem::take(self).helpers);
+        context.engine.mask_recovery.demote_helpers(now, helpers);
+        self.recovers_all_masks = true;
+    }
+
+    pub fn find_sources(
+        &self,
+        context: &JobContext,
+        job: &JobState,
+        pool: &SegmentPool,
+        snapshot: &Snapshot,
+    ) -> MaskSources {
+        let (mut sources, position) = (MaskSources::default(), snapshot.position);
+        let is_trusted = !self.recovers_all_masks;
+        let cached = job.commit.get_cache().map(|cache| &cache.snapshot);
+        let executed = job.phase.get_run().map(|run| run.executor.get_base());
+        for (label, size_bytes) in MaskShares::list_masks(&snapshot.checkpoint, position.attempt.0)
+        {
+            let mut own_snapshots = cached.into_iter().chain(executed).filter(|_| is_trusted);
+            let entry = (pool.find_claimed_entry(label.stage_index))
+                .filter(|_| is_trusted && label.attempt == job.attempt.0);
+            // The dealers of a result have stopped.
+            let is_awaited =
+                !position.is_result && entry.is_some_and(|(_, entry)| entry.is_obtainable(context));
+            if let Some(share) = own_snapshots.find_map(|own| own.masks.0.get(&label)) {
+                sources.shares.insert(label, vec![share.clone()]);
+            } else if let Some((demand, segment)) =
+                entry.and_then(|(id, entry)| Some((id.demand, entry.segment.clone()?)))
+            {
+                let source = sources.segments.entry(label.stage_index);
+                source
+                    .or_insert((demand, segment, Vec::new()))
+                    .2
+                    .push(label);
+            } else if let Some(continuity) = pool.get_continuity().filter(|_| !is_awaited) {
+                let pieces = sources.shares.entry(label).or_default();
+                for chunk in MaskChunk::list_chunks(continuity, label, size_bytes) {
+                    match self.recovered.get(&chunk) {
+                        Some(piece) => pieces.push(piece.clone()),
+                        None => sources
+                            .missing_chunks
+                            .push((chunk, chunk.get_range(size_bytes).len())),
+                    }
+                }
+            } else {
+                sources.awaited_stages.insert(label.stage_index);
+            }
+        }
+        sources
+    }
+}
+
+/// The peers' requests for pieces, which wait while the result is read.
+#[derive(Default)]
+pub struct MaskServer {
+    requests: Vec<(PartyId, MaskRequest)>,
+}
+
+impl MaskServer {
+    pub fn queue_request(&mut self, receiver: PartyId, request: MaskRequest) {
+        if self.requests.len() < MAX_QUEUED_REQUEST_COUNT {
+            self.requests.push((receiver, request));
+        }
+    }
+
+    pub fn serve_requests(
+        &mut self,
+        context: &mut JobContext,
+        job: &mut JobState,
+        keys: &Arc<PairwiseKeys>,
+    ) {
+        let plan = job.assignment.plan;
+        if self.requests.is_empty() {
+            return;
+        }
+        if job.commit.get_cache().is_none() && job.commit.get_certified().is_some() {
+            return job.commit.start_read(context, plan);
+        }
+        let certified = job.commit.use_cache(context.now);
+        for (receiver, request) in std::mem::take(&mut self.requests) {
+            let MaskRequest { chunk, helpers } = request;
+            if let Some(certified) = &certified
+                && let Some(share) = certified.snapshot.masks.0.get(&chunk.label)
+                && let field = certified.certificate.claim.field
+                && let Some(recovery) =
+                    ShareRecovery::new(context.parameters, &(plan, chunk), field, receiver, helpers)
+                && helpers.contains(context.party)
+            {
+                let piece = recovery.compute_piece(keys, &share[chunk.get_range(share.len())]);
+                let body = Body::Recovery(RecoveryBody::MaskPiece(request));
+                (job.get_channel()).send_catch_up(context, receiver, None, body, piece);
+            }
+        }
+    }
+}
+
+/// Records the answer of the helper `sender` to `request`, and combines the pieces of all helpers.
+pub fn add_mask_piece(
+    context: &mut JobContext,
+    job: &JobState,
+    (keys, field): (&Arc<PairwiseKeys>, Option<Field>),
+    (sender, request): (PartyId, MaskRequest),
+    piece: Bytes,
+) -> Option<RecoveryOutput> {
+    let (now, item, helpers) = (
+        context.now,
+        (job.assignment.plan, request.chunk),
+        request.helpers,
+    );
+    let pieces = (context.engine.mask_recovery).add_piece(now, sender, &item, helpers, piece)?;
+    let recovery = ShareRecovery::new(context.parameters, &item, field?, context.party, helpers)?;
+    let share = Bytes::from_owner(recovery.combine_pieces(keys, &pieces));
+    context.engine.statistics.recovered_share_bytes += share.len() as u64;
+    Some(RecoveryOutput::Share(request, share))
+}

@@ -1,0 +1,268 @@
+//! Deals, collects corrections, asks for lost ones and extracts segments.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::entry::Entry;
+use super::{PoolBody, PoolOutput, SegmentPool};
+use crate::action::{Action, Delivery, SendTag, TrafficClass};
+use crate::context::Context;
+use crate::dealing::SegmentId;
+use crate::engine::resources::JobContext;
+use crate::ids::{Digest, PartyId, PartySet};
+
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(12);
+
+impl SegmentPool {
+    /// Asks `peer` for the corrections that may have been lost on its link.
+    pub fn request_lost_corrections(&self, context: &mut Context, peer: PartyId) {
+        for (&id, entry) in &self.entries {
+            if entry.has_received()
+                && (entry.dealers.unwrap_or(context.peers) - entry.held).contains(peer)
+            {
+                let body = PoolBody::RequestCorrection(id);
+                self.send_control(context, PartySet::from_iter([peer]), body);
+            }
+        }
+    }
+
+    pub(super) fn add_correction(
+        &mut self,
+        context: &JobContext,
+        dealer: PartyId,
+        id: SegmentId,
+        correction: Bytes,
+    ) {
+        let is_over_budget = context.engine.memory.is_buffer_full();
+        let is_awaited = self.consumer.is_admitted
+            || self.consumer.handoff_stages.contains(&id.stage_index)
+            || dealer == context.party;
+        if (is_awaited || !is_over_budget)
+            && correction.len()
+                == id.get_correction_size_bytes(context.parameters, dealer, context.party)
+            && let Some(entry) = self.open_entry(id)
+            && entry.dealers.is_none_or(|dealers| dealers.contains(dealer))
+            && entry.held.insert(dealer)
+        {
+            entry.corrections.insert(dealer, correction);
+            if dealer != context.party {
+                entry.received_at = context.now;
+            }
+            (self.active_at, self.is_changed) = (context.now, true);
+        }
+    }
+
+    /// Deals to `receiver` again. A claimed segment is served even if this party does not need it.
+    pub(super) fn queue_correction(&mut self, receiver: PartyId, id: SegmentId) {
+        let is_claimed = id.job == self.job && self.claims.find_dealers(id).is_some();
+        if is_claimed || self.is_usable(id) {
+            self.is_changed |= self.insert_entry(id).requesters.insert(receiver);
+        }
+    }
+
+    /// Like [`Self::queue_correction`], unless the correction is still to come or may be in flight.
+    pub(super) fn queue_old_correction(
+        &mut self,
+        context: &JobContext,
+        receiver: PartyId,
+        id: SegmentId,
+    ) {
+        let is_old = match self
+            .entries
+            .get(&id)
+            .filter(|entry| !entry.served.is_empty())
+        {
+            Some(entry) => (entry.dealt_at)
+                .is_some_and(|time| context.now - time >= get_request_timeout(context)),
+            None => self.claims.find_dealers(id).is_some(),
+        };
+        if is_old {
+            self.queue_correction(receiver, id);
+        }
+    }
+
+    /// Deals the earliest segment that a party lacks. Standbys get it too, so that replacing a dead
+    /// or slow member does not depend on that member's dealing.
+    pub(super) fn start_dealing(&mut self, context: &mut JobContext) {
+        if self.is_dealing {
+            return;
+        }
+        let parties = context.peers | PartySet::from_iter([context.party]);
+        let due = self.entries.iter_mut().find_map(|(&id, entry)| {
+            let is_open = entry.dealers.is_none()
+                && ((self.consumer.is_admitted && self.window.contains(&id))
+                    || (self.consumer.lacks_base && entry.has_received()));
+            if !is_open && entry.dealers.is_none() && entry.served.is_empty() {
+                return None;
+            }
+            let repeated = std::mem::take(&mut entry.requesters);
+            let receivers = match is_open {
+                true => repeated | (parties - entry.served),
+                false => repeated,
+            };
+            let is_first = entry.served.is_empty() && !receivers.is_empty();
+            if is_first && !is_open && id.stage_index >= self.consumer.stage_index {
+                context.engine.statistics.repeated_dealing_count += 1;
+            }
+            entry.served = entry.served | receivers;
+            (!receivers.is_empty()).then_some((id, receivers, repeated & context.peers))
+        });
+        let Some((id, receivers, repeated)) = due else {
+            return;
+        };
+        self.is_dealing = true;
+        if !repeated.is_empty() {
+            self.cancel_corrections(context, repeated, id);
+        }
+        let keys = self.keys.clone();
+        self.spawn_task(context, move || {
+            let corrections = (id.deal_corrections(&keys, receivers).into_iter()).map(
+                |(receiver, correction)| (receiver, (crc32fast::hash(&correction), correction)),
+            );
+            PoolOutput::Corrections(id, corrections.collect())
+        });
+    }
+
+    pub(super) fn send_corrections(
+        &mut self,
+        context: &mut JobContext,
+        id: SegmentId,
+        corrections: BTreeMap<PartyId, (u32, Bytes)>,
+    ) {
+        self.is_dealing = false;
+        let is_dealer = match self.claims.get_claim(id) {
+            Some(claim) => claim.dealers.contains(context.party),
+            None => !self.claims.is_decided(id) && self.entries.contains_key(&id),
+        };
+        if !is_dealer {
+            return;
+        }
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.dealt_at.get_or_insert(context.now);
+        }
+        // The openings of the job go first.
+        let delivery = Delivery::Bulk {
+            class: TrafficClass::Live,
+            priority: self.consumer.rank.saturating_add(1),
+            tag: Some(SendTag {
+                group: self.job.to_prefix(),
+                sequence: compute_sequence(id),
+            }),
+        };
+        for (receiver, (checksum, correction)) in corrections {
+            if receiver == context.party {
+                self.add_correction(context, receiver, id, correction);
+                continue;
+            }
+            context.engine.statistics.dealt_sent_bytes += correction.len() as u64;
+            let (receivers, body) = (
+                PartySet::from_iter([receiver]),
+                PoolBody::Correction(id, checksum),
+            );
+            self.send_body(context, receivers, body, correction, delivery);
+        }
+    }
+
+    pub(super) fn start_extractions(&mut self, context: &mut Context) {
+        let mut extractions = Vec::new();
+        for (&id, entry) in &mut self.entries {
+            if let Some(dealers) = entry.dealers
+                && id.stage_index >= self.consumer.stage_index
+                && (dealers - entry.held).is_empty()
+                && !std::mem::replace(&mut entry.is_extracted, true)
+            {
+                extractions.push((id, dealers, std::mem::take(&mut entry.corrections)));
+            }
+        }
+        for (id, dealers, corrections) in extractions {
+            let keys = self.keys.clone();
+            self.spawn_task(context, move || {
+                PoolOutput::Segment(id, id.extract_segment(&keys, dealers, &corrections))
+            });
+        }
+    }
+
+    /// Asks for the corrections of the needed segments when none has arrived for a while, and at
+    /// once for those that were dealt before this party could keep them.
+    pub(super) fn request_corrections(&mut self, context: &mut JobContext) {
+        let now = context.now;
+        let is_extracting = |entry: &Entry| entry.is_extracted && entry.segment.is_none();
+        // The peers have as much to compute as this party.
+        if self.is_dealing || self.entries.values().any(is_extracting) {
+            self.active_at = now;
+        }
+        let mut requests = Vec::new();
+        for (&id, entry) in &mut self.entries {
+            let is_needed = (self.consumer.is_admitted && self.window.contains(&id))
+                || (entry.dealers.is_some()
+                    && id.stage_index >= self.consumer.stage_index
+                    && self.consumer.handoff_stages.contains(&id.stage_index));
+            let missing = entry.dealers.unwrap_or(context.peers) - entry.held;
+            if !is_needed || missing.is_empty() {
+                continue;
+            }
+            if !entry.is_obtainable(context) && !std::mem::replace(&mut entry.is_counted, true) {
+                context.engine.statistics.incomplete_segment_count += 1;
+            }
+            let is_missed = entry.dealers.is_some()
+                && !entry.has_received()
+                && entry.selection.request_count == 0;
+            let selection = &mut entry.selection;
+            let is_new = selection.waiting_since.is_none();
+            let waiting_since = *selection.waiting_since.get_or_insert(now);
+            let timeout = get_request_timeout(context) * (1 << selection.request_count.min(4));
+            if is_missed
+                || now - self.active_at.max(waiting_since) >= timeout.min(MAX_REQUEST_INTERVAL)
+            {
+                selection.waiting_since = Some(now);
+                selection.request_count += 1;
+                requests.push((PoolBody::RequestCorrection(id), missing));
+            } else if is_new && now - entry.received_at >= timeout {
+                requests.push((PoolBody::RequestOldCorrection(id), missing));
+            }
+            if missing.contains(context.party) && !entry.served.contains(context.party) {
+                self.is_changed |= entry.requesters.insert(context.party);
+            }
+        }
+        for (request, dealers) in requests {
+            let receivers = dealers & context.responsive_peers;
+            self.send_control(context, receivers, request);
+        }
+    }
+
+    pub(super) fn cancel_corrections(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        id: SegmentId,
+    ) {
+        let sequence = compute_sequence(id);
+        self.cancel_sends(context, receivers, sequence..sequence + 1);
+    }
+
+    pub(super) fn cancel_sends(
+        &self,
+        context: &mut Context,
+        receivers: PartySet,
+        sequences: Range<u64>,
+    ) {
+        context.outbox.push_action(Action::CancelSends {
+            receivers,
+            group: self.job.to_prefix(),
+            sequences,
+        });
+    }
+}
+
+/// Returns how long a correction is normally in flight at most.
+fn get_request_timeout(context: &JobContext) -> Duration {
+    context.engine.health.get_timeout(800, 6)
+}
+
+/// Returns the sequence number in the tag of the corrections of `id`, which is below 2^63.
+fn compute_sequence(id: SegmentId) -> u64 {
+    Digest::from_value("quorate v1 correction tag", &id).to_prefix() >> 1
+}

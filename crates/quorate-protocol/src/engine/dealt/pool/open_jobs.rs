@@ -1,0 +1,214 @@
+//! Dealing for the jobs that still collect inputs, and the dispatch of events to pools.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{Consumer, Decision, PoolBody, PoolOutput, SegmentPool, forecast_stages};
+use crate::context::Context;
+use crate::engine::message::Message;
+use crate::engine::mode::ModeEvent;
+use crate::engine::resources::JobContext;
+use crate::engine::{Engine, OpenJob};
+use crate::ids::{Digest, PartyId};
+use crate::register::ContinuityValue;
+
+/// Where the pool of each job is, by the digest of the job.
+#[derive(Default)]
+pub struct OpenJobs {
+    /// The pools of the jobs that have no plan in the engine.
+    pools: BTreeMap<Digest, (OpenJob, SegmentPool)>,
+    /// The plan that has each other pool.
+    plans: BTreeMap<Digest, (OpenJob, Digest)>,
+    /// The latest value that this party has held.
+    continuity: Option<ContinuityValue>,
+}
+
+impl OpenJobs {
+    /// Returns the size of the segments that are ready.
+    pub fn get_pool_bytes(&self) -> usize {
+        let pools = self.pools.values();
+        pools.map(|(_, pool)| pool.get_sizes_bytes().0).sum()
+    }
+
+    /// Replaces the empty `pool` of the new `plan` with that of its job. Returns the job's digest.
+    pub fn hand_over_pool(&mut self, pool: &mut SegmentPool, plan: Digest) -> Digest {
+        if let Some((open_job, filled_pool)) = self.pools.remove(&pool.job) {
+            self.plans.insert(pool.job, (open_job, plan));
+            *pool = filled_pool;
+        }
+        pool.job
+    }
+
+    /// Takes the pool of a plan that was removed, for the next plan of its job.
+    pub fn return_pool(&mut self, pool: &mut SegmentPool) {
+        if let Some((open_job, _)) = self.plans.remove(&pool.job) {
+            let pool = std::mem::replace(pool, SegmentPool::new(pool.job, pool.keys.clone()));
+            self.pools.insert(pool.job, (open_job, pool));
+        }
+    }
+}
+
+impl Engine {
+    /// Creates the pool of a job, which is filled before the job is due if memory allows. With
+    /// dealt randomness, one call must precede [`Self::start_job`].
+    pub fn open_stock(&mut self, open_job: OpenJob) {
+        let mut pool = SegmentPool::new(open_job.job, open_job.keys.clone());
+        pool.consumer.limit_bytes = Some(0);
+        pool.continuity.set_value(self.open_jobs.continuity);
+        (self.open_jobs.pools).insert(open_job.job, (open_job, pool));
+    }
+
+    /// Discards the pool of a job that has no plan in the engine and will get none.
+    pub fn discard_stock(&mut self, context: &mut Context, job: Digest) {
+        if let Some((_, mut pool)) = self.open_jobs.pools.remove(&job) {
+            pool.clear(context);
+        }
+    }
+
+    /// Applies the decision of one of the registers of `job`. Every decision must be passed, in any
+    /// order, and again after [`Self::start_job`] with a decided plan.
+    pub fn handle_decision(&mut self, context: &mut Context, job: Digest, value: &[u8]) {
+        let Ok((decision, continuity)) = Decision::decode_value(value) else {
+            return tracing::error!(?job, "a register value does not decode");
+        };
+        if let Some(pool) = self.find_pool(job) {
+            pool.record_decision(context, &decision, continuity);
+        }
+        if let Some(&(_, plan)) = self.open_jobs.plans.get(&job) {
+            self.update_job(context, plan, |job, context| {
+                job.notify_mode(context, ModeEvent::Decision(decision))
+            });
+        }
+    }
+
+    /// Moves all pools to `value`. Returns the jobs that then need [`Self::record_binding`].
+    pub fn set_continuity(&mut self, value: ContinuityValue) -> Vec<Digest> {
+        self.open_jobs.continuity = Some(value);
+        let OpenJobs { pools, plans, .. } = &self.open_jobs;
+        let mut jobs = Vec::from_iter(pools.keys().chain(plans.keys()).copied());
+        jobs.retain(|&job| {
+            self.find_pool(job).is_some_and(|pool| {
+                pool.continuity.set_value(Some(value));
+                pool.is_changed = true;
+                pool.continuity.needs_binding()
+            })
+        });
+        jobs
+    }
+
+    /// Returns whether `job` has segments that no plan may consume before [`Self::record_binding`].
+    pub fn needs_binding(&mut self, job: Digest) -> bool {
+        (self.find_pool(job)).is_some_and(|pool| pool.continuity.needs_binding())
+    }
+
+    /// Lets `plan` consume the segments that its job has under `value`.
+    pub fn record_binding(&mut self, context: &mut Context, plan: Digest, value: ContinuityValue) {
+        self.update_job(context, plan, |job, _| {
+            if let Some(pool) = job.mode.get_pool_mut() {
+                pool.continuity.record_binding(plan, value);
+            }
+        });
+    }
+
+    /// Applies a message about the pool of `job`, or queues it while that pool may hold nothing.
+    pub(in crate::engine) fn handle_pool_message(
+        &mut self,
+        context: &mut Context,
+        (job, sender): (Digest, PartyId),
+        body: PoolBody,
+        payload: Bytes,
+    ) {
+        let OpenJobs { pools, plans, .. } = &self.open_jobs;
+        if plans.contains_key(&job)
+            || (pools.get(&job)).is_some_and(|(_, pool)| !pool.window.is_empty())
+        {
+            return self.update_pool(context, job, |pool, context| {
+                pool.handle_message(context, sender, body, payload)
+            });
+        }
+        let message = Message::from_pool_body(job, body, payload);
+        (self.early_messages).add_message(context.now, job, sender, message);
+    }
+
+    pub(in crate::engine) fn handle_pool_output(
+        &mut self,
+        context: &mut Context,
+        job: Digest,
+        output: PoolOutput,
+    ) {
+        self.update_pool(context, job, |pool, context| {
+            pool.handle_output(context, output)
+        });
+    }
+
+    /// Divides the open jobs' share of the memory budget among them, in the order of their
+    /// deadlines, which all parties share. Then runs their timers.
+    pub(in crate::engine) fn advance_open_jobs(&mut self, context: &mut Context) {
+        let mut limit_bytes = self.resources.memory.get_open_job_bytes();
+        let mut pools = Vec::from_iter(self.open_jobs.pools.values_mut());
+        pools.sort_by_key(|(open_job, _)| open_job.deadline);
+        let (mut started_jobs, mut may_forecast) = (Vec::new(), true);
+        for (open_job, pool) in pools {
+            let was_empty = pool.window.is_empty();
+            pool.handle_tick(&mut self.resources.extend_context(context));
+            // A due job ranks by the time when it became due, which has passed.
+            let consumer = Consumer {
+                rank: open_job.deadline.0,
+                is_admitted: self.resources.memory.admits_open_jobs() || self.scheduler.is_idle(),
+                may_claim: true,
+                members: context.peers,
+                limit_bytes: Some(limit_bytes),
+                ..Consumer::default()
+            };
+            pool.advance_state(&mut self.resources.extend_context(context), consumer);
+            limit_bytes -= pool.reserved_bytes;
+            if was_empty && !pool.window.is_empty() {
+                started_jobs.push(open_job.job);
+            }
+            if pool.forecast_count == 0
+                && context.get_wall_time() >= open_job.opening_time
+                && std::mem::take(&mut may_forecast)
+            {
+                let open_job = open_job.clone();
+                pool.start_forecast(context, move || {
+                    let mut forecasts =
+                        forecast_stages(&open_job.program, &open_job.program_context, Vec::new());
+                    for (_, forecast) in &mut forecasts {
+                        forecast.is_exact = false;
+                    }
+                    forecasts
+                });
+            }
+        }
+        for job in started_jobs {
+            self.dispatch_early_messages(context, job);
+        }
+    }
+
+    fn find_pool(&mut self, job: Digest) -> Option<&mut SegmentPool> {
+        match self.open_jobs.plans.get(&job) {
+            Some((_, plan)) => self.scheduler.get_job_mut(*plan)?.mode.get_pool_mut(),
+            None => Some(&mut self.open_jobs.pools.get_mut(&job)?.1),
+        }
+    }
+
+    /// Applies `change` to the pool of `job`, if it exists. That of an open job advances on the
+    /// next tick.
+    fn update_pool(
+        &mut self,
+        context: &mut Context,
+        job: Digest,
+        change: impl FnOnce(&mut SegmentPool, &mut JobContext),
+    ) {
+        if let Some((_, pool)) = self.open_jobs.pools.get_mut(&job) {
+            change(pool, &mut self.resources.extend_context(context));
+        } else if let Some(&(_, plan)) = self.open_jobs.plans.get(&job) {
+            self.update_job(context, plan, |job, context| {
+                if let Some(pool) = job.mode.get_pool_mut() {
+                    change(pool, context);
+                }
+            });
+        }
+    }
+}

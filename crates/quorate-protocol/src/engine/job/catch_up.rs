@@ -1,0 +1,214 @@
+//! How a blocked or lagging party gets what it lacks. The receiver pulls, within one budget.
+
+use std::time::Duration;
+
+use super::coding::is_degraded;
+use super::executor::Executor;
+use super::layers::Layers;
+use super::state::JobView;
+use crate::engine::attempt::Attempt;
+use crate::engine::catch_up_budget::CatchUpItem;
+use crate::engine::message::Body;
+use crate::engine::progress::Position;
+use crate::engine::resources::JobContext;
+use crate::ids::{PartyId, PartySet};
+use crate::time::Timestamp;
+
+/// After pieces are known to have been missed, values are pulled without delay for this long.
+const GAP_DURATION: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(12);
+/// The size that a request counts as when the program does not tell it yet.
+const ASSUMED_SIZE_BYTES: usize = 384 << 10;
+/// The most values of one job that are requested at a time.
+const MAX_REQUESTED_LAYER_COUNT: usize = 64;
+
+/// The timers of one attempt.
+#[derive(Default)]
+pub struct CatchUp {
+    /// The pieces of the layers before this one were missed, so their values are pulled without delay.
+    missed_layer_count: u32,
+    /// Set once a repeated request has gone unanswered, so that no party is excluded any longer.
+    needs_all_parties: bool,
+    gap_until: Timestamp,
+    /// The peers whose pieces may have been lost in a reconnect, and until when that matters.
+    reset_peers: PartySet,
+    reset_until: Timestamp,
+    /// Runs while a peer has the value that this party needs next.
+    lag_timer: LayerTimer,
+    /// Runs while at most t peers report that they have it.
+    piece_timer: LayerTimer,
+    certificate_timer: LayerTimer,
+}
+
+/// The time spent waiting for one layer.
+#[derive(Default)]
+struct LayerTimer {
+    layer: Option<u32>,
+    since: Timestamp,
+    retry_count: u32,
+}
+
+impl LayerTimer {
+    fn measure_duration(&mut self, now: Timestamp, layer: Option<u32>) -> Duration {
+        if self.layer != layer || layer.is_none() {
+            (self.layer, self.since, self.retry_count) = (layer, now, 0);
+        }
+        now - self.since
+    }
+
+    /// Returns `layer` after `timeout`, and again at doubling intervals.
+    fn poll_retry(&mut self, now: Timestamp, layer: Option<u32>, timeout: Duration) -> Option<u32> {
+        let duration = self.measure_duration(now, layer);
+        if duration < (timeout * (1 << self.retry_count.min(8))).min(MAX_RETRY_INTERVAL) {
+            return None;
+        }
+        (self.since, self.retry_count) = (now, self.retry_count + 1);
+        layer
+    }
+}
+
+impl CatchUp {
+    /// Records that the pieces of recent layers were not sent to this party or were lost.
+    pub fn expect_gap(&mut self, now: Timestamp) {
+        self.gap_until = now + GAP_DURATION;
+    }
+
+    pub fn set_missed_layer_count(&mut self, layer_count: u32) {
+        self.missed_layer_count = layer_count;
+    }
+
+    pub fn record_link_reset(&mut self, now: Timestamp, peer: PartyId) {
+        self.reset_peers = self.get_reset_peers(now) | PartySet::from_iter([peer]);
+        self.reset_until = now + GAP_DURATION;
+    }
+
+    /// Returns whether `peer` has faulty memory, and the job can do without its pieces and votes.
+    pub fn is_excluded(&self, context: &JobContext, peer: PartyId) -> bool {
+        let parties = context.get_responsive_parties();
+        !self.needs_all_parties
+            && (context.engine.faults.select_excluded_parties(parties)).contains(peer)
+    }
+
+    /// Requests the missing pieces, or the values from `first_layer` on. Returns a peer's later
+    /// attempt instead if this one has stalled.
+    pub fn request_layers(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+        (layers, executor): (&Layers, &Executor),
+        first_layer: u32,
+        preferred_sources: PartySet,
+    ) -> Option<Attempt> {
+        let (now, peers, attempt) = (context.now, context.responsive_peers, job.channel.attempt);
+        let (next_layer, leading_layer) = (layers.get_opened_count(), job.get_leading_layer(peers));
+        let health = &context.engine.health;
+        if now < self.gap_until || health.has_just_resumed(now) {
+            self.missed_layer_count = leading_layer;
+        }
+        let lag_count = leading_layer - next_layer;
+        let lag = (self.lag_timer).measure_duration(now, (lag_count > 0).then_some(next_layer));
+        let advanced_peers = (job.reports).find_peers(peers, |peer| {
+            peer.attempt == attempt && peer.layer > next_layer
+        });
+        let blocked_opening = (layers.get_opening(next_layer))
+            .filter(|_| advanced_peers.len() <= context.parameters.threshold);
+        let blocked_layer = blocked_opening.map(|_| next_layer);
+        let retry = (self.piece_timer).poll_retry(now, blocked_layer, health.get_timeout(1000, 6));
+        if let Some((layer, opening)) = retry.zip(blocked_opening) {
+            self.needs_all_parties |= self.piece_timer.retry_count > 1;
+            let receivers = peers - opening.get_pending_hop().0;
+            let body = Body::RequestPieces(layer);
+            return repeat_request(context, job, receivers, body, lag_count == 0);
+        }
+
+        // After a reconnect, a peer repeats its pieces of only the layers that it has not opened.
+        let lost_layer = (job.get_leading_layer(self.get_reset_peers(now) & peers))
+            .max(self.missed_layer_count.min(leading_layer));
+        // Without slack, the next layer waits for this party, and a peer may have opened this one
+        // with the last pieces of a party that has stopped.
+        let is_late = lag > health.get_timeout(100, 1);
+        let is_overdue = lag > health.get_timeout(300, 3);
+        let end_layer = if is_overdue || (is_late && is_degraded(context, job, leading_layer)) {
+            leading_layer
+        } else if is_late || layers.has_gap() || lag_count > 2 {
+            // The pieces of the last opened layer are usually in flight. Senders drop older ones.
+            lost_layer.max(leading_layer.saturating_sub(1))
+        } else {
+            lost_layer
+        };
+        let missing_layers = (next_layer.max(first_layer)..end_layer)
+            .filter(|&layer| layers.get_value(layer).is_none());
+        for layer in missing_layers.take(MAX_REQUESTED_LAYER_COUNT) {
+            let sources = (job.reports).find_peers(peers, |peer| peer.has_value(attempt, layer));
+            let size_bytes = (executor.get_demand(job.channel, layer)).map(|next| next.size_bytes);
+            let body = Body::RequestValue(layer);
+            request_item(context, job, body, size_bytes, sources, preferred_sources);
+        }
+        None
+    }
+
+    /// Requests the certificate of `pending_layer` once it is overdue. Returns a peer's later attempt
+    /// instead if this one has stalled.
+    pub fn request_certificate(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+        pending_layer: Option<u32>,
+    ) -> Option<Attempt> {
+        let covers_layer = |position: Position| {
+            position.attempt == job.channel.attempt && Some(position.layer) >= pending_layer
+        };
+        let is_certified = (job.reports.iter_progress(context.peers))
+            .any(|(_, peer)| peer.certified.is_some_and(covers_layer));
+        let timeout = (context.engine.health).get_timeout(if is_certified { 100 } else { 1000 }, 2);
+        let layer = (self.certificate_timer).poll_retry(context.now, pending_layer, timeout)?;
+        self.needs_all_parties |= self.certificate_timer.retry_count > 1 && !is_certified;
+        let body = Body::RequestCertificate(layer);
+        repeat_request(context, job, context.responsive_peers, body, !is_certified)
+    }
+
+    fn get_reset_peers(&self, now: Timestamp) -> PartySet {
+        match now < self.reset_until {
+            true => self.reset_peers,
+            false => PartySet::default(),
+        }
+    }
+}
+
+/// Sends `body`, unless the attempt `is_stalled` and a peer is in a later one, which is returned.
+fn repeat_request(
+    context: &mut JobContext,
+    job: &JobView,
+    receivers: PartySet,
+    body: Body,
+    is_stalled: bool,
+) -> Option<Attempt> {
+    let next_attempt = job.reports.find_next_attempt(context, job.channel.attempt);
+    if is_stalled && next_attempt.is_some() {
+        return next_attempt;
+    }
+    job.channel.send_control(context, receivers, body);
+    None
+}
+
+/// Sends `body`, which requests a value or a snapshot, to one of `sources` if the budget allows it.
+pub fn request_item(
+    context: &mut JobContext,
+    job: &JobView,
+    body: Body,
+    size_bytes: Option<usize>,
+    sources: PartySet,
+    preferred_sources: PartySet,
+) {
+    let item = match body {
+        Body::RequestValue(layer) => CatchUpItem::Value(layer),
+        _ => CatchUpItem::Snapshot,
+    };
+    let (now, key) = (context.now, (job.channel.plan, item));
+    let size_bytes = size_bytes.unwrap_or(ASSUMED_SIZE_BYTES);
+    let budget = &mut context.engine.catch_up;
+    if let Some(source) = budget.start_request(now, key, size_bytes, sources, preferred_sources) {
+        tracing::debug!(plan = ?key.0, ?item, %source, "requested");
+        (job.channel).send_control(context, PartySet::from_iter([source]), body);
+    }
+}

@@ -1,0 +1,184 @@
+//! The integrity checks of a job's stages, which overlap the layers after them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::channel::Channel;
+use super::executor::CompletedStage;
+use super::state::JobView;
+use crate::engine::certificate::{Certificate, CheckClaim, CheckVote};
+use crate::engine::error::AttemptError;
+use crate::engine::message::Body;
+use crate::engine::resources::JobContext;
+use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
+use crate::engine::task::{JobOutput, SnapshotSource};
+use crate::engine::withheld::Withheld;
+use crate::ids::{PartyId, PartySet};
+
+/// The checks of one attempt. The maps are keyed by the first layer after the stage.
+#[derive(Default)]
+pub struct Certifier {
+    /// The latest certificate. It covers all earlier stages too.
+    certificate: Option<Certificate>,
+    /// The votes for later stages.
+    tallies: BTreeMap<u32, BTreeMap<PartyId, (CheckClaim, CheckVote)>>,
+    /// The stages that this party has run, and whose snapshots lack a certificate.
+    own_stages: BTreeMap<u32, OwnStage>,
+}
+
+struct OwnStage {
+    first_layer: u32,
+    snapshot: Arc<Snapshot>,
+    claim: CheckClaim,
+    unsent_vote: Option<Withheld<CheckVote>>,
+}
+
+impl Certifier {
+    pub fn get_certified_layer(&self) -> u32 {
+        (self.certificate.as_ref()).map_or(0, |certificate| certificate.claim.layer)
+    }
+
+    /// Returns the earliest stage that this party has run and that is not certified.
+    pub fn get_pending_layer(&self) -> Option<u32> {
+        let mut stages = self.own_stages.range(self.get_certified_layer() + 1..);
+        stages.next().map(|(&layer, _)| layer)
+    }
+
+    /// Takes a `certificate` that is known to be valid.
+    pub fn set_certificate(&mut self, certificate: Certificate) {
+        let layer = certificate.claim.layer;
+        if layer > self.get_certified_layer() {
+            self.tallies.retain(|&tally_layer, _| tally_layer > layer);
+            self.own_stages = self.own_stages.split_off(&layer);
+            self.certificate = Some(certificate);
+        }
+    }
+
+    /// Takes a peer's certificate if it is valid.
+    pub fn add_certificate(&mut self, context: &JobContext, channel: Channel, other: Certificate) {
+        if other.claim.layer > self.get_certified_layer()
+            && other.is_valid(channel.plan, channel.attempt, &context.engine.roster)
+        {
+            self.set_certificate(other);
+        }
+    }
+
+    /// Computes this party's vote for `stage`.
+    pub fn start_check(&mut self, context: &mut JobContext, job: &JobView, stage: CompletedStage) {
+        let Channel { plan, attempt, .. } = job.channel;
+        let claim = CheckClaim {
+            layer: stage.snapshot.position.layer,
+            digest: stage.snapshot.get_digest(plan),
+            field: stage.field,
+        };
+        let (identity, masks) = (
+            context.engine.identity.clone(),
+            stage.snapshot.masks.clone(),
+        );
+        let own_stage = OwnStage {
+            first_layer: stage.first_layer,
+            snapshot: stage.snapshot,
+            claim,
+            unsent_vote: None,
+        };
+        self.own_stages.insert(claim.layer, own_stage);
+        if claim.layer > self.get_certified_layer() {
+            job.channel.spawn_task(context, move || {
+                let state_share = masks.compute_state_share(claim.field, claim.digest);
+                let share = stage.evaluator.finish_check();
+                let vote =
+                    CheckVote::sign_share(&identity, plan, attempt, claim, share, state_share);
+                JobOutput::Vote(claim.layer, vote)
+            });
+        }
+    }
+
+    pub fn set_own_vote(&mut self, layer: u32, vote: Withheld<CheckVote>) {
+        if let Some(stage) = self.own_stages.get_mut(&layer) {
+            stage.unsent_vote = Some(vote);
+        }
+    }
+
+    /// Adds a vote. Fails if its claim has 2t+1 votes that do not pass the check, or if t+1 parties
+    /// contradict this party's claim.
+    pub fn add_vote(
+        &mut self,
+        context: &JobContext,
+        Channel { plan, attempt, .. }: Channel,
+        sender: PartyId,
+        claim: CheckClaim,
+        vote: CheckVote,
+    ) -> Result<(), AttemptError> {
+        if claim.layer <= self.get_certified_layer() {
+            return Ok(());
+        }
+        if !vote.is_signed(&context.engine.roster, sender, (plan, attempt), claim) {
+            tracing::warn!(?plan, %sender, "a vote has an invalid signature");
+            return Ok(());
+        }
+        let tally = self.tallies.entry(claim.layer).or_default();
+        tally.insert(sender, (claim, vote));
+        let select_votes = |claim| tally.iter().filter(move |(_, (other, _))| *other == claim);
+        if let Some(&(own_claim, _)) = tally.get(&context.party)
+            && tally.len() - select_votes(own_claim).count() > context.parameters.threshold
+        {
+            return Err(AttemptError::TranscriptMismatch { layer: claim.layer });
+        }
+        if select_votes(claim).count() == context.parameters.get_quorum_size() {
+            let votes = select_votes(claim).map(|(&voter, (_, vote))| (voter, vote.clone()));
+            let votes = votes.collect();
+            let certificate = Certificate { claim, votes };
+            certificate.run_check(context.parameters)?;
+            self.set_certificate(certificate);
+        }
+        Ok(())
+    }
+
+    /// Sends the certificate if it covers `layer`, and otherwise this party's vote.
+    pub fn serve_layer(&self, context: &mut JobContext, job: &JobView, peer: PartyId, layer: u32) {
+        let receivers = PartySet::from_iter([peer]);
+        if let Some(certificate) = &self.certificate
+            && certificate.claim.layer >= layer
+        {
+            (job.channel).send_control(context, receivers, Body::Certificate(certificate.clone()));
+        } else if let Some(tally) = self.tallies.get(&layer)
+            && let Some((claim, vote)) = tally.get(&context.party)
+        {
+            (job.channel).send_control(context, receivers, Body::Check(*claim, vote.clone()));
+        }
+    }
+
+    /// Sends the vote whose previous stage is certified, and passes a certified snapshot on to be
+    /// committed.
+    pub fn advance_state(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+    ) -> Result<(), AttemptError> {
+        let (party, peers) = (context.party, context.peers);
+        while let Some((claim, vote)) = self.take_sendable_vote(job) {
+            (job.channel).send_control(context, peers, Body::Check(claim, vote.clone()));
+            self.add_vote(context, job.channel, party, claim, vote)?;
+        }
+        let layer = self.get_certified_layer();
+        if let Some(stage) = self.own_stages.remove(&layer)
+            && let Some(certificate) = self.certificate.clone()
+        {
+            if stage.claim != certificate.claim {
+                return Err(AttemptError::TranscriptMismatch { layer });
+            }
+            let randomness = job.assignment.randomness.clone();
+            job.channel.spawn_task(context, move || {
+                let certified = CertifiedSnapshot::new(stage.snapshot, certificate, &randomness);
+                JobOutput::Snapshot(SnapshotSource::OwnExecution, certified.map(Box::new))
+            });
+        }
+        Ok(())
+    }
+
+    fn take_sendable_vote(&mut self, job: &JobView) -> Option<(CheckClaim, CheckVote)> {
+        let (plan, layer) = (job.assignment.decided_plan?, self.get_certified_layer());
+        let stage = (self.own_stages.values_mut()).find(|stage| stage.first_layer == layer)?;
+        Some((stage.claim, stage.unsent_vote.take()?.release_value(&plan)))
+    }
+}

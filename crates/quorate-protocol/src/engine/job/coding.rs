@@ -1,0 +1,75 @@
+//! Which members keep up with a job, and the form of its layers that follows from that.
+
+use quorate_circuit::Program;
+
+use super::state::JobView;
+use crate::engine::opening::{Coding, Substitute};
+use crate::engine::resources::JobContext;
+use crate::engine::wire_form::{Capacity, LayerDemand, WireForm};
+use crate::ids::{PartyId, PartySet};
+
+/// The announced layer of a member that keeps up trails this party's by at most this many.
+const MAX_ANNOUNCEMENT_LAG: u32 = 2;
+
+/// Returns the members that are likely to send their shares of `layer` in time.
+fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
+    let is_lag_visible = context.engine.mode.layer_announcement_interval.is_zero();
+    let is_current = |&peer: &PartyId| {
+        let peer_layer = job.reports.get_progress(peer).map_or(0, |peer| peer.layer);
+        !is_lag_visible || peer_layer >= layer.saturating_sub(MAX_ANNOUNCEMENT_LAG)
+    };
+    let members = (job.receivers & context.responsive_peers).iter();
+    members.filter(is_current).chain([context.party]).collect()
+}
+
+/// Returns whether faults have left at most one sender of `layer` beyond the quorum.
+pub fn is_degraded(context: &JobContext, job: &JobView, layer: u32) -> bool {
+    let sender_count = find_senders(context, job, layer).len();
+    sender_count < (context.engine.committee_size).min(context.parameters.get_quorum_size() + 2)
+}
+
+/// Records that `layer` is next, and returns how this party sends its shares of it.
+pub fn choose_coding(
+    context: &mut JobContext,
+    job: &JobView,
+    layer: u32,
+    demand: LayerDemand,
+) -> Coding {
+    let plan = job.channel.plan;
+    context.engine.link_load.set_layer(plan, Some(demand));
+    if job.is_locating_fault {
+        return Coding::Direct;
+    }
+    let senders = find_senders(context, job, layer);
+    let is_degraded = is_degraded(context, job, layer);
+    let (engine, quorum_size) = (&*context.engine, context.parameters.get_quorum_size());
+    // A preparation has to end before its job is due, and shares the links with the uploads of
+    // all jobs that have one.
+    let (is_traffic_limited, hop_divisor) = match *job.assignment.program {
+        _ if job.is_background => (true, engine.link_load.preparation_count),
+        Program::Report(_) => (!is_degraded, 1),
+        _ => (false, 1),
+    };
+    let capacity = Capacity {
+        quorum_size,
+        sender_count: senders.len().clamp(quorum_size, engine.committee_size),
+        committee_size: engine.committee_size,
+        is_degraded,
+        hop_bytes: engine.config.hop_bytes / hop_divisor.max(1),
+        max_extra_bytes: match is_traffic_limited {
+            true => engine.config.coding_threshold_bytes,
+            false => usize::MAX,
+        },
+    };
+    match engine.link_load.choose_form(plan, demand, capacity) {
+        WireForm::Direct => Coding::Direct,
+        WireForm::Coded => Coding::Coded(Vec::new()),
+        WireForm::Substituted => {
+            let openers = (engine.latencies).sort_by_quorum_latency(senders, quorum_size);
+            let substitutes = ((context.peers - senders).iter().zip(openers))
+                .take(engine.committee_size - capacity.sender_count)
+                .map(|(symbol, opener)| Substitute { symbol, opener });
+            Coding::Coded(substitutes.collect())
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Taking snapshots into memory, from the disk and from elsewhere.
+
+use std::sync::Arc;
+
+use super::{Commit, MAX_FAILED_READ_COUNT, Summary, get_summary_key};
+use crate::action::Action;
+use crate::context::Context;
+use crate::engine::attempt::Attempt;
+use crate::engine::snapshot::CertifiedSnapshot;
+use crate::ids::Digest;
+use crate::storage::{BlobName, ReadError, ReadResult};
+use crate::time::Timestamp;
+
+/// What a job learns from reading its disk.
+#[derive(Default)]
+pub struct DiskContent {
+    /// Whether the stored result is gone, so that the job has to run again.
+    pub is_result_lost: bool,
+    /// The latest attempt with private masks on the disk.
+    pub latest_attempt: Option<Attempt>,
+}
+
+impl Commit {
+    /// Restores a result that was committed before the party started.
+    pub fn restore_summary(&mut self, summary: &Summary) {
+        (self.stored, self.committed) = (Some(summary.position), Some(summary.position));
+        self.finished_at = Some(summary.finished_at);
+    }
+
+    /// Returns whether the first read of the disk after a start is in progress.
+    pub fn is_restoring(&self) -> bool {
+        (self.is_reading || self.has_unreadable_snapshot()) && self.stored.is_none()
+    }
+
+    /// Reads the snapshots on this party's disk.
+    pub fn start_read(&mut self, context: &mut Context, plan: Digest) {
+        if !std::mem::replace(&mut self.is_reading, true) {
+            let slots = self.slots.as_mut();
+            for name in slots.map_or(vec![plan], |slots| slots.start_read(plan).to_vec()) {
+                (context.outbox).push_action(Action::ReadBlob(BlobName::Checkpoint(name)));
+            }
+        }
+    }
+
+    /// Returns whether `result` ends the read of `slot`. A failed read is followed by further results.
+    pub fn record_read(&mut self, slot: usize, result: &ReadResult) -> bool {
+        let failure_count = &mut self.failed_read_counts[slot];
+        *failure_count = match result {
+            Err(ReadError::Failed(_)) => failure_count.saturating_add(1),
+            _ => 0,
+        };
+        matches!(*failure_count, 0 | MAX_FAILED_READ_COUNT)
+    }
+
+    /// Applies the verified content of `slot`, which is `None` if it is missing or corrupted.
+    pub fn finish_read(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        (slot, certified): (usize, Option<&CertifiedSnapshot>),
+        is_running: bool,
+    ) -> DiskContent {
+        let mut content = DiskContent::default();
+        let Some(slots) = &mut self.slots else {
+            self.is_reading = false;
+            let position = certified.map(|certified| certified.snapshot.position);
+            content.is_result_lost = self.stored != position && self.discard_result(context, plan);
+            return content;
+        };
+        if let Some(positions) = slots.finish_read(slot, certified, self.write.is_some()) {
+            self.is_reading = false;
+            let found = positions.into_iter().flatten();
+            if self.stored.is_none() || !positions.contains(&self.stored) {
+                content.is_result_lost = !is_running && self.discard_result(context, plan);
+                self.stored = found.clone().max();
+            }
+            content.latest_attempt = found.map(|position| position.attempt).max();
+        }
+        content
+    }
+
+    /// Replaces the snapshot in memory. Without `used_at`, a result is evicted once it is committed.
+    pub fn set_cache(&mut self, certified: CertifiedSnapshot, used_at: Option<Timestamp>) {
+        self.cache = Some(Arc::new(certified));
+        self.last_used_at = used_at.unwrap_or(self.last_used_at);
+    }
+
+    /// Forgets a result that was only on the disk, and returns whether there was one. A result that
+    /// is only unreadable keeps its summary.
+    fn discard_result(&mut self, context: &mut Context, plan: Digest) -> bool {
+        if self.cache.is_some() || self.stored.take_if(|stored| stored.is_result).is_none() {
+            return false;
+        }
+        tracing::warn!(
+            ?plan,
+            "the stored result is missing, corrupted or unreadable"
+        );
+        if !self.has_unreadable_snapshot() {
+            self.finished_at = None;
+            (context.outbox).write_records(vec![(get_summary_key(plan), None)]);
+        }
+        true
+    }
+}

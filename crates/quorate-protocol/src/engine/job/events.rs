@@ -1,0 +1,345 @@
+//! Passes each event of a job to the component that it concerns.
+
+use bytes::Bytes;
+
+use super::Job;
+use super::catch_up::request_item;
+use crate::engine::attempt::Attempt;
+use crate::engine::catch_up_budget::CatchUpItem;
+use crate::engine::error::AttemptError;
+use crate::engine::message::Body;
+use crate::engine::mode::{ModeEvent, Transition};
+use crate::engine::progress::Progress;
+use crate::engine::resources::JobContext;
+use crate::engine::snapshot::CertifiedSnapshot;
+use crate::engine::task::{JobOutput, SnapshotSource};
+use crate::ids::{PartyId, PartySet};
+use crate::storage::{ReadResult, WriteError, WriteId};
+
+/// A peer drops a preparation without notice, so its progress in one is valid only for this long.
+const PREPARATION_PROGRESS_LIFETIME: std::time::Duration = std::time::Duration::from_secs(5);
+
+impl Job {
+    /// Applies the progress of `peer`. Returns whether it needs this party's progress, which an idle
+    /// job does not announce by itself.
+    pub fn handle_progress(
+        &mut self,
+        context: &mut JobContext,
+        peer: PartyId,
+        progress: Progress,
+    ) -> bool {
+        let (now, state) = (context.now, &mut self.state);
+        let previous = state.reports.record_progress(now, peer, progress);
+        state.committee.record_progress(now, peer, &progress);
+        let attempt = state.reports.read_attempt(Some(progress));
+        if attempt > state.attempt {
+            self.follow_peers(context);
+        } else if attempt == state.attempt
+            && state.reports.read_attempt(previous) < attempt
+            && let (job, Some(run), ..) = state.borrow_components(context)
+        {
+            // The peer has dropped what arrived before it started this attempt.
+            run.repeat_messages(context, &job, peer);
+        }
+        let channel = self.state.get_channel();
+        let has_advanced = previous.is_none_or(|previous| previous.layer < progress.layer);
+        if has_advanced && progress.attempt == channel.attempt && self.state.is_running() {
+            let sequences = 0..channel.get_sequence(progress.layer);
+            channel.cancel_pieces(context, PartySet::from_iter([peer]), sequences);
+        }
+        if previous.is_some_and(|previous| previous.certified < progress.certified) {
+            // The peer has dropped its answer, if it was still queued.
+            (context.engine.catch_up).cancel_snapshot_request(channel.plan, peer);
+        }
+        if previous.is_none_or(|previous| !previous.has_same_snapshots(&progress)) {
+            self.notify_mode(context, ModeEvent::PeerSnapshotsChanged);
+            let (job, _, commit, committee) = self.state.borrow_components(context);
+            commit.count_copies(context, &job, committee);
+        }
+        let state = &self.state;
+        let is_settled = progress.is_result_committed
+            || progress.has_failed
+            || (state.assignment.is_preparation() && progress.get_result().is_some());
+        let is_behind = progress.certified < state.commit.get_certified() && !state.has_failed();
+        self.is_idle(context) && (!is_settled || is_behind)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut JobContext,
+        sender: PartyId,
+        attempt: Attempt,
+        body: Body,
+        payload: Bytes,
+    ) {
+        match body {
+            Body::Snapshot => self.verify_snapshot(context, SnapshotSource::Peer(sender), payload),
+            Body::RequestSnapshot { has_preparation } => {
+                self.state.commit.queue_peer(sender, has_preparation)
+            }
+            Body::Recovery(body) => {
+                self.notify_mode(context, ModeEvent::RecoveryMessage(sender, body, payload))
+            }
+            _ if attempt != self.state.attempt => {}
+            body => {
+                if let (job, Some(run), ..) = self.state.borrow_components(context)
+                    && let Err(cause) = run.handle_message(context, &job, sender, body, payload)
+                {
+                    self.apply_transition(context, Transition::Retry(cause));
+                }
+            }
+        }
+    }
+
+    /// Applies the output of a task that was started in `attempt`.
+    pub fn handle_output(&mut self, context: &mut JobContext, attempt: Attempt, output: JobOutput) {
+        match output {
+            _ if self.state.outcome.get_failure().is_some() => {}
+            JobOutput::Recovery(output) => {
+                self.notify_mode(context, ModeEvent::RecoveryOutput(output))
+            }
+            JobOutput::Snapshot(source, certified) => {
+                self.finish_snapshot_request(context, source, certified.as_deref());
+                self.notify_mode(context, ModeEvent::Snapshot(source, attempt, certified));
+            }
+            JobOutput::Release { view, token, event } => match event {
+                Ok(event) => context.push_event(event),
+                Err(error) => {
+                    let plan = self.state.assignment.plan;
+                    tracing::error!(?plan, %error, "the release failed and will be repeated");
+                    self.state.commit.repeat_release(context.now, view, token);
+                }
+            },
+            _ if attempt != self.state.attempt => {}
+            output => {
+                if let Err(cause) = self.handle_run_output(context, output) {
+                    self.apply_transition(context, Transition::Retry(cause));
+                }
+            }
+        }
+    }
+
+    pub fn handle_read(&mut self, context: &mut JobContext, slot: usize, result: ReadResult) {
+        if self.state.commit.record_read(slot, &result) {
+            let data = result.unwrap_or_default();
+            self.verify_snapshot(context, SnapshotSource::Disk(slot), data);
+        }
+    }
+
+    pub fn handle_written(
+        &mut self,
+        context: &mut JobContext,
+        id: WriteId,
+        outcome: &Result<(), WriteError>,
+    ) {
+        if self.state.outcome.is_writing(id) {
+            return (self.state.outcome).handle_written(context.now, outcome.is_ok());
+        }
+        let (job, _, commit, committee) = self.state.borrow_components(context);
+        if let Err(error) = outcome {
+            tracing::warn!(plan = ?job.channel.plan, %error, "checkpoint not written");
+        }
+        if let Some(position) = commit.finish_write(context.now, outcome.is_ok()) {
+            commit.set_stored(context, &job, committee, position);
+        }
+    }
+
+    /// Repeats what `peer` may have lost, and prepares for what this party may have lost.
+    pub fn handle_link_reset(&mut self, context: &mut JobContext, peer: PartyId) {
+        if let Some(pool) = self.mode.get_pool() {
+            pool.request_lost_corrections(context, peer);
+        }
+        if let (job, Some(run), ..) = self.state.borrow_components(context) {
+            run.catch_up.record_link_reset(context.now, peer);
+            run.repeat_messages(context, &job, peer);
+        }
+    }
+
+    /// Sends `peer` the pieces of the unopened layers.
+    pub fn handle_peer_returned(&mut self, context: &mut JobContext, peer: PartyId) {
+        if let (job, Some(run), ..) = self.state.borrow_components(context) {
+            (run.openings).repeat_pieces(context, &job, PartySet::from_iter([peer]));
+        }
+    }
+
+    /// Runs the timers. `is_first` tells whether no running job ranks before this one.
+    pub fn handle_tick(&mut self, context: &mut JobContext, healthy: PartySet, is_first: bool) {
+        let (now, party, state) = (context.now, context.party, &mut self.state);
+        if state.outcome.get_failure().is_some() {
+            return;
+        }
+        if state.assignment.is_preparation() {
+            (state.reports).expire_reports(now, PREPARATION_PROGRESS_LIFETIME);
+        }
+        (state.reports).set_unhealthy_peers(context.responsive_peers - healthy);
+        self.follow_peers(context);
+        self.update_members(context, healthy, is_first);
+        if let (job, Some(run), ..) = self.state.borrow_components(context) {
+            run.openings.update_relaying(context, &job, healthy);
+        }
+        if self.state.commit.is_disk_slow(now) {
+            (context.engine.health).suspect_parties(now, PartySet::from_iter([party]));
+        }
+        self.notify_mode(context, ModeEvent::Tick { is_first });
+        let next_attempt = self.request_data(context, healthy);
+        self.follow_attempt(context, next_attempt);
+        self.advance_state(context);
+    }
+
+    /// Updates the committee, and sends its new members what they have missed.
+    pub fn update_members(&mut self, context: &mut JobContext, healthy: PartySet, is_first: bool) {
+        if !self.mode.has_peer_result(context, &self.state)
+            && let (job, Some(run), _, committee) = self.state.borrow_components(context)
+        {
+            let layers = run.openings.get_layers();
+            let change = committee.update_members(context, &job, layers, healthy, is_first);
+            if change.is_takeover {
+                run.catch_up.expect_gap(context.now);
+            }
+            if !change.new_receivers.is_empty()
+                && let (job, Some(run), ..) = self.state.borrow_components(context)
+            {
+                (run.openings).repeat_pieces(context, &job, change.new_receivers);
+            }
+        }
+    }
+
+    /// Starts everything that the last event has made possible.
+    pub fn advance_state(&mut self, context: &mut JobContext) {
+        if self.state.outcome.get_failure().is_some() {
+            return;
+        }
+        if let Err(cause) = self.advance_attempt(context) {
+            self.apply_transition(context, Transition::Retry(cause));
+        }
+        self.advance_outcome(context);
+        let (job, _, commit, committee) = self.state.borrow_components(context);
+        commit.advance_state(context, &job, committee);
+    }
+
+    fn advance_attempt(&mut self, context: &mut JobContext) -> Result<(), AttemptError> {
+        if let (job, Some(run), ..) = self.state.borrow_components(context) {
+            run.certifier.advance_state(context, &job)?;
+        }
+        if let Some(transition) = self.mode.poll_transition(context, &mut self.state) {
+            self.apply_transition(context, transition);
+        }
+        self.mode.supply_masks(context, &mut self.state)?;
+        self.apply_grant(context);
+        if self.state.committee.is_member()
+            && self.mode.may_execute(context, &self.state)
+            && let (job, Some(run), ..) = self.state.borrow_components(context)
+        {
+            run.advance_execution(context, &job)?;
+        }
+        Ok(())
+    }
+
+    fn handle_run_output(
+        &mut self,
+        context: &mut JobContext,
+        output: JobOutput,
+    ) -> Result<(), AttemptError> {
+        let (job, Some(run), ..) = self.state.borrow_components(context) else {
+            return Ok(());
+        };
+        match output {
+            JobOutput::Piece(piece) => run.openings.add_own_piece(context, &job, piece)?,
+            JobOutput::Vote(layer, vote) => run.certifier.set_own_vote(layer, vote),
+            JobOutput::Evaluation(id, output) => {
+                // The check ranks with the next stage, so it takes a new view.
+                if let Some(stage) = run.executor.handle_output(context, id, output)?
+                    && let (job, Some(run), ..) = self.state.borrow_components(context)
+                {
+                    run.certifier.start_check(context, &job, stage);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Follows the peers to a later attempt, if their reports justify it.
+    fn follow_peers(&mut self, context: &mut JobContext) {
+        let attempt = (self.state.reports).find_corroborated_attempt(context, self.get_progress());
+        self.follow_attempt(context, Some(attempt));
+    }
+
+    /// Requests what this party lacks. Returns a peer's later attempt if this one has stalled.
+    fn request_data(&mut self, context: &mut JobContext, healthy: PartySet) -> Option<Attempt> {
+        let is_member = self.state.committee.is_member();
+        let is_standby = !is_member && context.engine.health.is_standby(context.now, healthy);
+        if self.state.commit.is_reading() || is_standby {
+            return None;
+        }
+        // After a freeze of this party, old heartbeats make a peer that has stopped since then look
+        // responsive. The reports of the others show that it is not.
+        let preferred = healthy - context.engine.relaying.late_peers;
+        let sources = self.mode.find_snapshot_sources(context, &self.state);
+        // The values after the snapshot are fetched at the same time.
+        let first_layer = match self.mode.find_target(context, &self.state) {
+            Some(target) if target.is_result => u32::MAX,
+            target => target.map_or(0, |target| target.layer),
+        };
+        let (job, run, ..) = self.state.borrow_components(context);
+        if sources.is_empty() {
+            let is_snapshot = |item| item == CatchUpItem::Snapshot;
+            (context.engine.catch_up).cancel_requests(job.channel.plan, is_snapshot);
+        } else {
+            let has_preparation =
+                (run.iter()).any(|run| run.source.get_omittable_state().is_some());
+            let body = Body::RequestSnapshot { has_preparation };
+            request_item(context, &job, body, None, sources, preferred);
+        }
+        let run = run.filter(|_| is_member && !self.mode.lacks_base())?;
+        let stage = (run.openings.get_layers(), &run.executor);
+        let (catch_up, pending_layer) = (&mut run.catch_up, run.certifier.get_pending_layer());
+        (catch_up.request_layers(context, &job, stage, first_layer, preferred))
+            .or_else(|| catch_up.request_certificate(context, &job, pending_layer))
+    }
+
+    /// Decodes and verifies a snapshot from a peer or from the disk.
+    fn verify_snapshot(&self, context: &mut JobContext, source: SnapshotSource, data: Bytes) {
+        let (assignment, roster) = (self.state.assignment.clone(), context.engine.roster.clone());
+        let run = self.state.phase.get_run();
+        let prepared = run.and_then(|run| run.source.get_omittable_state().cloned());
+        self.state.get_channel().spawn_task(context, move || {
+            let plan = assignment.plan;
+            let mut certified =
+                CertifiedSnapshot::decode_verified(data, plan, &roster, prepared.as_ref());
+            if matches!(source, SnapshotSource::Disk(_)) {
+                certified = certified.and_then(|own| own.with_stored_masks(&assignment.randomness));
+            }
+            // Version 0.1 stored snapshots of other stages, from which no attempt can continue.
+            let certified = certified.filter(|CertifiedSnapshot { snapshot, .. }| {
+                snapshot.position.is_result
+                    || snapshot.preparation.is_some() == assignment.needs_dealers
+            });
+            JobOutput::Snapshot(source, certified.map(Box::new))
+        });
+    }
+
+    fn finish_snapshot_request(
+        &mut self,
+        context: &mut JobContext,
+        source: SnapshotSource,
+        certified: Option<&CertifiedSnapshot>,
+    ) {
+        let (now, plan) = (context.now, self.state.assignment.plan);
+        match source {
+            // An invalid copy leaves the request to time out, which selects another source.
+            SnapshotSource::Peer(peer) if certified.is_some() => {
+                (context.engine.catch_up).finish_request(now, (plan, CatchUpItem::Snapshot), peer);
+            }
+            SnapshotSource::Disk(slot) => {
+                let (is_running, commit) = (self.state.is_running(), &mut self.state.commit);
+                let content = commit.finish_read(context, plan, (slot, certified), is_running);
+                if content.is_result_lost {
+                    self.start_from_inputs(context, self.state.attempt);
+                }
+                self.follow_attempt(context, content.latest_attempt);
+            }
+            _ => {}
+        }
+    }
+}

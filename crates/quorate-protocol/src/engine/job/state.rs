@@ -1,0 +1,266 @@
+//! The components of one job, and the queries that span several of them.
+
+use std::sync::Arc;
+
+use quorate_circuit::Phase;
+
+use super::channel::Channel;
+use super::commit::Commit;
+use super::committee::Committee;
+use super::preparation::{PreparationGrant, PreparedState};
+use super::reports::PeerReports;
+use super::run::Run;
+use crate::context::Context;
+use crate::engine::Assignment;
+use crate::engine::attempt::{Attempt, AttemptNumbering};
+use crate::engine::error::AttemptError;
+use crate::engine::outcome::OutcomeAgreement;
+use crate::engine::progress::{Position, Progress, Readiness};
+use crate::engine::resources::JobContext;
+use crate::evaluation::PreparedMasks;
+use crate::ids::{Digest, PartySet};
+
+/// In the job order, a stage of this size counts as much as one layer. A large stage therefore
+/// yields to smaller ones, but only to those that are due a bounded time after it.
+const RANK_BYTES_PER_LAYER: u64 = 1 << 20;
+
+/// Where the computation of a job stands at this party.
+pub enum RunPhase {
+    /// The current attempt computes, or waits for something that it needs.
+    Running(Box<Run>),
+    /// The result is certified. [`Commit`] knows where it is stored.
+    Finished,
+    /// The result of a preparation is certified. Its due job need not derive these masks again.
+    Prepared(Option<Arc<PreparedMasks>>),
+    /// The last attempt has failed. Only the [`OutcomeAgreement`] makes that final.
+    Failed(AttemptError),
+}
+
+/// The part of a job that is the same in every randomness mode. Only [`super::Job`] changes
+/// `attempt` and `phase`.
+pub struct JobState {
+    pub assignment: Assignment,
+    pub numbering: AttemptNumbering,
+    pub attempt: Attempt,
+    pub phase: RunPhase,
+    pub reports: PeerReports,
+    pub committee: Committee,
+    pub commit: Commit,
+    pub outcome: OutcomeAgreement,
+    /// Whether the job fits the memory budget and may compute.
+    pub is_admitted: bool,
+    /// The latest usable preparation of the job.
+    pub grant: Option<PreparationGrant>,
+    /// For a preparation, the due job that waits for it.
+    pub dependent: Option<Digest>,
+    rank_per_layer: u64,
+}
+
+/// What a component may read about the rest of its job.
+pub struct JobView<'a> {
+    pub assignment: &'a Assignment,
+    pub reports: &'a PeerReports,
+    pub grant: Option<&'a PreparationGrant>,
+    pub channel: Channel,
+    pub progress: Progress,
+    pub receivers: PartySet,
+    pub serving_members: PartySet,
+    pub is_admitted: bool,
+    pub is_background: bool,
+    /// Whether the attempt follows corrupted data that no known faulty party explains. Every party
+    /// then sends all its shares to all others, which can compare them.
+    pub is_locating_fault: bool,
+    pub may_release: bool,
+}
+
+impl RunPhase {
+    pub fn get_run(&self) -> Option<&Run> {
+        match self {
+            Self::Running(run) => Some(run),
+            _ => None,
+        }
+    }
+
+    pub fn get_run_mut(&mut self) -> Option<&mut Run> {
+        match self {
+            Self::Running(run) => Some(run),
+            _ => None,
+        }
+    }
+}
+
+impl JobView<'_> {
+    /// Returns the greatest layer that this party or one of `peers` has reached in this attempt.
+    pub fn get_leading_layer(&self, peers: PartySet) -> u32 {
+        self.reports.get_leading_layer(peers, self.progress)
+    }
+}
+
+impl JobState {
+    /// Creates the state of a job that starts from its inputs.
+    pub fn new(context: &mut JobContext, assignment: Assignment) -> Self {
+        let (mode, attempt) = (context.engine.mode, Attempt::default());
+        let has_epochs = mode.has_private_masks || assignment.needs_dealers;
+        let numbering = AttemptNumbering::new(has_epochs, !assignment.is_preparation());
+        let layer_rank_us = u64::from(context.engine.config.layer_rank_ms) * 1000;
+        Self {
+            numbering,
+            attempt,
+            phase: RunPhase::Running(Run::from_inputs(context, &assignment, attempt)),
+            reports: PeerReports::new(context.parameters, numbering),
+            committee: Committee::new(context, &assignment),
+            commit: Commit::new(mode.has_private_masks),
+            outcome: OutcomeAgreement::default(),
+            is_admitted: false,
+            grant: None,
+            dependent: None,
+            rank_per_layer: layer_rank_us * u64::from(mode.interleaves_jobs),
+            assignment,
+        }
+    }
+
+    /// Returns the current view, and the components that may change while it is read.
+    pub fn borrow_components(
+        &mut self,
+        context: &JobContext,
+    ) -> (JobView<'_>, Option<&mut Run>, &mut Commit, &mut Committee) {
+        let retry_count = self.numbering.count_retries(match &self.grant {
+            Some(grant) if self.assignment.is_preparation() => Attempt(grant.preparation.attempt),
+            _ => self.attempt,
+        });
+        let has_faulty_party = !context.engine.faults.get_faulty_parties().is_empty();
+        let view = JobView {
+            assignment: &self.assignment,
+            reports: &self.reports,
+            grant: self.grant.as_ref(),
+            channel: self.get_channel(),
+            progress: self.get_progress(Readiness::Ready),
+            receivers: self.committee.get_receivers(),
+            serving_members: self.committee.get_serving_members(),
+            is_admitted: self.is_admitted,
+            is_background: self.is_background(),
+            is_locating_fault: retry_count > u32::from(has_faulty_party),
+            may_release: self.outcome.may_release(),
+        };
+        let run = self.phase.get_run_mut();
+        (view, run, &mut self.commit, &mut self.committee)
+    }
+
+    pub fn get_channel(&self) -> Channel {
+        let run = self.phase.get_run();
+        let stage_bytes = run.map_or(0, |run| run.executor.get_stage_size_bytes() as u64);
+        let size_rank = stage_bytes * self.rank_per_layer / RANK_BYTES_PER_LAYER;
+        Channel {
+            plan: self.assignment.plan,
+            attempt: self.attempt,
+            first_rank: self.assignment.due_at.0.saturating_add(size_rank),
+            rank_per_layer: self.rank_per_layer,
+            base_layer: run.map_or(0, |run| run.executor.get_base_layer()),
+            next_layer: run.map_or(0, Run::get_opened_count),
+        }
+    }
+
+    pub fn get_progress(&self, readiness: Readiness) -> Progress {
+        let certified = self.commit.get_certified();
+        let may_report = self.assignment.is_preparation() || self.outcome.may_report_failure();
+        Progress {
+            attempt: self.attempt,
+            has_failed: self.has_failed() && may_report,
+            layer: match self.phase.get_run() {
+                Some(run) => run.get_opened_count(),
+                None => certified.map_or(0, |position| position.layer),
+            },
+            certified,
+            stored: self.commit.get_stored(),
+            is_result_committed: self.commit.is_result_committed(),
+            is_member: self.committee.is_member(),
+            handoff_count: self.committee.get_own_handoff_count(),
+            retained: self.commit.get_retained(),
+            readiness,
+        }
+    }
+
+    /// Returns each snapshot that this party has in memory or on disk, once.
+    pub fn list_own_positions(&self) -> impl Iterator<Item = Position> + use<> {
+        self.get_progress(Readiness::Ready).list_positions()
+    }
+
+    /// Returns the snapshots of all responsive parties, once for each party that has them.
+    pub fn list_all_positions(&self, context: &Context) -> impl Iterator<Item = Position> {
+        let peers = self.reports.iter_progress(context.responsive_peers);
+        (peers.flat_map(|(_, peer)| peer.list_positions())).chain(self.list_own_positions())
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.phase, RunPhase::Running(_))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.phase, RunPhase::Failed(_))
+    }
+
+    /// Returns whether this is a preparation that no due job waits for.
+    pub fn is_background(&self) -> bool {
+        self.assignment.is_preparation() && self.dependent.is_none()
+    }
+
+    /// Returns whether the attempt needs a preparation and has none yet.
+    pub fn lacks_dealers(&self) -> bool {
+        let base = self.phase.get_run().map(|run| run.executor.get_base());
+        base.is_some_and(|base| self.assignment.lacks_dealers(base))
+    }
+
+    /// Returns whether taking the snapshot at `position` is faster than computing it.
+    pub fn is_snapshot_needed(&self, position: Position) -> bool {
+        match self.phase.get_run() {
+            Some(run) if position.attempt == self.attempt => {
+                run.is_behind(position) && (position.is_result || self.committee.is_member())
+            }
+            _ => position.is_result,
+        }
+    }
+
+    /// Returns the digest of the granted preparation, if the attempt reads its result and lacks it.
+    pub fn get_awaited_preparation(&self) -> Option<Digest> {
+        let (run, id) = (self.phase.get_run()?, self.grant.as_ref()?.preparation.id);
+        let is_awaited = self.assignment.program_context.phase == Phase::Remainder
+            && run.source.get_preparation() == Some(id)
+            && !run.source.has_prepared_state();
+        is_awaited.then_some(id.digest)
+    }
+
+    /// Returns the state that this preparation has produced, or why it has none. Returns `None`
+    /// while it runs.
+    pub fn get_preparation_outcome(&self) -> Option<Result<PreparedState, AttemptError>> {
+        match &self.phase {
+            RunPhase::Failed(cause) => Some(Err(cause.clone())),
+            RunPhase::Prepared(masks) => Some(Ok(PreparedState {
+                checkpoint: (self.commit.get_cache()?.snapshot.checkpoint).to_prepared_state(),
+                masks: masks.clone(),
+            })),
+            RunPhase::Running(_) | RunPhase::Finished => None,
+        }
+    }
+
+    /// Panics if the components contradict each other.
+    pub fn check_invariants(&self) {
+        let (plan, certified) = (self.assignment.plan, self.commit.get_certified());
+        let check = |condition: bool, rule: &str| assert!(condition, "plan {plan:?}: {rule}");
+        match self.assignment.decided_plan {
+            Some(decided) => check(decided.get_digest() == plan, "another plan is decided"),
+            None => check(self.commit.get_cache().is_none(), "certified but tentative"),
+        }
+        let is_consistent = self.outcome.get_failure().is_none() || self.has_failed();
+        check(is_consistent, "the job continues after its decided failure");
+        check(self.attempt < self.numbering.get_end(), "attempt too large");
+        if let Some(run) = self.phase.get_run() {
+            let base = run.executor.get_base().position;
+            check(base.attempt == self.attempt, "the base has another attempt");
+            check(base.layer <= run.get_opened_count(), "unopened base");
+            let is_within_budget = self.is_admitted || !run.executor.is_evaluating();
+            check(is_within_budget, "a stage is evaluated without admission");
+            let is_ahead = |own: Position| !own.is_result && own > base;
+            check(!certified.is_some_and(is_ahead), "the base is superseded");
+        }
+    }
+}

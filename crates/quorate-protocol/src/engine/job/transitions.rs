@@ -1,0 +1,240 @@
+//! The changes of a job's attempt and phase.
+
+use quorate_circuit::stage::InputId;
+
+use super::run::Run;
+use super::state::RunPhase;
+use super::{Job, Summary};
+use crate::decided_plan::DecidedPlan;
+use crate::engine::EngineEvent;
+use crate::engine::attempt::{Attempt, MAX_RETRY_COUNT};
+use crate::engine::error::AttemptError;
+use crate::engine::mode::{ModeEvent, Transition};
+use crate::engine::outcome::Outcome;
+use crate::engine::resources::JobContext;
+use crate::engine::snapshot::CertifiedSnapshot;
+use crate::engine::task::SnapshotSource;
+use crate::ids::PartySet;
+
+impl Job {
+    /// Restores a job whose result was committed before the party started.
+    pub fn restore_summary(&mut self, summary: &Summary) {
+        let state = &mut self.state;
+        (state.phase, state.attempt) = (RunPhase::Finished, summary.position.attempt);
+        state.commit.restore_summary(summary);
+        (state.committee).restore_history(summary.committee, &summary.handoff_counts);
+    }
+
+    /// Releases the job's share of the queues and budgets.
+    pub fn cancel_traffic(&self, context: &mut JobContext) {
+        let (plan, peers) = (self.state.assignment.plan, context.peers);
+        context.engine.link_load.set_layer(plan, None);
+        (self.state.get_channel()).cancel_pieces(context, peers, 0..u64::MAX);
+        context.engine.catch_up.cancel_requests(plan, |_| true);
+    }
+
+    /// Passes `event` to the mode, and applies the transition that it asks for.
+    pub fn notify_mode(&mut self, context: &mut JobContext, event: ModeEvent) {
+        if let Some(transition) = self.mode.handle_event(context, &mut self.state, event) {
+            self.apply_transition(context, transition);
+        }
+    }
+
+    pub fn apply_transition(&mut self, context: &mut JobContext, transition: Transition) {
+        match transition {
+            Transition::Adopt(source, snapshot) => self.adopt_snapshot(context, source, *snapshot),
+            Transition::Follow(attempt) if attempt <= self.state.attempt => {}
+            Transition::Follow(attempt) => {
+                self.start_attempt(context, attempt, AttemptError::StoppedByPeer)
+            }
+            Transition::Restart(attempt) => {
+                if !self.state.is_running() {
+                    self.state.commit.discard_snapshot();
+                    self.start_from_inputs(context, self.state.attempt);
+                }
+                self.start_attempt(context, attempt, AttemptError::RandomnessLost);
+            }
+            Transition::Retry(cause) => {
+                let attempt = self.state.numbering.get_next_retry(self.state.attempt);
+                self.start_attempt(context, attempt, cause);
+            }
+        }
+    }
+
+    /// Fails if the job waits for an input of `banks`, and no peer has a later snapshot.
+    pub fn handle_lost_inputs(&mut self, context: &mut JobContext, banks: PartySet) {
+        let (reports, certified) = (&self.state.reports, self.state.commit.get_certified());
+        let is_lost = |input: &InputId| {
+            (banks.iter()).any(|bank| *input == InputId::from_bank(bank.to_index(), input.part))
+        };
+        if let Some(run) = self.state.phase.get_run()
+            && run.executor.is_loading()
+            && (run.executor.get_stage())
+                .is_some_and(|stage| stage.get_inputs().iter().any(is_lost))
+            && reports.iter_progress(context.peers).count() + 1
+                >= context.parameters.get_quorum_size()
+            && (reports.iter_progress(context.peers)).all(|(_, peer)| peer.certified <= certified)
+        {
+            let end = self.state.numbering.get_end();
+            self.start_attempt(context, end, AttemptError::InputLost);
+        }
+    }
+
+    /// Applies the decision of the job's outcome register.
+    pub fn apply_outcome(&mut self, context: &mut JobContext, outcome: Outcome) {
+        if matches!(outcome, Outcome::Failed(_)) {
+            self.cancel_traffic(context);
+            if !self.state.has_failed() {
+                self.set_phase(context, RunPhase::Failed(AttemptError::StoppedByPeer));
+            }
+            self.state.commit.discard_snapshot();
+            if let Some(pool) = self.mode.get_pool_mut() {
+                pool.clear(context);
+            }
+            let plan = self.state.assignment.plan;
+            context.push_event(EngineEvent::Ended { plan });
+        }
+        self.state.outcome.set_decision(outcome);
+    }
+
+    /// Abandons the job after its last attempt, and proposes the outcome of an abandoned job.
+    pub(super) fn advance_outcome(&mut self, context: &mut JobContext) {
+        let (now, plan, state) = (context.now, self.state.assignment.plan, &mut self.state);
+        if state.assignment.is_preparation() || !state.assignment.is_decided() {
+            return;
+        }
+        let outcome = if let RunPhase::Failed(cause) = &state.phase {
+            state.outcome.abandon_job();
+            let reports = &state.reports;
+            let failed_peers = reports.find_peers(context.peers, |peer| reports.is_exhausted(peer));
+            let message = format!("{MAX_RETRY_COUNT} attempts failed; the last because {cause}");
+            (failed_peers.len() + 1 >= context.parameters.get_quorum_size())
+                .then_some(Outcome::Failed(message))
+        } else {
+            let result = state.commit.get_certified().filter(|own| own.is_result);
+            result.map(|_| Outcome::Finished)
+        };
+        state.outcome.write_record(now, context.outbox, plan);
+        if let Some(outcome) = outcome.filter(|_| state.outcome.poll_proposal(now)) {
+            context.push_event(EngineEvent::OutcomeProposal { plan, outcome });
+        }
+    }
+
+    /// Follows the granted preparation to its attempt, and starts that attempt from it.
+    pub(super) fn apply_grant(&mut self, context: &mut JobContext) {
+        let granted =
+            self.state
+                .grant
+                .as_ref()
+                .map(|grant| match self.state.assignment.is_preparation() {
+                    true => (Attempt::default(), grant.preparation.id),
+                    false => (Attempt(grant.preparation.attempt), grant.preparation.id),
+                });
+        self.follow_attempt(context, granted.map(|(attempt, _)| attempt));
+        let state = &mut self.state;
+        let is_unstarted = state.lacks_dealers() && !self.mode.lacks_base();
+        let Some(run) = state.phase.get_run_mut() else {
+            state.grant = None;
+            return;
+        };
+        if let Some((attempt, id)) = granted.filter(|_| is_unstarted)
+            && attempt == state.attempt
+        {
+            (run.executor).set_base(run.executor.get_base().with_preparation(id));
+        }
+        let base = run.executor.get_base();
+        (run.source).update_base(&state.assignment, base, granted.is_some());
+    }
+
+    /// Moves to `attempt` if it is later. The report of one peer does not justify this call.
+    pub(super) fn follow_attempt(&mut self, context: &mut JobContext, attempt: Option<Attempt>) {
+        self.apply_transition(context, Transition::Follow(attempt.unwrap_or_default()));
+    }
+
+    /// Starts `attempt` from the inputs, or without a base if its mode decides one.
+    pub(super) fn start_from_inputs(&mut self, context: &mut JobContext, attempt: Attempt) {
+        let run = Run::from_inputs(context, &self.state.assignment, attempt);
+        self.state.attempt = attempt;
+        self.set_phase(context, RunPhase::Running(run));
+    }
+
+    fn set_phase(&mut self, context: &mut JobContext, phase: RunPhase) {
+        self.state.phase = phase;
+        self.notify_mode(context, ModeEvent::RunChanged);
+    }
+
+    fn start_attempt(&mut self, context: &mut JobContext, attempt: Attempt, cause: AttemptError) {
+        let (plan, numbering) = (self.state.assignment.plan, self.state.numbering);
+        if !self.state.is_running() {
+            return;
+        }
+        if numbering.is_same_retry(attempt, self.state.attempt) {
+            tracing::info!(?plan, attempt = attempt.0, "epoch started");
+            self.notify_mode(context, ModeEvent::EpochEnding);
+        } else {
+            tracing::warn!(?plan, attempt = self.state.attempt.0, %cause, "attempt stopped");
+            context.engine.statistics.stopped_attempt_count += 1;
+            self.state.commit.discard_snapshot();
+        }
+        self.cancel_traffic(context);
+        if attempt < numbering.get_end() {
+            self.start_from_inputs(context, attempt);
+        } else {
+            self.state.attempt = self.state.attempt.max(numbering.get_last_retry());
+            self.set_phase(context, RunPhase::Failed(cause));
+        }
+    }
+
+    fn adopt_snapshot(
+        &mut self,
+        context: &mut JobContext,
+        source: SnapshotSource,
+        certified: CertifiedSnapshot,
+    ) {
+        let (plan, position) = (self.state.assignment.plan, certified.snapshot.position);
+        // The votes of the certificate could be sent only with a decided plan.
+        self.state.assignment.decided_plan = Some(DecidedPlan::from_decided_digest(plan));
+        (self.state.get_channel()).cancel_catch_up(context, position.layer);
+        if position.is_result || position.attempt > self.state.attempt {
+            let phase = self.build_phase(context, &certified);
+            self.cancel_traffic(context);
+            self.state.attempt = position.attempt;
+            self.set_phase(context, phase);
+        }
+        let is_from_peer = matches!(source, SnapshotSource::Peer(_));
+        let (job, run, commit, committee) = self.state.borrow_components(context);
+        if run.is_some_and(|run| run.skip_to_snapshot(context, &job, &certified)) && is_from_peer {
+            tracing::info!(?plan, layer = position.layer, "took over from a checkpoint");
+            committee.count_handoff(context);
+        }
+        // A quorum already serves a committed result, so a fetched copy leaves memory once it is stored.
+        let is_spare_copy = is_from_peer
+            && (job.reports.iter_progress(context.peers)).any(|(_, peer)| peer.is_result_committed);
+        commit.set_cache(certified, (!is_spare_copy).then_some(context.now));
+        if matches!(source, SnapshotSource::Disk(_))
+            && !commit.has_pending_write()
+            && commit.get_stored() < Some(position)
+        {
+            commit.set_stored(context, &job, committee, position);
+        }
+        self.notify_mode(context, ModeEvent::Adopted(position));
+    }
+
+    /// Returns the phase that follows `certified`.
+    fn build_phase(&mut self, context: &mut JobContext, certified: &CertifiedSnapshot) -> RunPhase {
+        let (state, snapshot) = (&mut self.state, certified.snapshot.clone());
+        if !snapshot.position.is_result {
+            return RunPhase::Running(Run::new(context, &state.assignment, snapshot));
+        }
+        (state.committee).add_final_voters(certified.certificate.votes.keys().copied().collect());
+        if !state.assignment.is_preparation() {
+            return RunPhase::Finished;
+        }
+        tracing::info!(plan = ?state.assignment.plan, "the preparation is complete");
+        context.engine.statistics.prepared_job_count += 1;
+        let randomness = (state.phase.get_run()).and_then(|run| run.source.get_randomness());
+        let masks = randomness.map(|randomness| randomness.take_prepared_masks());
+        let memory = &mut context.engine.memory;
+        RunPhase::Prepared(masks.and_then(|masks| memory.admit_prepared_masks(masks)))
+    }
+}

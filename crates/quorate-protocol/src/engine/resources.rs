@@ -1,0 +1,123 @@
+//! The components that all jobs of a party share.
+
+use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use quorate_math::SharingParameters;
+
+use super::catch_up_budget::CatchUpBudget;
+use super::dealt::MaskChunk;
+use super::faults::FaultLocator;
+use super::health::PeerHealth;
+use super::latency::LatencyMatrix;
+use super::memory::MemoryBudget;
+use super::mode::{ModeProperties, get_mode_properties};
+use super::wire_form::LinkLoad;
+use super::{EngineConfig, EngineEvent, EngineStatistics};
+use crate::context::Context;
+use crate::dealing::RecoveryRequests;
+use crate::identity::Identity;
+use crate::ids::{Digest, PartySet};
+use crate::peers::Relaying;
+use crate::roster::Roster;
+
+/// The settings, budgets and measurements that belong to no single job.
+pub struct Resources {
+    pub config: EngineConfig,
+    pub mode: &'static ModeProperties,
+    pub roster: Arc<Roster>,
+    pub identity: Arc<Identity>,
+    pub committee_size: usize,
+    pub events: VecDeque<EngineEvent>,
+    pub statistics: EngineStatistics,
+    pub health: PeerHealth,
+    pub faults: FaultLocator,
+    pub memory: MemoryBudget,
+    pub catch_up: CatchUpBudget,
+    pub mask_recovery: RecoveryRequests<(Digest, MaskChunk)>,
+    pub relaying: Relaying,
+    pub latencies: LatencyMatrix,
+    pub link_load: LinkLoad,
+    execution_count: u64,
+}
+
+/// Distinguishes the outputs of tasks that were started before a preemption or a handoff.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ExecutionId(u64);
+
+/// The [`Context`] of one event, with the engine's resources.
+pub struct JobContext<'a> {
+    pub base: Context<'a>,
+    pub engine: &'a mut Resources,
+    pub parameters: SharingParameters,
+}
+
+impl Resources {
+    pub fn new(config: EngineConfig, roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+        let parameters = roster.get_parameters();
+        let party_count = parameters.party_count;
+        let committee_size = config.committee_size.unwrap_or(party_count);
+        Self {
+            mode: get_mode_properties(parameters),
+            committee_size: committee_size.clamp(parameters.get_quorum_size(), party_count),
+            events: VecDeque::new(),
+            statistics: EngineStatistics::default(),
+            health: PeerHealth::new(party_count, parameters.threshold),
+            faults: FaultLocator::new(parameters),
+            memory: MemoryBudget::new(&config),
+            catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
+            mask_recovery: RecoveryRequests::new(parameters, config.catch_up_window_bytes),
+            relaying: Relaying::default(),
+            latencies: LatencyMatrix::new(party_count),
+            link_load: LinkLoad::default(),
+            execution_count: 0,
+            config,
+            roster,
+            identity,
+        }
+    }
+
+    pub fn extend_context<'a>(&'a mut self, context: &'a mut Context) -> JobContext<'a> {
+        let outbox = &mut *context.outbox;
+        JobContext {
+            base: Context { outbox, ..*context },
+            parameters: self.roster.get_parameters(),
+            engine: self,
+        }
+    }
+
+    pub fn allocate_execution_id(&mut self) -> ExecutionId {
+        self.execution_count += 1;
+        ExecutionId(self.execution_count)
+    }
+}
+
+impl JobContext<'_> {
+    /// Returns this party and the responsive peers.
+    pub fn get_responsive_parties(&self) -> PartySet {
+        self.responsive_peers | PartySet::from_iter([self.party])
+    }
+
+    pub fn is_quorum(&self, parties: PartySet) -> bool {
+        parties.len() >= self.parameters.get_quorum_size()
+    }
+
+    pub fn push_event(&mut self, event: EngineEvent) {
+        self.engine.events.push_back(event);
+    }
+}
+
+impl<'a> Deref for JobContext<'a> {
+    type Target = Context<'a>;
+
+    fn deref(&self) -> &Context<'a> {
+        &self.base
+    }
+}
+
+impl DerefMut for JobContext<'_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.base
+    }
+}

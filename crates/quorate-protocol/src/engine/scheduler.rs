@@ -1,0 +1,154 @@
+//! Owns the jobs, and runs and admits them in the order that all parties share.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::job::Job;
+use super::mode::Transition;
+use super::resources::{JobContext, Resources};
+use crate::context::Context;
+use crate::ids::{Digest, PartySet};
+use crate::time::Timestamp;
+
+/// How much earlier than its due job a preparation ranks, in layers. It covers the preparation's
+/// own layers and size, so that the jobs with the most layers left go first.
+const RANK_LEAD_LAYER_COUNT: u64 = 10;
+
+/// The jobs and preparations of one party, by plan.
+#[derive(Default)]
+pub struct Scheduler {
+    jobs: BTreeMap<Digest, Job>,
+    /// The jobs that are not idle.
+    active_plans: BTreeSet<Digest>,
+}
+
+impl Scheduler {
+    /// Adds `job`, which becomes active with its first [`Self::update_job`].
+    pub fn insert_job(&mut self, job: Job) {
+        self.jobs.insert(job.state.assignment.plan, job);
+    }
+
+    pub fn remove_job(&mut self, plan: Digest) -> Option<Job> {
+        self.active_plans.remove(&plan);
+        self.jobs.remove(&plan)
+    }
+
+    pub fn get_job(&self, plan: Digest) -> Option<&Job> {
+        self.jobs.get(&plan)
+    }
+
+    pub fn get_job_mut(&mut self, plan: Digest) -> Option<&mut Job> {
+        self.jobs.get_mut(&plan)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.active_plans.is_empty()
+    }
+
+    pub fn iter_active_jobs(&self) -> impl Iterator<Item = (Digest, &Job)> {
+        (self.active_plans.iter()).map(|plan| (*plan, &self.jobs[plan]))
+    }
+
+    /// Returns the jobs that are not idle, by rank.
+    pub fn list_active_plans(&self) -> Vec<Digest> {
+        let mut plans = Vec::from_iter(self.active_plans.iter().copied());
+        plans.sort_by_cached_key(|plan| self.jobs[plan].state.get_channel().get_rank());
+        plans
+    }
+
+    /// Applies `change` to a job, if it exists, and starts what has become possible.
+    pub fn update_job(
+        &mut self,
+        context: &mut JobContext,
+        plan: Digest,
+        change: impl FnOnce(&mut Job, &mut JobContext),
+    ) {
+        let Some(job) = self.jobs.get_mut(&plan) else {
+            return;
+        };
+        let previous_bytes = (job.get_memory_demand(context)).map(|demand| demand.size_bytes);
+        change(job, context);
+        job.advance_state(context);
+        if !job.is_idle(context) {
+            self.active_plans.insert(plan);
+        }
+        if (job.get_memory_demand(context)).map(|demand| demand.size_bytes) != previous_bytes {
+            self.update_admission(context);
+        }
+        self.advance_preparation(context, plan);
+    }
+
+    /// Runs the timers of the active jobs, in rank order, so that earlier jobs catch up first.
+    pub fn handle_tick(&mut self, context: &mut JobContext, healthy_parties: PartySet) {
+        let mut is_first = true;
+        context.engine.memory.reset_buffered_bytes();
+        for plan in self.list_active_plans() {
+            if let Some(job) = self.jobs.get_mut(&plan) {
+                job.handle_tick(context, healthy_parties, is_first);
+                is_first &= !job.state.is_running();
+                (context.engine.memory).add_buffered_bytes(job.get_buffered_bytes());
+                self.advance_preparation(context, plan);
+            }
+        }
+        self.update_admission(context);
+    }
+
+    pub fn deactivate_idle_jobs(&mut self, context: &Context) {
+        (self.active_plans).retain(|plan| !self.jobs[plan].is_idle(context));
+    }
+
+    pub fn check_invariants(&self, resources: &Resources) {
+        assert!((self.active_plans.iter()).all(|plan| self.jobs.contains_key(plan)));
+        let mut preparation_count = 0;
+        for (plan, Job { state, .. }) in &self.jobs {
+            state.check_invariants();
+            let needs_events = state.is_running() || state.commit.has_pending_write();
+            let is_active = self.active_plans.contains(plan);
+            assert!(is_active || !needs_events, "plan {plan:?} is not scheduled");
+            preparation_count += usize::from(state.assignment.is_preparation());
+        }
+        assert_eq!(preparation_count, resources.link_load.preparation_count);
+    }
+
+    /// Admits jobs in rank order while they fit the memory budget.
+    fn update_admission(&mut self, context: &mut JobContext) {
+        context.engine.memory.restart_admission();
+        for plan in self.list_active_plans() {
+            let Some(job) = self.jobs.get_mut(&plan) else {
+                continue;
+            };
+            let demand = job.get_memory_demand(context);
+            let is_admitted = demand.is_some_and(|demand| context.engine.memory.admit_job(demand));
+            if is_admitted != job.state.is_admitted {
+                job.set_admitted(context, is_admitted);
+                job.advance_state(context);
+            }
+        }
+    }
+
+    /// Ranks the preparation of the job `plan` with that job, and passes its outcome on.
+    fn advance_preparation(&mut self, context: &mut JobContext, plan: Digest) {
+        let Some(Job { state, .. }) = self.jobs.get(&plan) else {
+            return;
+        };
+        if let Some(dependent) = state.dependent.filter(|_| !state.is_running()) {
+            return self.advance_preparation(context, dependent);
+        }
+        let lead_us = u64::from(context.engine.config.layer_rank_ms) * 1000 * RANK_LEAD_LAYER_COUNT;
+        let due_at = Timestamp(state.assignment.due_at.0.saturating_sub(lead_us));
+        let awaited = state.get_awaited_preparation();
+        let Some(Job { state, .. }) = awaited.and_then(|digest| self.jobs.get_mut(&digest)) else {
+            return;
+        };
+        (state.dependent, state.assignment.due_at) = (Some(plan), due_at);
+        if let Some(outcome) = state.get_preparation_outcome() {
+            self.update_job(context, plan, |job, context| {
+                match (outcome, job.state.phase.get_run_mut()) {
+                    (Ok(state), Some(run)) => run.source.set_prepared_state(state),
+                    (Ok(_), None) => {}
+                    // The next attempt has other dealers.
+                    (Err(cause), _) => job.apply_transition(context, Transition::Retry(cause)),
+                }
+            });
+        }
+    }
+}

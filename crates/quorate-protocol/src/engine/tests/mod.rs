@@ -1,0 +1,3 @@
+//! Tests of the engine and its components.
+
+mod tentative_plan;
