@@ -20,3 +20,14 @@ fn sets_keep_the_promises_with_prss() -> Result<(), RunError> {
 fn sets_keep_the_promises_with_dealt_randomness() -> Result<(), RunError> {
     run_sets(FIRST_DEALT_SEED + 1000)
 }
+
+/// The seed has dealt randomness, and a memory budget that fits one report.
+#[test]
+fn preparations_and_the_engine_take_reports_in_the_same_order() -> Result<(), RunError> {
+    let mut scenario = Scenario::from_seed(FIRST_DEALT_SEED + 1050);
+    scenario
+        .jobs
+        .iter_mut()
+        .for_each(|job| job.report_count = Some(4));
+    scenario.run_simulation().map(drop)
+}
