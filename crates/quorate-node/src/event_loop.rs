@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::party::Party;
-use quorate_protocol::roster::Roster;
-use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
 use quorate_transport::{PartyEndpoint, create_ticker};
+use quorate_types::roster::Roster;
+use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::clock::{Clock, read_wall_time};

@@ -2,7 +2,7 @@
 
 use crate::action::Outbox;
 use crate::ids::{PartyId, PartySet};
-use crate::peers::WallClock;
+use crate::peers::{PeerView, WallClock};
 use crate::time::Timestamp;
 
 /// The environment of one event.
@@ -18,6 +18,8 @@ pub struct Context<'a> {
     /// The peers that are heard from and have a route, directly or through other parties.
     /// It guides retries and never affects safety.
     pub responsive_peers: PartySet,
+    /// The state of the links.
+    pub peer_view: PeerView<'a>,
     /// Collects the actions.
     pub outbox: &'a mut Outbox,
 }

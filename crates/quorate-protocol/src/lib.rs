@@ -2,7 +2,7 @@
 
 pub mod action;
 pub mod content;
-pub mod context;
+mod context;
 pub mod dealing;
 pub mod decided_plan;
 pub mod directory;
@@ -12,8 +12,8 @@ mod inputs;
 pub mod key_setup;
 pub mod message;
 pub mod party;
-pub mod peers;
-pub mod preparation;
+mod peers;
+mod preparation;
 mod read_retries;
 pub mod register;
 mod retry;

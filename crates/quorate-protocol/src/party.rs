@@ -21,15 +21,13 @@ use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet};
 use crate::message::{Forward, Message};
 use crate::peers::Router;
+use crate::peers::timeouts::FREEZE_GRACE_PERIOD;
 use crate::peers::{ClockMonitor, ClockOffset};
 use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
 use crate::service::Requester;
 use crate::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
-
-/// After a freeze, the timers wait this long for the messages in the socket buffers.
-const THAW_GRACE_PERIOD: Duration = Duration::from_millis(60);
 
 /// Who a party is and how it is tuned.
 #[derive(Clone)]
@@ -102,6 +100,7 @@ impl Party {
             party,
             peers,
             responsive_peers: PartySet::default(),
+            peer_view: Default::default(),
             outbox: &mut outbox,
         };
         Self {
@@ -182,10 +181,6 @@ impl Party {
         self.read_retries.start_due_reads(now, &mut self.outbox);
         let changes = self.router.update_routes(now);
         (self.clocks).compare_clocks(now, self.router.list_clock_offsets(now));
-        let links = &mut self.components.service.get_host_mut().links;
-        links.clock_error_seconds = self.clocks.get_host_error_seconds();
-        links.direct_peers = self.router.get_heard_parties(now);
-        (self.components.resources.engine).set_relaying(self.router.get_relaying(now));
         for peer in changes.rerouted_peers.iter() {
             self.reset_link(now, peer);
         }
@@ -202,12 +197,6 @@ impl Party {
     /// Sets the round-trip time to each party.
     pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
         self.router.set_round_trip_times(&round_trip_times);
-        (self.components.resources.engine).set_round_trip_times(round_trip_times.clone());
-        self.components
-            .service
-            .get_host_mut()
-            .links
-            .round_trip_times = round_trip_times;
     }
 
     /// Sets the error that a write would get now. It is only reported to clients.
@@ -314,8 +303,9 @@ impl Party {
                 delay_ms = gap.as_millis() as u64,
                 "the event loop was stalled"
             );
-            self.timers_resume_at.get_or_insert(now + THAW_GRACE_PERIOD);
-            (self.components.resources.engine).handle_thaw(now);
+            self.timers_resume_at
+                .get_or_insert(now + FREEZE_GRACE_PERIOD);
+            (self.components.resources.engine).handle_freeze_end(now);
         }
     }
 
@@ -328,6 +318,7 @@ impl Party {
             party: self.party,
             peers: self.peers,
             responsive_peers,
+            peer_view: self.router.get_view(self.clocks.get_host_error_seconds()),
             outbox: &mut self.outbox,
         };
         handle(&mut context, &mut self.components);

@@ -3,15 +3,15 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use bytes::Bytes;
+use quorate_api::request::{Response, ResponseBody, ResultShare};
 use quorate_protocol::action::Task;
-use quorate_protocol::directory::{Response, ResponseBody, ResultShare};
-use quorate_protocol::identity::Identity;
-use quorate_protocol::ids::{PartyId, encode_value};
 use quorate_protocol::message::TaskOutput;
 use quorate_protocol::message::{DirectoryMessage, Message};
-use quorate_protocol::sealing::Sealed;
 use quorate_protocol::storage::ReadResult;
 use quorate_protocol::{content, engine};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::sealing::Sealed;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 

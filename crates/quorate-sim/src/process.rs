@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_protocol::action::{Action, Delivery};
-use quorate_protocol::directory::Request;
-use quorate_protocol::ids::{PartyId, encode_value};
+use quorate_api::request::Request;
+use quorate_protocol::action::Action;
 use quorate_protocol::message::Message;
 use quorate_protocol::message::TaskOutput;
 use quorate_protocol::party::{Party, PartyConfig};
 use quorate_protocol::storage::{BlobName, ReadResult, WriteError, WriteId};
-use quorate_protocol::time::{TICK_INTERVAL, Timestamp};
+use quorate_types::delivery::Delivery;
+use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use rand::Rng;
 
 use crate::config::PlantedBug;

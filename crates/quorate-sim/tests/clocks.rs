@@ -8,12 +8,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_protocol::ids::PartyId;
 use quorate_protocol::key_setup;
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript};
+use quorate_types::ids::PartyId;
 
 use self::common::{TestResult, select_parties, start_cluster};
 

@@ -42,6 +42,7 @@ impl Harness {
             party: PartyId(0),
             peers,
             responsive_peers: peers,
+            peer_view: Default::default(),
             outbox: &mut self.outbox,
         };
         handle(&mut self.content, context);

@@ -38,6 +38,7 @@ pub fn create_context(outbox: &mut Outbox) -> Context<'_> {
         party: PartyId(0),
         peers,
         responsive_peers: peers,
+        peer_view: Default::default(),
         outbox,
     }
 }

@@ -19,7 +19,7 @@ impl Engine {
         let (now, resources) = (context.now, &mut self.resources);
         self.early_messages.expire_messages(now);
         resources.catch_up.expire_requests(now);
-        (resources.catch_up).set_round_trip_times(now, resources.latencies.get_measured());
+        (resources.catch_up).set_round_trip_times(now, context.peer_view.round_trip_times);
         resources.mask_recovery.expire_requests(context);
         self.advance_open_jobs(context);
         self.resources.faults.start_audit(context);
@@ -44,7 +44,7 @@ impl Engine {
     }
 
     /// Handles that this process was frozen until now.
-    pub fn handle_thaw(&mut self, now: Timestamp) {
+    pub fn handle_freeze_end(&mut self, now: Timestamp) {
         self.resources.health.record_resumption(now);
         self.resources.catch_up.restart_timers(now);
     }
@@ -115,7 +115,11 @@ impl Engine {
     }
 
     pub(super) fn send_progress(&self, context: &mut Context, peers: PartySet, plans: &[Digest]) {
-        let suspects = self.resources.health.get_own_suspects(context);
+        let suspects = self.resources.health.get_own_suspects(
+            context.now,
+            context.party,
+            context.responsive_peers,
+        );
         for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
             let jobs = self.list_progress(plans);
             Message::Progress { suspects, jobs }.send_to(context, peers, Delivery::Control);
@@ -129,13 +133,18 @@ impl Engine {
 
     fn announce_progress(&mut self, context: &mut Context) {
         let (now, peers, resources) = (context.now, context.peers, &mut self.resources);
-        let suspects = resources.health.get_own_suspects(context);
+        let suspects =
+            resources
+                .health
+                .get_own_suspects(context.now, context.party, context.responsive_peers);
         let is_full = self.announcer.poll_full_announcement(now, suspects);
         if is_full {
             if resources.faults.has_findings(context.party) {
                 resources.faults.send_report(context, peers);
             }
-            let row = resources.latencies.publish_row(context.party);
+            let row = resources
+                .latencies
+                .publish_row(context.party, context.peer_view.round_trip_times);
             Message::Latencies(row).send_to(context, peers, Delivery::Control);
             if self.scheduler.is_idle() {
                 let jobs = Vec::new();

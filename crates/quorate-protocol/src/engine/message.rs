@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::attempt::Attempt;
 use super::certificate::{Certificate, CheckClaim, CheckVote};
 use super::dealt::{PoolBody, RecoveryBody};
-use super::latency::LatencyRow;
 use super::progress::Progress;
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::peers::LatencyRow;
 
 /// An engine message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,9 +14,7 @@ mod dispatch;
 mod early;
 mod error;
 mod faults;
-mod health;
 mod job;
-mod latency;
 mod memory;
 mod message;
 mod mode;
@@ -37,7 +35,6 @@ mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use quorate_circuit::stage::InputId;
 
@@ -66,7 +63,6 @@ use crate::dealing::SegmentId;
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartySet};
-use crate::peers::Relaying;
 use crate::roster::Roster;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
@@ -142,7 +138,11 @@ impl Engine {
         for digest in job_digest.into_iter().chain([plan]) {
             self.dispatch_early_messages(context, digest);
         }
-        let healthy_parties = self.resources.health.get_healthy_parties(context);
+        let healthy_parties = self.resources.health.get_healthy_parties(
+            context.now,
+            context.party,
+            context.responsive_peers,
+        );
         self.update_job(context, plan, |job, context| {
             job.update_members(context, healthy_parties, false)
         });
@@ -292,16 +292,6 @@ impl Engine {
     /// Returns the next event for the directory.
     pub fn poll_event(&mut self) -> Option<EngineEvent> {
         self.resources.events.pop_front()
-    }
-
-    /// Sets where messages need a relay.
-    pub fn set_relaying(&mut self, relaying: Relaying) {
-        self.resources.relaying = relaying;
-    }
-
-    /// Sets the measured round-trip time to each party.
-    pub fn set_round_trip_times(&mut self, round_trip_times: Vec<Option<Duration>>) {
-        self.resources.latencies.set_measured(round_trip_times);
     }
 
     /// Keeps this party out of new jobs until `time`, while the others are a quorum without it.

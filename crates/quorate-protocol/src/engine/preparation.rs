@@ -81,6 +81,10 @@ impl Engine {
 
     /// Returns the parties that neither are slow nor have sent corrupted data.
     pub fn get_preferred_dealers(&self, context: &Context) -> PartySet {
-        self.resources.health.get_healthy_parties(context) - self.get_faulty_parties()
+        self.resources.health.get_healthy_parties(
+            context.now,
+            context.party,
+            context.responsive_peers,
+        ) - self.get_faulty_parties()
     }
 }

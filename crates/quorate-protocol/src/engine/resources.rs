@@ -9,8 +9,6 @@ use quorate_math::SharingParameters;
 use super::catch_up_budget::CatchUpBudget;
 use super::dealt::MaskChunk;
 use super::faults::FaultLocator;
-use super::health::PeerHealth;
-use super::latency::LatencyMatrix;
 use super::memory::MemoryBudget;
 use super::mode::{ModeProperties, get_mode_properties};
 use super::wire_form::LinkLoad;
@@ -19,7 +17,7 @@ use crate::context::Context;
 use crate::dealing::RecoveryRequests;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartySet};
-use crate::peers::Relaying;
+use crate::peers::{LatencyMatrix, PeerHealth};
 use crate::roster::Roster;
 
 /// The settings, budgets and measurements that belong to no single job.
@@ -36,7 +34,6 @@ pub struct Resources {
     pub memory: MemoryBudget,
     pub catch_up: CatchUpBudget,
     pub mask_recovery: RecoveryRequests<(Digest, MaskChunk)>,
-    pub relaying: Relaying,
     pub latencies: LatencyMatrix,
     pub link_load: LinkLoad,
     execution_count: u64,
@@ -68,7 +65,6 @@ impl Resources {
             memory: MemoryBudget::new(&config),
             catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
             mask_recovery: RecoveryRequests::new(parameters, config.catch_up_window_bytes),
-            relaying: Relaying::default(),
             latencies: LatencyMatrix::new(party_count),
             link_load: LinkLoad::default(),
             execution_count: 0,

@@ -20,6 +20,7 @@ use crate::directory::{Directory, Job};
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId};
+use crate::retry::DelayRange;
 use crate::roster::Roster;
 use crate::time::Timestamp;
 
@@ -27,8 +28,7 @@ use crate::time::Timestamp;
 const EXPANSION_BUDGET_DIVISOR: usize = 4;
 /// They are derived after all other work.
 const EXPANSION_PRIORITY: u64 = u64::MAX;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+const RETRY_DELAYS: DelayRange = Duration::from_millis(20)..=Duration::from_secs(5);
 
 struct InputLoad {
     opener: BundleOpener,
@@ -66,8 +66,8 @@ impl MaskedInputs {
     fn schedule_retry(&mut self, now: Timestamp, mut request: InputRequest, error: &BundleError) {
         let InputRequest { plan, input, .. } = request;
         tracing::warn!(%plan, ?input, %error, "an input part does not open, and is loaded again");
-        request.retry_delay = (2 * request.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        self.retries.push((now + request.retry_delay, request));
+        let delay = request.backoff.record_failure(RETRY_DELAYS);
+        self.retries.push((now + delay, request));
     }
 
     /// Opens the input parts that the blob `digest` completes.

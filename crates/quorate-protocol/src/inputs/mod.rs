@@ -12,7 +12,6 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::plan::{BundleId, InputRecord};
@@ -30,6 +29,7 @@ use crate::context::Context;
 use crate::directory::{Directory, Job};
 use crate::evaluation::InputShares;
 use crate::ids::{Digest, PartyId};
+use crate::retry::Backoff;
 use crate::time::Timestamp;
 
 /// The engine's request for one input part.
@@ -39,7 +39,7 @@ pub struct InputRequest {
     pub input: InputId,
     pub priority: u64,
     /// The delay before this attempt, which is zero for the first.
-    pub retry_delay: Duration,
+    pub(crate) backoff: Backoff,
 }
 
 /// The output of a task of an [`InputStore`].

@@ -27,7 +27,7 @@ fn an_unopened_masked_input_is_retried_once_after_a_delay_unless_its_plan_is_rem
             plan,
             input,
             priority: 0,
-            retry_delay: Duration::ZERO,
+            backoff: Default::default(),
         };
         let output = InputOutput::Unopened(request, BundleError::WrongLayout);
         inputs.handle_computed(context, content, output);

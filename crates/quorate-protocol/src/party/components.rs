@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 use quorate_api::request::RequestBody;
@@ -226,7 +225,7 @@ impl Components {
                     plan,
                     input,
                     priority,
-                    retry_delay: Duration::ZERO,
+                    backoff: Default::default(),
                 };
                 runs.load_input(context, resources, request)
             }

@@ -3,8 +3,12 @@
 //! Its findings affect progress, never safety.
 
 mod clocks;
+mod health;
+mod latency;
 mod router;
 pub(crate) mod timeouts;
 
 pub use self::clocks::{ClockMonitor, ClockOffset, WallClock};
-pub use self::router::{LinkReport, Relaying, Router};
+pub use self::health::PeerHealth;
+pub use self::latency::{LatencyMatrix, LatencyRow};
+pub use self::router::{LinkReport, PeerView, Router};

@@ -64,10 +64,26 @@ pub struct Router {
     /// The round-trip time from each possible relay to each target, by relay and target.
     onward_round_trips_ms: BTreeMap<(PartyId, PartyId), u16>,
     responsive_peers: PartySet,
+    direct_peers: PartySet,
+    relaying: Relaying,
+    round_trip_times: Vec<Option<Duration>>,
     heartbeat_interval: Duration,
     next_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
     freeze_ended_at: Option<Timestamp>,
+}
+
+/// What every component may read about the links, as of the last tick.
+#[derive(Clone, Copy, Default)]
+pub struct PeerView<'a> {
+    /// The peers whose messages arrive without a relay.
+    pub direct_peers: PartySet,
+    /// Where messages need a relay.
+    pub relaying: Relaying,
+    /// The round-trip time to each party, if it has been measured.
+    pub round_trip_times: &'a [Option<Duration>],
+    /// How far this host's clock is ahead of the peers', or 0 if it agrees with them.
+    pub clock_error_seconds: i64,
 }
 
 /// Where messages need a relay.
@@ -101,6 +117,9 @@ impl Router {
             peers: vec![Peer::default(); party_count],
             onward_round_trips_ms: BTreeMap::new(),
             responsive_peers: PartySet::default(),
+            direct_peers: PartySet::default(),
+            relaying: Relaying::default(),
+            round_trip_times: Vec::new(),
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
             next_heartbeat_at: now,
@@ -114,8 +133,19 @@ impl Router {
         self.responsive_peers
     }
 
+    /// Returns the links as of the last [`Self::update_routes`].
+    pub fn get_view(&self, clock_error_seconds: i64) -> PeerView<'_> {
+        PeerView {
+            direct_peers: self.direct_peers,
+            relaying: self.relaying,
+            round_trip_times: &self.round_trip_times,
+            clock_error_seconds,
+        }
+    }
+
     /// Sets the measured round-trip time to each party.
     pub fn set_round_trip_times(&mut self, round_trip_times: &[Option<Duration>]) {
+        round_trip_times.clone_into(&mut self.round_trip_times);
         for (peer, time) in self.peers.iter_mut().zip(round_trip_times) {
             peer.round_trip_ms = time.and_then(|time| time.as_millis().try_into().ok());
         }
@@ -343,6 +373,7 @@ impl Router {
             }
         }
         changes.returned_peers = self.responsive_peers - previous_peers;
+        (self.direct_peers, self.relaying) = (self.get_heard_parties(now), self.get_relaying(now));
         changes
     }
 

@@ -18,7 +18,7 @@ use bytes::Bytes;
 
 use self::bundle::BundleCodec;
 use self::claim::GenerationId;
-pub use self::claim::{Claim, DealerInputs, Preparation, PreparationId};
+pub use self::claim::{Claim, Preparation, PreparationId};
 pub use self::demand::{AttemptState, Demand, PreparedProgram, Priority};
 use self::generation::Generation;
 pub use self::generation::TaskOutput;

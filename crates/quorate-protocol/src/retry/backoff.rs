@@ -10,14 +10,20 @@ pub(crate) type DelayRange = std::ops::RangeInclusive<Duration>;
 /// A delay that doubles with each failure. Its range is a parameter, because it may follow a measurement.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Backoff {
-    exponent: u8,
+    exponent: u32,
 }
 
 impl Backoff {
+    pub(crate) fn from_failure_count(failure_count: u32) -> Self {
+        Self {
+            exponent: failure_count,
+        }
+    }
+
     pub(crate) fn get_delay(self, range: DelayRange) -> Duration {
         range
             .start()
-            .saturating_mul(2u32.saturating_pow(self.exponent.into()))
+            .saturating_mul(2u32.saturating_pow(self.exponent))
             .min(*range.end())
     }
 

@@ -100,7 +100,7 @@ impl Service {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
-        (self.uploads).handle_tick(context, resources, &self.host.links);
+        (self.uploads).handle_tick(context, resources);
         for origin in self.relay.take_expired_origins(context.now) {
             self.requests.remove_origin(origin);
         }

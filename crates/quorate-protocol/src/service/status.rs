@@ -18,7 +18,6 @@ use crate::storage::WriteError;
 /// What the party's process observes. It is only reported to clients.
 #[derive(Default)]
 pub struct HostStatus {
-    pub links: LinkStatus,
     pub disk_error: Option<WriteError>,
 }
 
@@ -114,7 +113,11 @@ pub(super) fn get_party_status(
         missing_blob_count: runs.count_missing_blobs(context, resources),
         disk_error: host.disk_error.clone(),
         faulty_parties: resources.engine.get_faulty_parties(),
-        links: host.links.clone(),
+        links: LinkStatus {
+            direct_peers: context.peer_view.direct_peers,
+            round_trip_times: context.peer_view.round_trip_times.to_vec(),
+            clock_error_seconds: context.peer_view.clock_error_seconds,
+        },
     }))
 }
 

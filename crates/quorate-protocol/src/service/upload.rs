@@ -14,7 +14,7 @@ use quorate_api::limits::{
 };
 use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{LinkStatus, RequestBody, ResponseBody};
+use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
 use quorate_circuit::report::MAX_REPORT_COUNT;
 
@@ -158,13 +158,9 @@ impl Uploads {
     }
 
     /// Runs the timers of the transfers, and leaves a slow link to what this party's bank submits.
-    pub(super) fn handle_tick(
-        &mut self,
-        context: &mut Context,
-        resources: &mut Resources,
-        links: &LinkStatus,
-    ) {
-        self.transfers.handle_tick(context, &links.round_trip_times);
+    pub(super) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
+        self.transfers
+            .handle_tick(context, context.peer_view.round_trip_times);
         self.verify_bundles(context, resources);
         let lists = (resources.directory.iter_open_jobs())
             .filter_map(|(_, job)| job.instance.get_specification().counterparties)

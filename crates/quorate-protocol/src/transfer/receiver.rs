@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use quorate_api::limits::MAX_TRANSFER_BYTES;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{Response, ResponseBody};
 use quorate_api::transfer::Strategy;
 use quorate_api::transfer::{
     BundleData, Message, StorageOutcome, TransferId, TransferRange, TransferStatus,
 };
 use quorate_api::transfer::{Output, Sender};
-
 use quorate_types::delivery::RANGE_PRIORITY;
 
 use super::incoming::Incoming;
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
-use crate::directory::limits::MAX_TRANSFER_BYTES;
-use crate::directory::{Refusal, Response, ResponseBody};
 use crate::ids::{ClientId, PartyId, PartySet};
 use crate::time::Timestamp;
 

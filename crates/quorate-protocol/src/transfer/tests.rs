@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::request::ResponseBody;
 use quorate_math::SharingParameters;
 
 use super::*;
 use crate::action::{Action, Delivery, Outbox};
 use crate::context::Context;
-use crate::directory::ResponseBody;
 use crate::identity::Signature;
 use crate::ids::{ClientId, Digest, MemberId, PartyId, PartySet};
 use crate::message;
@@ -206,6 +206,7 @@ impl Network {
             peers,
             responsive_peers: peers,
             wall_clock: Default::default(),
+            peer_view: Default::default(),
             outbox: &mut node.outbox,
         };
         handle(&mut node.receiver, context);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::handoff::list_viable_positions;
-use super::pool::{Decision, SegmentPool, get_proposer_rank};
+use super::pool::{Decision, SegmentPool};
 use crate::engine::attempt::Attempt;
 use crate::engine::job::JobState;
 use crate::engine::mode::Transition;
@@ -16,7 +16,8 @@ use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
-use crate::ids::PartySet;
+use crate::peers::timeouts::{BLOCKED_EPOCH_TIMEOUT, PROPOSER_TIMEOUT};
+use crate::retry::ProposerDelay;
 use crate::time::Timestamp;
 
 /// The first job starts an epoch after standing still for this long with a quorum, whatever the
@@ -169,7 +170,7 @@ impl Epochs {
             return false;
         }
         now - *self.current.blocked_since.get_or_insert(now)
-            > context.engine.health.get_timeout(150, 2)
+            > context.engine.health.get_timeout(BLOCKED_EPOCH_TIMEOUT)
     }
 
     /// Proposes the latest snapshot of this retry that t+1 responsive parties hold.
@@ -188,11 +189,10 @@ impl Epochs {
             *reported_since = None;
             return;
         }
-        let candidates = reporters | PartySet::from_iter([context.party]);
         let seed = job.assignment.plan.to_prefix() ^ u64::from(attempt.0);
-        let rank = get_proposer_rank(candidates, context.party, seed);
-        if now - *reported_since.get_or_insert(now)
-            >= context.engine.health.get_timeout(100, 2) * rank
+        let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
+            .compute_delay(reporters, context.party, seed);
+        if now - *reported_since.get_or_insert(now) >= delay
             && let Some(continuity) = pool.get_continuity()
         {
             // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.

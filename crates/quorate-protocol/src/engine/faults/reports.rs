@@ -1,13 +1,10 @@
 //! Whose shares each party has found wrong.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::FINDING_LIFETIME;
 use crate::time::Timestamp;
-
-/// A party is reported for this long after its last wrong share. A restart does not repair memory.
-const FINDING_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 /// This party's findings and the peers' reports.
 pub struct FaultReports {

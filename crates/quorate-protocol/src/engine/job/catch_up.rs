@@ -12,6 +12,10 @@ use crate::engine::message::Body;
 use crate::engine::progress::Position;
 use crate::engine::resources::JobContext;
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::{
+    BARE_QUORUM_LAG_TIMEOUT, CERTIFICATE_TIMEOUT, LAG_TIMEOUT, PIECE_TIMEOUT, VOTE_TIMEOUT,
+};
+use crate::retry::Backoff;
 use crate::time::Timestamp;
 
 /// After pieces are known to have been missed, values are pulled without delay for this long.
@@ -59,7 +63,9 @@ impl LayerTimer {
     /// Returns `layer` after `timeout`, and again at doubling intervals.
     fn poll_retry(&mut self, now: Timestamp, layer: Option<u32>, timeout: Duration) -> Option<u32> {
         let duration = self.measure_duration(now, layer);
-        if duration < (timeout * (1 << self.retry_count.min(8))).min(MAX_RETRY_INTERVAL) {
+        if duration
+            < Backoff::from_failure_count(self.retry_count).get_delay(timeout..=MAX_RETRY_INTERVAL)
+        {
             return None;
         }
         (self.since, self.retry_count) = (now, self.retry_count + 1);
@@ -113,7 +119,8 @@ impl CatchUp {
         let blocked_opening = (layers.get_opening(next_layer))
             .filter(|_| advanced_peers.len() <= context.parameters.threshold);
         let blocked_layer = blocked_opening.map(|_| next_layer);
-        let retry = (self.piece_timer).poll_retry(now, blocked_layer, health.get_timeout(1000, 6));
+        let retry =
+            (self.piece_timer).poll_retry(now, blocked_layer, health.get_timeout(PIECE_TIMEOUT));
         if let Some((layer, opening)) = retry.zip(blocked_opening) {
             self.needs_all_parties |= self.piece_timer.retry_count > 1;
             let receivers = peers - opening.get_pending_hop().0;
@@ -126,8 +133,8 @@ impl CatchUp {
             .max(self.missed_layer_count.min(leading_layer));
         // Without slack, the next layer waits for this party, and a peer may have opened this one
         // with the last pieces of a party that has stopped.
-        let is_late = lag > health.get_timeout(100, 1);
-        let is_overdue = lag > health.get_timeout(300, 3);
+        let is_late = lag > health.get_timeout(BARE_QUORUM_LAG_TIMEOUT);
+        let is_overdue = lag > health.get_timeout(LAG_TIMEOUT);
         let end_layer = if is_overdue || (is_late && is_degraded(context, job, leading_layer)) {
             leading_layer
         } else if is_late || layers.has_gap() || lag_count > 2 {
@@ -160,7 +167,11 @@ impl CatchUp {
         };
         let is_certified = (job.reports.iter_progress(context.peers))
             .any(|(_, peer)| peer.certified.is_some_and(covers_layer));
-        let timeout = (context.engine.health).get_timeout(if is_certified { 100 } else { 1000 }, 2);
+        let timeout = (context.engine.health).get_timeout(if is_certified {
+            CERTIFICATE_TIMEOUT
+        } else {
+            VOTE_TIMEOUT
+        });
         let layer = (self.certificate_timer).poll_retry(context.now, pending_layer, timeout)?;
         self.needs_all_parties |= self.certificate_timer.retry_count > 1 && !is_certified;
         let body = Body::RequestCertificate(layer);

@@ -14,10 +14,11 @@ use crate::engine::Assignment;
 use crate::engine::progress::Progress;
 use crate::engine::resources::JobContext;
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::{
+    ESCALATION_INTERVAL, HANDOFF_TIMEOUT, LATE_PIECE_TIMEOUT, STALLED_JOB_TIMEOUT,
+};
 use crate::time::Timestamp;
 
-/// While a vacancy stays open, one more standby joins after each such interval.
-const ESCALATION_INTERVAL: Duration = Duration::from_millis(600);
 /// A member this many layers behind the leading one no longer counts.
 const MAX_LAG_LAYER_COUNT: u32 = 3;
 /// A job that has been due for longer may have been run by the peers already.
@@ -66,7 +67,11 @@ impl Committee {
             is_handoff_counted: false,
             serving_members: PartySet::default(),
             receivers: if size == party_count && !assignment.is_preparation() {
-                let healthy_parties = context.engine.health.get_healthy_parties(context);
+                let healthy_parties = context.engine.health.get_healthy_parties(
+                    context.now,
+                    context.party,
+                    context.responsive_peers,
+                );
                 context.peers - context.engine.health.get_standbys(healthy_parties)
             } else {
                 PartySet::default()
@@ -162,7 +167,8 @@ impl Committee {
             self.leading_layer = (leading_layer, now);
         }
         let members = self.get_members(now, Duration::ZERO);
-        let established_members = self.get_members(now, context.engine.health.get_timeout(1200, 6));
+        let established_members =
+            self.get_members(now, context.engine.health.get_timeout(HANDOFF_TIMEOUT));
         let lagging_members = job.reports.find_peers(established_members, |peer| {
             peer.attempt > job.channel.attempt
                 || peer.layer < leading_layer.saturating_sub(MAX_LAG_LAYER_COUNT)
@@ -172,8 +178,8 @@ impl Committee {
         let candidates = self.select_candidates(context, job, healthy_parties, serving_members);
 
         // Whatever the views are, the first job in the order gets every party if it does not move.
-        let is_stalled =
-            is_first && now - self.leading_layer.1 > context.engine.health.get_timeout(2000, 6);
+        let is_stalled = is_first
+            && now - self.leading_layer.1 > context.engine.health.get_timeout(STALLED_JOB_TIMEOUT);
         let has_all_parties = self.size == party_count;
         let is_selected = (has_all_parties || candidates.contains(party))
             && !context.engine.health.is_standby(now, healthy_parties);
@@ -235,7 +241,10 @@ impl Committee {
         layers: &Layers,
         established_members: PartySet,
     ) {
-        let (now, timeout) = (context.now, context.engine.health.get_timeout(300, 3));
+        let (now, timeout) = (
+            context.now,
+            context.engine.health.get_timeout(LATE_PIECE_TIMEOUT),
+        );
         if !job.is_background
             && let Some(opening) = layers.get_opening(layers.get_opened_count())
             && let (senders, Some(majority_time)) = opening.get_pending_hop()

@@ -274,7 +274,7 @@ impl Job {
         }
         // After a freeze of this party, old heartbeats make a peer that has stopped since then look
         // responsive. The reports of the others show that it is not.
-        let preferred = healthy - context.engine.relaying.late_peers;
+        let preferred = healthy - context.peer_view.relaying.late_peers;
         let sources = self.mode.find_snapshot_sources(context, &self.state);
         // The values after the snapshot are fetched at the same time.
         let first_layer = match self.mode.find_target(context, &self.state) {

@@ -167,7 +167,7 @@ impl Openings {
     /// delays heartbeats and then looks like a cut one, and a relay would feed the same queue. A
     /// member without the pieces pulls the opened values, at the rate that its link allows.
     pub fn update_relaying(&mut self, context: &mut JobContext, job: &JobView, healthy: PartySet) {
-        let relaying = context.engine.relaying;
+        let relaying = context.peer_view.relaying;
         // The first layer starts before the members have announced themselves.
         let members = match job.get_leading_layer(context.responsive_peers) {
             0 => job.receivers | PartySet::from_iter([context.party]),
@@ -186,7 +186,7 @@ impl Openings {
     fn get_receivers(&self, context: &JobContext, job: &JobView) -> PartySet {
         match self.is_relayed {
             true => job.receivers,
-            false => job.receivers - context.engine.relaying.relayed_peers,
+            false => job.receivers - context.peer_view.relaying.relayed_peers,
         }
     }
 
@@ -232,8 +232,9 @@ fn send_piece(context: &mut JobContext, job: &JobView, receivers: PartySet, piec
     let finished_peers = job.reports.find_peers(receivers, |peer| {
         peer.attempt == attempt && peer.layer > layer && !job.is_locating_fault
     });
-    let lagging_peers = (job.reports).find_peers(context.engine.relaying.relayed_peers, |peer| {
-        peer.attempt == attempt && peer.layer < layer.saturating_sub(2)
-    });
+    let lagging_peers = (job.reports)
+        .find_peers(context.peer_view.relaying.relayed_peers, |peer| {
+            peer.attempt == attempt && peer.layer < layer.saturating_sub(2)
+        });
     (job.channel).send_piece(context, receivers - finished_peers - lagging_peers, piece);
 }

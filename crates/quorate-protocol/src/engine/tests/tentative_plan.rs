@@ -181,6 +181,7 @@ impl Cluster {
             party,
             peers,
             responsive_peers: peers,
+            peer_view: Default::default(),
             outbox,
         };
         update(engine, &mut context);

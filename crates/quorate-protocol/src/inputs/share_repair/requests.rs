@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::dealing::HelperOrder;
 use crate::ids::{PartyId, PartySet};
 use crate::inputs::dealt::PartId;
+use crate::retry::Backoff;
 use crate::time::Timestamp;
 
 /// The initial and the maximum size of the pieces in flight, if a job waits and if none does.
@@ -23,7 +24,7 @@ const MIN_PIECE_BYTES: u64 = 8 << 10;
 const MIN_HELPER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the oldest request waits for its first piece.
 const FIRST_PIECE_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_BACKOFF_EXPONENT: u32 = 4;
+const MAX_BACKOFF_FACTOR: u32 = 16;
 
 struct Request {
     urgency: Urgency,
@@ -40,7 +41,7 @@ pub(super) struct ChunkRequests {
     /// Indexed by [`Urgency::get_lane_index`]. They count the bytes of one piece per request.
     windows: [RequestWindow; 2],
     helper_order: HelperOrder,
-    backoff_exponent: u32,
+    backoff: Backoff,
 }
 
 impl ChunkRequests {
@@ -52,7 +53,7 @@ impl ChunkRequests {
                 RequestWindow::new(initial / helper_count, max / helper_count)
             }),
             helper_order,
-            backoff_exponent: 0,
+            backoff: Backoff::default(),
         }
     }
 
@@ -109,8 +110,12 @@ impl ChunkRequests {
             return None;
         }
         let timeout = FIRST_PIECE_TIMEOUT.min(MIN_HELPER_TIMEOUT + 2 * expected_time);
-        if 3 * time < timeout * (1 << self.backoff_exponent) {
-            self.backoff_exponent = self.backoff_exponent.saturating_sub(1);
+        if 3 * time
+            < self
+                .backoff
+                .get_delay(timeout..=timeout * MAX_BACKOFF_FACTOR)
+        {
+            self.backoff.record_success();
         }
         let request = self.requests.remove(&id)?;
         let window = &mut self.windows[request.urgency.get_lane_index()];
@@ -160,7 +165,10 @@ impl ChunkRequests {
             let window = &mut self.windows[request.urgency.get_lane_index()];
             let timeout = (request.expected_time)
                 .map_or(FIRST_PIECE_TIMEOUT, |time| MIN_HELPER_TIMEOUT + 2 * time);
-            let is_late = now - request.sent_at > timeout * (1 << self.backoff_exponent);
+            let is_late = now - request.sent_at
+                > self
+                    .backoff
+                    .get_delay(timeout..=timeout * MAX_BACKOFF_FACTOR);
             if is_late {
                 late_helpers = late_helpers | silent_helpers;
             }
@@ -178,7 +186,8 @@ impl ChunkRequests {
         }
         if !late_helpers.is_empty() {
             self.demote_helpers(now, late_helpers);
-            self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
+            self.backoff
+                .record_failure(FIRST_PIECE_TIMEOUT..=FIRST_PIECE_TIMEOUT * MAX_BACKOFF_FACTOR);
         }
         for window in &mut self.windows {
             window.expire_measurements(now);

@@ -66,6 +66,7 @@ fn repair_share(
         party: RECEIVER,
         peers,
         responsive_peers: peers,
+        peer_view: Default::default(),
         outbox: &mut Outbox::default(),
     };
     let missing_parts = BTreeMap::from([(ID, (get_part(RECEIVER), urgency))]);

@@ -284,6 +284,7 @@ impl Cluster {
             party: id,
             peers,
             responsive_peers,
+            peer_view: Default::default(),
             outbox: &mut node.outbox,
         };
         handler(&mut node.registers, &mut context);

@@ -13,6 +13,8 @@ use crate::context::Context;
 use crate::dealing::SegmentId;
 use crate::engine::resources::JobContext;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::peers::timeouts::CORRECTION_TIMEOUT;
+use crate::retry::Backoff;
 
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(12);
 
@@ -75,8 +77,9 @@ impl SegmentPool {
             .get(&id)
             .filter(|entry| !entry.served.is_empty())
         {
-            Some(entry) => (entry.dealt_at)
-                .is_some_and(|time| context.now - time >= get_request_timeout(context)),
+            Some(entry) => (entry.dealt_at).is_some_and(|time| {
+                context.now - time >= context.engine.health.get_timeout(CORRECTION_TIMEOUT)
+            }),
             None => self.claims.find_dealers(id).is_some(),
         };
         if is_old {
@@ -213,10 +216,10 @@ impl SegmentPool {
             let selection = &mut entry.selection;
             let is_new = selection.waiting_since.is_none();
             let waiting_since = *selection.waiting_since.get_or_insert(now);
-            let timeout = get_request_timeout(context) * (1 << selection.request_count.min(4));
-            if is_missed
-                || now - self.active_at.max(waiting_since) >= timeout.min(MAX_REQUEST_INTERVAL)
-            {
+            let timeout = Backoff::from_failure_count(selection.request_count).get_delay(
+                context.engine.health.get_timeout(CORRECTION_TIMEOUT)..=MAX_REQUEST_INTERVAL,
+            );
+            if is_missed || now - self.active_at.max(waiting_since) >= timeout {
                 selection.waiting_since = Some(now);
                 selection.request_count += 1;
                 requests.push((PoolBody::RequestCorrection(id), missing));
@@ -255,11 +258,6 @@ impl SegmentPool {
             sequences,
         });
     }
-}
-
-/// Returns how long a correction is normally in flight at most.
-fn get_request_timeout(context: &JobContext) -> Duration {
-    context.engine.health.get_timeout(800, 6)
 }
 
 /// Returns the sequence number in the tag of the corrections of `id`, which is below 2^63.

@@ -8,6 +8,8 @@ use crate::dealing::SegmentId;
 use crate::engine::attempt::AttemptNumbering;
 use crate::engine::resources::JobContext;
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::{PROPOSER_TIMEOUT, SPARE_HOLDER_TIMEOUT};
+use crate::retry::ProposerDelay;
 use crate::time::Timestamp;
 
 /// Keeps the rate of announcements that a party receives constant in large clusters.
@@ -38,14 +40,6 @@ impl Selection {
         (self.waiting_since, self.request_count) = (None, 0);
         self.is_proposed = false;
     }
-}
-
-/// Returns how many of `candidates` propose before `party`. Proposals are staggered, so that a
-/// register is rarely contested, in an order that `seed` rotates.
-pub fn get_proposer_rank(candidates: PartySet, party: PartyId, seed: u64) -> u32 {
-    let candidates = candidates | PartySet::from_iter([party]);
-    let position = candidates.iter().take_while(|&other| other < party).count();
-    ((position as u64 + seed % 1024) % candidates.len() as u64) as u32
 }
 
 /// Returns the `candidates` without `faulty_parties`. A wrong dealing shows only in the shares of
@@ -161,13 +155,13 @@ impl SegmentPool {
             let slack_delay = match (is_ahead && holder_count <= members.len())
                 || !(dealers - preferred_dealers).is_empty()
             {
-                true => context.engine.health.get_timeout(200, 3),
+                true => context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT),
                 false => Duration::ZERO,
             };
             let seed = self.job.to_prefix() ^ u64::from(id.stage_index);
-            let rank = get_proposer_rank(reporters, context.party, seed);
-            if now - *selection.viable_since.get_or_insert(now)
-                >= slack_delay + context.engine.health.get_timeout(100, 2) * rank
+            let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
+                .compute_delay(reporters, context.party, seed);
+            if now - *selection.viable_since.get_or_insert(now) >= slack_delay + delay
                 && is_claimable
             {
                 selection.is_proposed = true;

@@ -22,7 +22,6 @@ use serde::{Deserialize, Serialize};
 use self::claims::{Claim, Claims};
 pub use self::claims::{Decision, MAX_STAGE_COUNT};
 use self::continuity::ContinuityGuard;
-pub use self::dealers::get_proposer_rank;
 use self::entry::Entry;
 pub use self::forecast::{Forecast, forecast_stages};
 pub use self::open_jobs::OpenJobs;

@@ -13,13 +13,12 @@ use crate::engine::resources::JobContext;
 use crate::engine::round::compute_result_shares;
 use crate::engine::task::JobOutput;
 use crate::ids::{PartyId, encode_value};
+use crate::peers::timeouts::SLOW_WRITE_DURATION;
 use crate::storage::{BlobName, WriteId};
 use crate::time::Timestamp;
 
 /// The delay before a failed write or release is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A write that takes longer marks this party as slow, so that a standby joins its committees.
-const SLOW_WRITE_DURATION: Duration = Duration::from_millis(1500);
 /// A committed result stays in memory for this long after its last use.
 const CACHE_DURATION: Duration = Duration::from_secs(3);
 

@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use crate::context::Context;
+use super::timeouts::{
+    FREEZE_RECOVERY_TIME, HopTimeout, INITIAL_HOP_TIME, MAX_HOP_TIME, REPORT_LIFETIME,
+    SUSPICION_DURATION,
+};
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
 
-/// A party stays suspect for this long after it was last late, so that it does not flap.
-const SUSPICION_DURATION: Duration = Duration::from_secs(5);
-/// A peer's list of suspects is ignored after this long.
-const REPORT_LIFETIME: Duration = Duration::from_millis(2500);
-const INITIAL_HOP_TIME: Duration = Duration::from_millis(60);
-const MAX_HOP_TIME: Duration = Duration::from_secs(1);
 /// The weight of the old estimate, relative to one new sample.
 const SMOOTHING_WEIGHT: u32 = 7;
 
@@ -56,11 +53,12 @@ impl PeerHealth {
 
     /// Returns whether pieces that peers dropped during a freeze of this process may be missing.
     pub fn has_just_resumed(&self, now: Timestamp) -> bool {
-        now - self.resumed_at < self.get_timeout(100, 2)
+        now - self.resumed_at < self.get_timeout(FREEZE_RECOVERY_TIME)
     }
 
-    /// Returns a timeout of `base_ms` plus `hop_count` typical hops.
-    pub fn get_timeout(&self, base_ms: u64, hop_count: u32) -> Duration {
+    /// Returns the current length of `timeout`.
+    pub fn get_timeout(&self, timeout: HopTimeout) -> Duration {
+        let HopTimeout(base_ms, hop_count) = timeout;
         Duration::from_millis(base_ms) + self.hop_time * hop_count
     }
 
@@ -104,24 +102,35 @@ impl PeerHealth {
     }
 
     /// Returns the parties that this party finds slow or unresponsive.
-    pub fn get_own_suspects(&self, context: &Context) -> PartySet {
-        let is_slow = |party: &PartyId| self.suspect_until[party.to_index()] > context.now;
+    pub fn get_own_suspects(
+        &self,
+        now: Timestamp,
+        party: PartyId,
+        responsive_peers: PartySet,
+    ) -> PartySet {
+        let is_slow = |party: &PartyId| self.suspect_until[party.to_index()] > now;
         let slow_parties = PartySet::with_all(self.reports.len())
             .iter()
             .filter(is_slow)
             .collect();
-        (context.peers - context.responsive_peers) | slow_parties
+        (PartySet::with_all(self.reports.len()).without_party(party) - responsive_peers)
+            | slow_parties
     }
 
     /// Returns the responsive parties that neither suspect themselves nor are suspected by t+1
     /// others. A party whose own links are slow suspects everyone, so one report is not enough.
-    pub fn get_healthy_parties(&self, context: &Context) -> PartySet {
+    pub fn get_healthy_parties(
+        &self,
+        now: Timestamp,
+        party: PartyId,
+        responsive_peers: PartySet,
+    ) -> PartySet {
         let mut suspicion_counts = vec![0; self.reports.len()];
         let parties = PartySet::with_all(self.reports.len());
         for reporter in parties.iter() {
             let suspects = match self.reports[reporter.to_index()] {
-                _ if reporter == context.party => self.get_own_suspects(context),
-                (suspects, time) if context.now - time < REPORT_LIFETIME => suspects & parties,
+                _ if reporter == party => self.get_own_suspects(now, party, responsive_peers),
+                (suspects, time) if now - time < REPORT_LIFETIME => suspects & parties,
                 _ => continue,
             };
             for suspect in suspects.iter() {
@@ -132,7 +141,7 @@ impl PeerHealth {
                 };
             }
         }
-        let responsive_parties = parties - (context.peers - context.responsive_peers);
+        let responsive_parties = responsive_peers | PartySet::from_iter([party]);
         responsive_parties
             .iter()
             .filter(|party| suspicion_counts[party.to_index()] <= self.threshold)

@@ -12,7 +12,6 @@ pub type LatencyRow = Vec<u8>;
 
 /// All parties hold the same matrix, except while an announcement is in flight.
 pub struct LatencyMatrix {
-    measured: Vec<Option<Duration>>,
     rows: Vec<LatencyRow>,
 }
 
@@ -20,25 +19,18 @@ impl LatencyMatrix {
     /// Creates a matrix in which every time is unknown.
     pub fn new(party_count: usize) -> Self {
         Self {
-            measured: Vec::new(),
             rows: vec![Vec::new(); party_count],
         }
     }
 
-    /// Sets this party's current round-trip times.
-    pub fn set_measured(&mut self, round_trip_times: Vec<Option<Duration>>) {
-        self.measured = round_trip_times;
-    }
-
-    /// Returns this party's current round-trip times.
-    pub fn get_measured(&self) -> &[Option<Duration>] {
-        &self.measured
-    }
-
     /// Updates the row of `party`, which is this party, and returns it for an announcement.
-    pub fn publish_row(&mut self, party: PartyId) -> LatencyRow {
+    pub fn publish_row(
+        &mut self,
+        party: PartyId,
+        round_trip_times: &[Option<Duration>],
+    ) -> LatencyRow {
         let to_units = |time: Duration| time.div_duration_f32(UNIT) as u8;
-        let times = self.measured.iter();
+        let times = round_trip_times.iter();
         let row: LatencyRow = times.map(|time| time.map_or(u8::MAX, to_units)).collect();
         self.set_row(party, row.clone());
         row
