@@ -59,7 +59,8 @@ impl DiskCache {
     /// Takes the lock for `name`, which lasts until the file is dropped or its process ends.
     pub(crate) fn try_lock(&self, name: &str) -> Result<File, TryLockError> {
         let path = self.directory.join(format!("{name}.lock"));
-        let file = self.create_directory().and_then(|()| File::create(path));
+        let create_file = |_| self.create_directory().and_then(|()| File::create(&path));
+        let file = File::open(&path).or_else(create_file);
         let file = file.map_err(TryLockError::Error)?;
         file.try_lock().map(|()| file)
     }

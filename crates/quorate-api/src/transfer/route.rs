@@ -35,6 +35,8 @@ const SATURATION_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// A silent party is replaced after this time, which doubles until a bundle is stored.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The timeout grows by the time that this much takes at the best measured rate.
+const PAUSE_BYTES: f64 = 128_000.0;
 /// A forwarder gets this time for the receipts, plus that of its copies at [`FORWARDER_MBIT`].
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(1200);
 const FORWARDER_MBIT: u64 = 100;
@@ -263,9 +265,21 @@ impl RouteSelector {
     }
 
     fn exclude_silent_parties(&mut self, now: Timestamp, parties: PartySet) {
-        let is_silent = |party: &PartyId| {
-            (self.heard_at.get(party)).is_some_and(|&time| now - time > self.silence_timeout)
+        let estimate_pause = |rate: &RateSample| {
+            rate.duration
+                .min(MAX_SILENCE_TIMEOUT)
+                .mul_f64(PAUSE_BYTES / rate.size_bytes as f64)
         };
+        let pause = self
+            .rates
+            .values()
+            .filter(|rate| rate.size_bytes > 0)
+            .map(estimate_pause)
+            .min();
+        let timeout = (self.silence_timeout + pause.unwrap_or(self.silence_timeout / 2))
+            .min(MAX_SILENCE_TIMEOUT);
+        let is_silent =
+            |party: &PartyId| (self.heard_at.get(party)).is_some_and(|&time| now - time > timeout);
         let silent_parties: PartySet = parties.iter().filter(is_silent).collect();
         if !silent_parties.is_empty() {
             self.failed_forwarders = self.failed_forwarders | silent_parties;

@@ -18,6 +18,7 @@ mod sync;
 #[cfg(test)]
 mod tests;
 mod vote;
+mod vote_delay;
 mod voting;
 mod writer;
 
@@ -38,6 +39,7 @@ pub use self::records::RECORD_PREFIX;
 use self::records::RecordName;
 use self::sync::SyncProgress;
 use self::vote::Proposal;
+use self::vote_delay::VoteDelay;
 pub use self::voting::MAX_UNDECIDED_COUNT;
 use self::voting::OpenRegister;
 use self::writer::Writer;
@@ -104,6 +106,7 @@ pub struct Registers {
     log: DecisionLog,
     catch_up: CatchUp,
     writer: Writer,
+    vote_delay: VoteDelay,
     continuity: Continuity,
     events: VecDeque<RegisterEvent>,
     /// A register for which a peer has reported another decision than this party has.
@@ -131,6 +134,7 @@ impl Registers {
             changed_keys: BTreeSet::new(),
             log: DecisionLog::default(),
             catch_up: CatchUp::default(),
+            vote_delay: VoteDelay::default(),
             writer: Writer::default(),
             continuity: Continuity::new(context, quorums, entropy),
             events: VecDeque::new(),
@@ -266,7 +270,27 @@ impl Registers {
         self.poll_sync_timer(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
+        let votes = self
+            .vote_delay
+            .take_due_keys(context.now)
+            .into_iter()
+            .filter_map(|key| {
+                let vote = self
+                    .open_registers
+                    .get(&key)?
+                    .instance
+                    .durable_votes
+                    .get(&context.party)?;
+                Some((key, vote.clone()))
+            });
+        let votes = votes.collect();
+        self.send_votes(context, context.peers, votes, false);
         (self.continuity).handle_tick(context, self.incarnations.get_vector());
+    }
+
+    /// Until `time`, sends a new vote only if its register is still undecided shortly afterwards.
+    pub fn delay_votes_until(&mut self, time: crate::time::Timestamp) {
+        self.vote_delay.activate_until(time);
     }
 
     /// Repeats the exchanges with `peer`, because messages to or from it may have been lost.

@@ -175,7 +175,12 @@ impl Uploads {
         prefetch.record_fetched_bytes(context.now, resources.content.get_fetched_bytes());
         let is_list_slow =
             prefetch.needs_link(context.now, |list| resources.content.is_fetching(list));
-        if self.transfers.is_link_saturated(context.now) || is_list_slow {
+        let is_saturated = self.transfers.is_link_saturated(context.now);
+        if is_saturated {
+            let registers = resources.directory.get_registers_mut();
+            registers.delay_votes_until(context.now + link_reservation::MIN_DURATION);
+        }
+        if is_saturated || is_list_slow {
             resources
                 .content
                 .reserve_link_until(context.now + link_reservation::MIN_DURATION);

@@ -1,10 +1,11 @@
 //! `quorate input`.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
-use quorate_client::{AuditDocument, Job, NetworkClient, format_time};
+use quorate_client::{AuditDocument, Job, NetworkClient, ParsingTurn, format_time};
 use quorate_files::{
     CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
     read_file_bytes,
@@ -19,6 +20,8 @@ use super::connection::SubmissionOptions;
 use super::file_options::InputArguments;
 use super::output::{print_progress, print_result};
 use super::table::format_record;
+
+type ParsedFile = (InputFile, Option<ParsingTurn>);
 
 /// A command of the `input` group.
 #[derive(clap::Subcommand)]
@@ -210,13 +213,22 @@ fn run_with_input<T>(
     connection: &SubmissionOptions,
     (id, as_of): (&JobId, Option<&str>),
     (path, options): (&Path, InputOptions),
-    operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,
+    operation: impl AsyncFnOnce(&NetworkClient, Job, ParsedFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let (file_name, bytes) = (path.display().to_string(), read_file_bytes(path)?);
     connection.run_with_client(async |client, deadline| {
-        let parsing = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes, options));
-        let (file, job) = tokio::try_join!(async { anyhow::Ok(parsing.await??) }, async {
-            Ok(client.get_job_as_of(id, as_of, deadline).await)
+        let has_job = Cell::new(false);
+        let parsing = async {
+            let turn = ParsingTurn::wait_for_turn().await;
+            let file = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes, options))
+                .await??;
+            // A turn is not held while the cluster is awaited.
+            anyhow::Ok((file, has_job.get().then_some(turn)))
+        };
+        let (file, job) = tokio::try_join!(parsing, async {
+            let job = client.get_job_as_of(id, as_of, deadline).await;
+            has_job.set(true);
+            Ok(job)
         })?;
         operation(client, job?, file, deadline).await
     })
@@ -226,7 +238,7 @@ fn run_with_input<T>(
 fn read_values(
     client: &NetworkClient,
     job: &Job,
-    file: InputFile,
+    (file, _turn): ParsedFile,
 ) -> anyhow::Result<(Vec<i64>, FileSummary)> {
     if let Some(program) = job.get_custom_program() {
         let (values, layout) = client.read_program_values(program, &file)?;

@@ -214,3 +214,22 @@ fn proposals_beyond_the_limits_are_refused() {
         assert_eq!(registers.propose_value(build_key(0), INPUT), Ok(()));
     });
 }
+
+#[test]
+fn a_delayed_vote_is_sent_only_if_the_quorum_needs_it() {
+    let [spare_count, needed_count] = [0, 4].map(|crashed_count| {
+        let mut cluster = Cluster::start_cluster(11, 3);
+        cluster.crash_parties(11 - crashed_count..11);
+        let registers = cluster.nodes[0].registers.as_mut().unwrap();
+        registers.delay_votes_until(crate::time::Timestamp(u64::MAX));
+        cluster.reset_counters();
+        cluster.propose_value(0..7, 0, INPUT);
+        cluster.wait_for_decision(0);
+        cluster.run_for(1000);
+        cluster.nodes[0].sent_message_count
+    });
+    assert!(
+        spare_count < 10 && needed_count >= 12,
+        "{spare_count}, {needed_count}"
+    );
+}
