@@ -164,6 +164,20 @@ impl Opening {
         (self.senders[hop], self.majority_times[hop])
     }
 
+    /// Returns the parties from which `party`, which is this party, needs no further piece now. A
+    /// piece of another party's symbol does not count.
+    pub fn get_complete_senders(&self, party: PartyId) -> PartySet {
+        if self.own_symbols.contains(party) {
+            return self.symbols.keys().copied().collect();
+        }
+        let pieces = self.symbol_shares.get(&party).into_iter();
+        pieces
+            .chain([&self.shares])
+            .flat_map(Pieces::keys)
+            .copied()
+            .collect()
+    }
+
     /// Returns the parties whose shares have arrived.
     pub fn get_share_senders(&self) -> PartySet {
         self.senders[0]
@@ -406,6 +420,20 @@ mod tests {
         for opening in openings.values() {
             assert_eq!(opening.get_value().unwrap(), &secret, "forms {forms:07b}");
         }
+    }
+
+    #[test]
+    fn share_of_a_substituted_symbol_does_not_hide_a_lost_share_of_the_own_symbol() {
+        let (header, party) = (build_header(Field::Binary, 70), PartyId(0));
+        let mut opening = Opening::new(header, get_parameters());
+        let payload = Bytes::from(vec![0; opening.code.get_symbol_size_bytes(70)]);
+        for (symbol, sender_count) in [(PartyId(10), 7), (party, 6)] {
+            for sender in PartySet::with_all(sender_count).iter() {
+                let kind = PieceKind::SymbolShares(symbol);
+                (opening.add_piece(Timestamp(0), sender, &header, kind, payload.clone())).unwrap();
+            }
+        }
+        assert_eq!(opening.get_complete_senders(party), PartySet::with_all(6));
     }
 
     #[test]

@@ -79,6 +79,8 @@ pub struct AttemptState {
     pub first_reusable_attempt: u32,
     /// Whether a snapshot that is being read or fetched may make a preparation unnecessary.
     pub is_restoring: bool,
+    /// Whether the job occupies the memory budget of the running jobs.
+    pub is_admitted: bool,
 }
 
 /// One job that needs a preparation.

@@ -207,7 +207,8 @@ impl Preparations {
                 _ => view.budget_bytes,
             };
             total_bytes += demand.program.size_bytes;
-            if total_bytes <= limit_bytes || self.jobs.is_empty() {
+            // An admitted job without its bundles would keep the jobs that have theirs from running.
+            if total_bytes <= limit_bytes || self.jobs.is_empty() || demand.state.is_admitted {
                 let mut job = previous_jobs.remove(&demand.job).unwrap_or_default();
                 self.advance_job(&mut pass, demand, &mut job);
                 self.jobs.insert(demand.job, job);

@@ -123,7 +123,7 @@ impl CatchUp {
             (self.piece_timer).poll_retry(now, blocked_layer, health.get_timeout(PIECE_TIMEOUT));
         if let Some((layer, opening)) = retry.zip(blocked_opening) {
             self.needs_all_parties |= self.piece_timer.retry_count > 1;
-            let receivers = peers - opening.get_pending_hop().0;
+            let receivers = peers - opening.get_complete_senders(context.party);
             let body = Body::RequestPieces(layer);
             return repeat_request(context, job, receivers, body, lag_count == 0);
         }

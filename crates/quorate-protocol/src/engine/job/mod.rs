@@ -138,6 +138,7 @@ impl Job {
         (is_reader && !(is_shuffled(base) && is_certified)).then(|| AttemptState {
             attempt: state.attempt.0,
             preparation: base.preparation,
+            is_admitted: state.is_admitted,
             // Masks that are derived in a preparation have one attempt. A retry replaces a
             // corrupted bundle.
             first_reusable_attempt: match state.assignment.program_context.phase {

@@ -17,8 +17,8 @@ use crate::register::ContinuityValue;
 /// Register `number * REGISTER_STRIDE` decides the base of attempt `number`. The registers after it
 /// decide the claims of generation `number`, by stage.
 const REGISTER_STRIDE: u32 = 1 << 16;
-/// The most stages that have registers.
-pub const MAX_STAGE_COUNT: u32 = REGISTER_STRIDE - 1;
+/// The most stages that have registers. The directory uses bits 12 to 15 of an index.
+pub const MAX_STAGE_COUNT: u32 = (1 << 12) - 1;
 
 /// The decision about one generation of one stage.
 #[derive(Clone, Copy, Serialize, Deserialize)]
