@@ -35,3 +35,14 @@ which may be one bank's exposure. A limit is also a test: rows that stay below i
 from above. A plain top k does that too, but with one bound for all. Hence the three permissions, which are off by default.
 
 The policy is per job. A creator who may make many jobs, or change a series, can choose other rows each time.
+
+## Measurements
+
+`hourly-set` has 30 reports over 40,000 rows, and one of 11 banks at 10 Mbit/s. From the first byte to the last report it took
+5.70, 4.97 and 4.41 s (`--seed 2`), against a target of 6 s. An earlier commit took 5.05 s, and 5.75 s without a slow bank.
+These are dev builds on 32 cores that other work also used, and too few runs for a p99. The gain of sharing the input shares was not measured.
+
+## What failed
+
+All reports of a set are due at the same time. The preparations broke such ties by the job's digest, and the engine by the plan's.
+With dealt randomness and memory for one report, a simulated set never ended. Report i now ranks i microseconds later in both.

@@ -12,6 +12,8 @@ use rand::Rng;
 use crate::job::Job;
 use crate::{DISTRIBUTIONS, Distribution, MAX_AMOUNT, TestResult};
 
+type GetLimit = fn(usize) -> i64;
+
 const BANK_COUNT: usize = 11;
 const ALGORITHMS: [TopKAlgorithm; 3] = [
     TopKAlgorithm::Shuffle,
@@ -19,11 +21,7 @@ const ALGORITHMS: [TopKAlgorithm; 3] = [
     TopKAlgorithm::Tournament,
 ];
 
-fn build_parameters(
-    rows: RowMap,
-    limit: Option<fn(usize) -> i64>,
-    top_count: usize,
-) -> ReportParameters {
+fn build_parameters(rows: RowMap, limit: Option<GetLimit>, top_count: usize) -> ReportParameters {
     let row_count = rows.get_output_row_count();
     ReportParameters {
         mapping: Some(Arc::new(ReportMapping {
@@ -59,7 +57,7 @@ fn build_groups(size: usize) -> RowMap {
 #[test]
 fn every_algorithm_matches_the_cleartext_report() -> TestResult {
     let subset = RowMap::new((0..90).map(|row| (row % 3 == 1).then_some(row / 3)), 30);
-    let limits: [Option<fn(usize) -> i64>; 3] = [
+    let limits: [Option<GetLimit>; 3] = [
         None,
         Some(|row| row as i64 % 3 - 1),
         Some(|row| [MAX_AMOUNT, -MAX_AMOUNT][row % 2]),
@@ -129,7 +127,7 @@ fn views_do_not_depend_on_the_rows_that_are_not_above_their_limits() -> TestResu
 #[test]
 fn parties_see_the_same_whether_all_rows_or_none_are_above_their_limits() -> TestResult {
     for algorithm in ALGORITHMS {
-        let limits: [fn(usize) -> i64; 2] = [|_| -1, |_| MAX_AMOUNT];
+        let limits: [GetLimit; 2] = [|_| -1, |_| MAX_AMOUNT];
         let [all, none] = limits.map(|limit| {
             let parameters = ReportParameters {
                 algorithm,
