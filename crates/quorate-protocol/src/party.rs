@@ -270,8 +270,8 @@ impl Party {
     }
 
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
-    pub fn get_used_preparation(&self, plan: Digest) -> Option<Digest> {
-        (self.components.resources.engine).get_used_preparation(plan)
+    pub fn get_used_preparation(&self, plan: Digest, attempt: u32) -> Option<Digest> {
+        (self.components.resources.engine).get_used_preparation(plan, attempt)
     }
 
     /// Returns whether the bank's uploads or its list need a slow link. Other bulk data should then wait.

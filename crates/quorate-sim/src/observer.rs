@@ -117,7 +117,7 @@ impl Simulation {
             return;
         };
         self.observe_consumed_segment(sender, *plan);
-        let preparation = self.observe_used_preparation(sender, *plan);
+        let preparation = self.observe_used_preparation(sender, *plan, *attempt);
         if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
             self.observe_first_layer((*plan, *attempt, preparation), header.field, sender, prefix);
         }
@@ -313,9 +313,14 @@ impl Simulation {
         }
     }
 
-    fn observe_used_preparation(&mut self, sender: PartyId, plan: Digest) -> Option<Digest> {
+    fn observe_used_preparation(
+        &mut self,
+        sender: PartyId,
+        plan: Digest,
+        attempt: u32,
+    ) -> Option<Digest> {
         let party = self.machines[sender.to_index()].party.as_ref()?;
-        let preparation = party.get_used_preparation(plan)?;
+        let preparation = party.get_used_preparation(plan, attempt)?;
         if self.observer.used_preparations.insert((preparation, plan)) {
             (self.clients).record_event(EventKind::PreparationUsed { preparation, plan });
         }

@@ -61,6 +61,12 @@ fn requests_for_a_dropped_preparation_do_not_block_a_result() {
     run_seed(245);
 }
 
+/// In the seed, a party with faulty memory reads the program of a cancelled job.
+#[test]
+fn a_program_that_is_corrupted_in_memory_does_not_fail_its_job() {
+    run_seed(FIRST_DEALT_SEED + 5693);
+}
+
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {

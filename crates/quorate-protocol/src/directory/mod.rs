@@ -151,7 +151,18 @@ impl Directory {
         self.changed_jobs.extend(late_jobs.cloned());
     }
 
-    pub fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+    pub fn handle_blob(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        digest: Digest,
+        data: &Bytes,
+    ) {
+        // A copy that was corrupted in memory would fail its jobs, or run another program.
+        if self.programs.is_awaited(digest) && Digest::from_bytes(data) != digest {
+            return content.load_blob(context, digest, crate::action::CLIENT_PRIORITY);
+        }
+
         (self.programs).decode_programs(context, &self.roster, &self.jobs, digest, data);
     }
 

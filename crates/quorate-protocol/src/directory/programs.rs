@@ -29,6 +29,10 @@ impl ProgramLoads {
         self.0.entry(program).or_default().push(id);
     }
 
+    pub fn is_awaited(&self, program: Digest) -> bool {
+        self.0.contains_key(&program)
+    }
+
     /// Decodes a program once for all waiting jobs that validate it against the same fields.
     pub fn decode_programs(
         &mut self,

@@ -15,10 +15,10 @@ use crate::preparation::{AttemptState, Preparation, PreparationId};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
-    pub fn get_used_preparation(&self, plan: Digest) -> Option<Digest> {
+    pub fn get_used_preparation(&self, plan: Digest, attempt: u32) -> Option<Digest> {
         let job = &self.scheduler.get_job(plan)?.state;
         let id = job.phase.get_run()?.source.get_preparation()?;
-        (!job.assignment.is_preparation()).then_some(id.digest)
+        (job.attempt.0 == attempt && !job.assignment.is_preparation()).then_some(id.digest)
     }
 
     /// Starts to compute `preparation`, whose digest and phase `assignment` has.

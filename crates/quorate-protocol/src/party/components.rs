@@ -297,7 +297,7 @@ impl Components {
         let (directory, content) = (&mut resources.directory, &mut resources.content);
         match event {
             content::Event::Loaded(digest, data) => {
-                directory.handle_blob(context, digest, &data);
+                directory.handle_blob(context, content, digest, &data);
                 (resources.inputs).handle_blob(context, content, directory, digest, &data);
                 resources.preparations.handle_blob(context, digest, &data);
                 self.service.send_content(context, digest, &data);
