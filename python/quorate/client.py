@@ -22,6 +22,7 @@ from quorate._tables import (
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
 from quorate.program import BankArrays, Program, decode_outputs
 from quorate.records import (
+    AmendmentOptions,
     AuditDocument,
     ClusterStatus,
     Counterparty,
@@ -104,12 +105,43 @@ class Client:
             job_id, program._program, _encode_options(options), self._format_timeout(timeout)
         )
 
+    def amend_series(
+        self,
+        job_id: str,
+        counterparties: Counterparties | None = None,
+        *,
+        timeout: Duration | None = None,
+        **options: Unpack[AmendmentOptions],
+    ) -> str:
+        """Changes a series from its next occurrence on, and returns the ID of that occurrence.
+
+        The series keeps what the call omits. `counterparties` is as in `create_report`.
+        """
+        table = None if counterparties is None else convert_set_list(counterparties)
+        return self._get_client().amend_series(
+            job_id, table, _encode_options(options), self._format_timeout(timeout)
+        )
+
+    def restate_occurrence(
+        self,
+        job_id: str,
+        new_id: str,
+        *,
+        bank: str,
+        deadline: Duration | None = None,
+        timeout: Duration | None = None,
+    ) -> None:
+        """Repeats a finished occurrence as the job `new_id`, to which only `bank` submits."""
+        options = _encode_options({"new_id": new_id, "bank": bank, "deadline": deadline})
+        self._get_client().restate_occurrence(job_id, options, self._format_timeout(timeout))
+
     def submit_exposures(
         self,
         job_id: str,
         exposures: Exposures,
         *,
         replace: bool = False,
+        restate: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
         **options: Unpack[ExposureOptions],
@@ -122,11 +154,13 @@ class Client:
 
         `as_of` is the time that the amounts refer to. It selects the occurrence of a series.
         A `SkippedIdsWarning` names the IDs that `skip_unknown` has skipped.
+        `restate` consents to a restatement, whose recipients can compute this bank's correction.
         """
         receipt, skipped_ids = self._get_client().submit_exposures(
             (job_id, _format_time("as_of", as_of)),
             (convert_exposures(exposures, "column" in options), _encode_options(options)),
             replace,
+            restate,
             self._format_submission_timeout(timeout),
         )
         if skipped_ids:
@@ -185,10 +219,11 @@ class Client:
         )
         report_rows = [
             ReportRow(rank, counterparty_id, name, None if total is None else Decimal(total))
-            for rank, counterparty_id, name, total, _ in rows
+            for rank, counterparty_id, name, total, *_ in rows
         ]
         limits = {row[1]: Decimal(row[4]) for row in rows if row[4] is not None}
-        return Report(rows=report_rows, limits=limits, **json.loads(fields))
+        missing = {row[1]: row[5] for row in rows if row[5]}
+        return Report(rows=report_rows, limits=limits, missing_banks=missing, **json.loads(fields))
 
     def get_outputs(
         self, job_id: str, *, wait: bool = True, timeout: Duration | None = None

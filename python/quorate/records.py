@@ -21,6 +21,7 @@ class JobOptions(TypedDict, total=False):
     """The options of `quorate job create` that apply to every program."""
 
     deadline: Duration
+    wait_for_deadline: bool
     every: Duration
     start_at: datetime | str
     max_input_age: Duration
@@ -63,6 +64,27 @@ class ReportOptions(JobOptions, TableOptions, total=False):
     reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
 
+class AmendmentOptions(TableOptions, total=False):
+    """The options of `quorate job amend`."""
+
+    deadline: Duration
+    wait_for_deadline: bool
+    max_input_age: Duration
+    min_banks: int
+    recipients: list[str]
+    top: int
+    round_to: int | Decimal | str
+    reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
+
+
+class StaleInput(TypedDict):
+    """An input that was carried forward, with its age when the job became due."""
+
+    bank: str
+    saved_at: str
+    age_seconds: int
+
+
 class JobStatus(TypedDict):
     """The state of a job. Times are in RFC 3339."""
 
@@ -75,6 +97,7 @@ class JobStatus(TypedDict):
     handoff_count: int
     submitted_banks: list[str]
     stale_banks: list[str]
+    stale_inputs: list[StaleInput]
     lost_banks: list[str]
     plan_digest: str | None
     opened_at: str
@@ -120,6 +143,7 @@ class Result:
     included_banks: list[str]
     absent_banks: list[str]
     stale_banks: list[str]
+    stale_inputs: list[StaleInput]
     certificate: AuditDocument = field(repr=False)
 
 
@@ -130,6 +154,8 @@ class Report(Result):
     rows: list[ReportRow] = field(repr=False)
     # The limit of each row by its ID, in a report of the totals above their limits.
     limits: dict[str, Decimal] = field(default_factory=dict, repr=False)
+    # By the ID of a row, the stale banks whose inputs lack it.
+    missing_banks: dict[str, list[str]] = field(default_factory=dict, repr=False)
 
 
 @dataclass(frozen=True)

@@ -18,8 +18,15 @@ use crate::program::{EncodedOutput, Program, encode_outputs};
 use crate::runtime::{run_blocking, wait_for_future};
 use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
 
-/// The rank, the ID, the name, the total and the limit.
-type ReportRow = (usize, String, String, Option<String>, Option<String>);
+/// The rank, the ID, the name, the total, the limit and the missing banks.
+type ReportRow = (
+    usize,
+    String,
+    String,
+    Option<String>,
+    Option<String>,
+    Vec<String>,
+);
 /// The job ID, and the time that the amounts refer to.
 type JobSelector = (String, Option<String>);
 /// A timeout, and whether it is the default, which progress extends.
@@ -140,6 +147,43 @@ impl Client {
         })
     }
 
+    /// Returns the ID of the next occurrence.
+    fn amend_series(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        table: Option<CounterpartyTable>,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let (id, options) = (parse_job_id(id)?, decode_options(options)?);
+        self.run_operation(python, timeout, async move |client, deadline| {
+            let list =
+                run_blocking(|| table.map(CounterpartyTable::into_source).transpose()).await?;
+            Ok(client
+                .amend_series(&id, options, list, deadline)
+                .await?
+                .get_id()
+                .to_string())
+        })
+    }
+
+    fn restate_occurrence(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<()> {
+        let (id, options) = (parse_job_id(id)?, decode_options(options)?);
+        self.run_operation(python, timeout, async move |client, deadline| {
+            client
+                .restate_occurrence(&id, options, deadline)
+                .await
+                .map(drop)
+        })
+    }
+
     fn create_program_job(
         &self,
         python: Python<'_>,
@@ -161,6 +205,7 @@ impl Client {
         selector: JobSelector,
         input: (ExposureTable, String),
         is_replacement: bool,
+        has_restatement_consent: bool,
         timeout: SubmissionTimeout,
     ) -> PyResult<(String, Vec<String>)> {
         let (table, options) = (input.0, decode_options(&input.1)?);
@@ -177,7 +222,10 @@ impl Client {
                     .compute_values(&client, &job)
                     .map_err(convert_client_error)?;
                 sender.send(ids).ok();
-                Ok((values, job))
+                Ok((
+                    values,
+                    job.with_restatement_consent(has_restatement_consent),
+                ))
             },
         )?;
         Ok((receipt, skipped_ids.try_recv().unwrap_or_default()))
@@ -257,6 +305,7 @@ impl Client {
                     row.name,
                     total,
                     row.limit.map(format_amount),
+                    row.missing_banks,
                 )
             });
             Ok(rows.collect())
@@ -364,6 +413,7 @@ impl Client {
             "included_banks": result.included_banks,
             "absent_banks": result.absent_banks,
             "stale_banks": result.stale_banks,
+            "stale_inputs": result.stale_inputs,
             "certificate": certificate,
         });
         Ok((decoded, fields.to_string()))

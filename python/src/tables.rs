@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use quorate_api::refusal::Refusal;
 use quorate_circuit::custom::CustomProgram;
-use quorate_client::{ClientError, Job, JobOptions, NetworkClient};
+use quorate_client::{ClientError, Job, JobOptions, ListSource, NetworkClient};
 use quorate_files::{
     Counterparty, CounterpartyList, Exposures, FileError, InputFile, InputOptions, ListFile,
     MemoryColumn, TableSource, parse_file,
@@ -55,6 +55,19 @@ pub(crate) fn matches_column(heading: &str, name: &str) -> bool {
 }
 
 impl CounterpartyTable {
+    pub(crate) fn into_source(self) -> Result<ListSource, FileError> {
+        let copy_file =
+            |name: &str, bytes: &[u8]| Ok(ListSource::File(name.to_owned(), bytes.to_vec().into()));
+        match self {
+            Self::Content(bytes) => copy_file(TABLE_NAME, &bytes),
+            Self::File(path) => parse_file(&path, copy_file),
+            Self::Frame(columns) => Ok(ListSource::Columns(columns)),
+            rows => Ok(ListSource::Rows(
+                rows.parse_list(&mut JobOptions::default())?.list,
+            )),
+        }
+    }
+
     pub(crate) fn parse_list(self, options: &mut JobOptions) -> Result<ListFile, FileError> {
         match self {
             Self::Content(bytes) => options.parse_list(TABLE_NAME, &bytes),

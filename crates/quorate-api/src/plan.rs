@@ -1,13 +1,22 @@
 //! The values of a job's registers, and the plan that they form.
 
+mod encoding;
+
+use std::sync::Arc;
+
 use quorate_circuit::InputPart;
 use quorate_math::SharingParameters;
 use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use self::encoding::EncodedRecord;
 use crate::content_id::ContentId;
 use crate::dealt_bundle::DealtHeader;
+use crate::input_terms::InputTerms;
+use crate::names::get_bank_names;
 use crate::specification::JobInstance;
 
 /// The blobs of one input bundle.
@@ -39,6 +48,7 @@ impl BundleId {
 
 /// One input of one bank.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedRecord", into = "EncodedRecord")]
 pub struct InputRecord {
     /// The bundle, which 2t+1 parties have stored.
     pub bundle: BundleId,
@@ -48,6 +58,8 @@ pub struct InputRecord {
     pub committed_at: Timestamp,
     /// The occurrence that the input was submitted to.
     pub occurrence: Option<u32>,
+    /// The conditions of its use in other jobs, signed by the bank.
+    pub terms: Option<Arc<Signed<InputTerms>>>,
 }
 
 /// What one register of a slot decides.
@@ -113,6 +125,21 @@ pub enum Participation {
     Absent,
 }
 
+impl Participation {
+    /// Classifies a bank's `input` to `job`. In a restatement, a reused input counts as in the source.
+    pub fn from_input(job: &JobInstance, input: Option<&InputRecord>) -> Self {
+        let source = (job.get_specification().get_restatement())
+            .map_or(job.occurrence, |restatement| {
+                restatement.source.get_occurrence()
+            });
+        match input {
+            Some(record) if [job.occurrence, source].contains(&record.occurrence) => Self::Fresh,
+            Some(_) => Self::Stale,
+            None => Self::Absent,
+        }
+    }
+}
+
 /// Why a job has no result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum JobFailure {
@@ -120,24 +147,39 @@ pub enum JobFailure {
     #[error("the job was cancelled")]
     Cancelled,
     /// Too few banks submitted.
-    #[error("{count} banks submitted an input; at least {required_count} are required")]
+    #[error("{count} banks submitted an input; at least {required_count} are required; missing: {}", .missing_banks.join(", "))]
     TooFewFreshInputs {
         /// The number of fresh inputs.
         count: usize,
         /// t+2, or the number of suppliers if that is smaller.
         required_count: usize,
+        /// The banks that did not submit.
+        missing_banks: Vec<String>,
     },
     /// Fewer banks are included than the specification requires.
-    #[error("{count} banks are included; the specification requires {required_count}")]
+    #[error("{count} banks are included; the specification requires {required_count}; missing: {}", .missing_banks.join(", "))]
     TooFewBanks {
         /// The number of fresh and carried inputs.
         count: usize,
         /// The specification's minimum.
         required_count: usize,
+        /// The banks without a fresh or carried input.
+        missing_banks: Vec<String>,
     },
     /// The program or an input is invalid, or the integrity check failed repeatedly.
     #[error("{0}")]
     Execution(String),
+    /// The policy that a carried input has excludes the amended job.
+    #[error("{bank} did not submit, and its carried input refuses the job: {cause}")]
+    RefusedInput {
+        /// The first such bank.
+        bank: String,
+        /// The rule that the job breaks.
+        cause: String,
+    },
+    /// The correction came after the restatement windows of these banks.
+    #[error("`restatement_window_seconds` has elapsed for the inputs of {}", .0.join(", "))]
+    RestatementWindow(Vec<String>),
 }
 
 impl Plan {
@@ -148,11 +190,9 @@ impl Plan {
 
     /// Returns the participation of each bank.
     pub fn iter_participation(&self) -> impl Iterator<Item = Participation> {
-        self.inputs.iter().map(|input| match input {
-            Some(record) if record.occurrence == self.job.occurrence => Participation::Fresh,
-            Some(_) => Participation::Stale,
-            None => Participation::Absent,
-        })
+        self.inputs
+            .iter()
+            .map(|input| Participation::from_input(&self.job, input.as_ref()))
     }
 
     /// Returns the indices of the suppliers whose participation is one of `kinds`.
@@ -169,12 +209,11 @@ impl Plan {
         self.find_banks(&[Participation::Fresh, Participation::Stale])
     }
 
-    /// Returns the time of the last input if every supplier submitted, and otherwise the deadline.
+    /// Returns the time of the last input if that closed the job, and otherwise the deadline.
     pub fn get_due_time(&self) -> Timestamp {
         let deadline = self.job.get_deadline();
-        if !self
-            .find_banks(&[Participation::Stale, Participation::Absent])
-            .is_empty()
+        if self.job.get_specification().waits_for_deadline
+            || !self.find_missing_submitters().is_empty()
         {
             return deadline;
         }
@@ -182,6 +221,13 @@ impl Plan {
             .map(|record| record.committed_at)
             .fold(self.job.get_opening_time(), Timestamp::max)
             .min(deadline)
+    }
+
+    fn find_missing_submitters(&self) -> Vec<usize> {
+        let submitters = self.job.get_specification().get_submitters();
+        let mut banks = self.find_banks(&[Participation::Stale, Participation::Absent]);
+        banks.retain(|&bank| submitters.contains(PartyId(bank as u8)));
+        banks
     }
 
     /// Returns the preparation that version 0.1 computed for this plan, whose masks its stored
@@ -205,16 +251,25 @@ impl Plan {
     }
 
     /// Returns the key epoch that the plan runs with, or why it does not run.
-    pub fn check_runnable(&self, threshold: usize) -> Result<u64, JobFailure> {
+    pub fn check_runnable(&self, roster: &Roster) -> Result<u64, JobFailure> {
         let Closing::Run { key_epoch } = self.closing else {
             return Err(JobFailure::Cancelled);
         };
-        let fresh_count = self.find_banks(&[Participation::Fresh]).len();
-        let required_count = self.job.get_specification().get_min_fresh_count(threshold);
+        let specification = self.job.get_specification();
+        let is_restatement = specification.get_restatement().is_some();
+        let missing_submitters = self.find_missing_submitters();
+        let (fresh_count, required_count) = match is_restatement {
+            true => (usize::from(missing_submitters.is_empty()), 1),
+            false => (
+                self.find_banks(&[Participation::Fresh]).len(),
+                specification.get_min_fresh_count(roster.get_parameters().threshold),
+            ),
+        };
         if fresh_count < required_count {
             return Err(JobFailure::TooFewFreshInputs {
                 count: fresh_count,
                 required_count,
+                missing_banks: get_bank_names(roster, missing_submitters),
             });
         }
         let count = self.get_included_banks().len();
@@ -223,7 +278,14 @@ impl Plan {
             return Err(JobFailure::TooFewBanks {
                 count,
                 required_count,
+                missing_banks: get_bank_names(roster, self.find_banks(&[Participation::Absent])),
             });
+        }
+        if is_restatement
+            && let banks = self.find_closed_windows(self.get_due_time())
+            && !banks.is_empty()
+        {
+            return Err(JobFailure::RestatementWindow(get_bank_names(roster, banks)));
         }
         Ok(key_epoch)
     }

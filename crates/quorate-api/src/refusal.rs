@@ -71,4 +71,16 @@ pub enum Refusal {
     /// A set has no result of its own.
     #[error("job {0} is a report set; name one of its reports")]
     ReportRequired(JobId),
+    /// The ID of an amendment names a single job or an occurrence.
+    #[error("{0} is not the ID of a series, so it cannot be amended")]
+    NotSeries(JobId),
+    /// The source of a restatement has no report.
+    #[error("{0} is not a finished occurrence of a series of reports, so it cannot be restated")]
+    NotRestatable(JobId),
+    /// These banks have not signed a restatement window that is still open.
+    #[error("job {} cannot be restated: `restatement_window_seconds` is 0 or has elapsed for the inputs of {}", .0, .1.join(", "))]
+    RestatementWindow(JobId, Vec<String>),
+    /// Another bank corrects its input.
+    #[error("job {0} is a restatement, to which only the correcting bank submits")]
+    NotCorrectingBank(JobId),
 }

@@ -92,6 +92,16 @@ pub enum RequestBody {
     GetPartyStatus,
     /// Passes a request on to parties that the client cannot reach. Answered with `Relayed`.
     Relay(PartySet, Box<Signed<RelayedRequest>>),
+    /// Reads an occurrence's definition, which may be an amendment. Answered with `Definition`.
+    GetOccurrence {
+        /// The occurrence.
+        job: JobId,
+        /// Waits until the occurrence can no longer be amended.
+        requires_final: bool,
+    },
+    /// Proposes an amendment whose content 2t+1 parties have stored. Answered with the `Definition` that
+    /// its first occurrence then has, or with `Superseded` if that can no longer be amended.
+    AmendSeries(Box<AmendmentProposal>),
 }
 
 impl RequestBody {
@@ -155,6 +165,15 @@ pub enum ResponseBody {
     },
     /// Another submission or the closing of the job won the register.
     Superseded,
+}
+
+/// An amendment of a series, as its register decides it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AmendmentProposal {
+    /// The new definition.
+    pub definition: Signed<Definition>,
+    /// The tables of a report set, which the parties keep until the occurrence opens.
+    pub tables: Vec<crate::content_id::ContentId>,
 }
 
 /// What a bank proposes for a register of its slot.
@@ -258,6 +277,8 @@ pub struct JobView {
     pub handoff_counts: Vec<u32>,
     /// Per bank, its decided input so far.
     pub participation: Vec<Participation>,
+    /// Per bank, when that input was saved.
+    pub input_times: Vec<Option<Timestamp>>,
     /// The banks whose saved inputs the party has found lost, until the job ends.
     pub lost_banks: PartySet,
     /// When the job opened.

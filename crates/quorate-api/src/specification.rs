@@ -1,5 +1,7 @@
 //! What a job computes, for whom and when.
 
+mod encoding;
+mod origin;
 mod reports;
 mod series;
 
@@ -15,9 +17,11 @@ use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use self::encoding::EncodedSpecification;
+pub use self::origin::{Amendment, Origin, Restatement};
 pub use self::reports::{decode_table, derive_report_digest, get_table_id};
+use self::series::Alignment;
 pub use self::series::Series;
-use self::series::{Alignment, deserialize_series, serialize_series};
 use crate::content_id::ContentId;
 use crate::job_id::JobId;
 use crate::limits::{
@@ -26,6 +30,7 @@ use crate::limits::{
 
 /// The parameters of a job. Creating a job again with an equal specification is a success.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedSpecification", into = "EncodedSpecification")]
 pub struct Specification {
     /// The name of the job or series, without an occurrence.
     pub id: JobId,
@@ -47,11 +52,11 @@ pub struct Specification {
     /// one that begins at its start time, or else from the first.
     pub as_of: Option<Timestamp>,
     /// Makes the job recur.
-    #[serde(
-        serialize_with = "serialize_series",
-        deserialize_with = "deserialize_series"
-    )]
     pub series: Option<Series>,
+    /// Whether the job stays open until its deadline, also after every bank has submitted.
+    pub waits_for_deadline: bool,
+    /// Where the specification comes from.
+    pub origin: Origin,
 }
 
 /// A member that gets the result.
@@ -128,6 +133,11 @@ pub enum SpecificationError {
     /// The first occurrence would open too late.
     #[error("a series must start within 366 days")]
     StartTooLate,
+    /// An amendment changes what saved inputs rely on.
+    #[error(
+        "an amendment cannot change the schedule, the currency, the as-of time or the kind of inputs"
+    )]
+    FixedField,
 }
 
 impl Specification {
@@ -310,6 +320,13 @@ impl Definition {
         (self.specification.series).map_or(Duration::ZERO, Series::get_timer_tolerance)
     }
 
+    /// Returns the occurrence of a series whose period contains `time`, or the first before that.
+    pub fn find_occurrence(&self, time: Timestamp) -> Option<u32> {
+        self.specification
+            .series?
+            .find_occurrence(time - self.get_period_start(1))
+    }
+
     fn get_period_start(&self, occurrence: u32) -> Timestamp {
         self.specification.series.map_or(self.created_at, |series| {
             series.get_period_start(self.created_at, occurrence)
@@ -323,9 +340,7 @@ impl JobInstance {
     pub fn resolve_id(definition: Signed<Definition>, id: &JobId, now: Timestamp) -> Option<Self> {
         let occurrence = match (definition.value.specification.series, id.get_occurrence()) {
             (None, Some(_)) => return None,
-            (Some(series), None) => {
-                Some(series.find_occurrence(now - definition.value.get_period_start(1))?)
-            }
+            (Some(_), None) => Some(definition.value.find_occurrence(now)?),
             (_, occurrence) => occurrence,
         };
         Some(Self {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_types::identity::Identity;
-use quorate_types::ids::{MemberId, PartyId};
+use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 use quorate_types::time::{Timestamp, scale_timeout};
 
@@ -13,9 +13,11 @@ use crate::environment::{Channel, Environment};
 use crate::error::ClientError;
 use crate::job::Job;
 use crate::list_cache::ListCache;
-use crate::policy::Policy;
 use crate::progress::Progress;
 use crate::upload_seeds::UploadSeeds;
+pub(crate) use quorate_api::names::{get_bank_names, get_member_name};
+use quorate_api::policy::{Policy, PolicyViolation};
+use quorate_api::refusal::Refusal;
 
 /// Acts for one organization. It serves any number of concurrent operations.
 #[derive(Clone)]
@@ -85,7 +87,27 @@ impl<E: Environment> Client<E> {
 
     /// Checks `job` against this bank's policy, as every submission does.
     pub fn check_policy(&self, job: &Job) -> Result<(), ClientError> {
-        (self.policy.check_job(&self.roster, job))
+        if let Some(restatement) = job.instance.get_specification().get_restatement() {
+            if self.member != restatement.bank.into() {
+                return Err(Refusal::NotCorrectingBank(job.get_id()).into());
+            }
+            if !job.has_restatement_consent {
+                return Err(ClientError::Policy(
+                    job.get_id(),
+                    PolicyViolation::Restatement,
+                ));
+            }
+        }
+        let mut policy = Policy::clone(&self.policy);
+        policy
+            .programs
+            .extend(job.approved_program.map(|digest| digest.to_string()));
+        let has_groups = job
+            .counterparties
+            .as_ref()
+            .is_some_and(|list| list.has_groups());
+        policy
+            .check_job(&self.roster, &job.instance, &job.program, has_groups)
             .map_err(|violation| ClientError::Policy(job.get_id(), violation))
     }
 
@@ -111,22 +133,4 @@ impl<E: Environment> Client<E> {
         let mut channel = self.environment.open_channel();
         while channel.receive_event(time).await.is_some() {}
     }
-}
-
-/// Returns the roster name of `member`.
-pub(crate) fn get_member_name(roster: &Roster, member: MemberId) -> String {
-    let entry = roster.get_member(member);
-    entry.map_or_else(
-        || format!("member index {}", member.0),
-        |entry| entry.name.clone(),
-    )
-}
-
-/// Returns the roster names of the banks with these indices.
-pub(crate) fn get_bank_names(
-    roster: &Roster,
-    banks: impl IntoIterator<Item = usize>,
-) -> Vec<String> {
-    let get_name = |bank| get_member_name(roster, PartyId(bank as u8).into());
-    banks.into_iter().map(get_name).collect()
 }

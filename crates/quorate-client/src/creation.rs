@@ -10,7 +10,7 @@ use quorate_api::limits::MAX_DURATION;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::{
-    Definition, JobInstance, Recipient, Series, Specification, find_suppliers,
+    Definition, JobInstance, Origin, Recipient, Series, Specification, find_suppliers,
 };
 use quorate_circuit::Program;
 use quorate_files::{CounterpartyList, ResolvedReport};
@@ -24,11 +24,11 @@ use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
 use crate::job::Job;
-use crate::policy::Policy;
 use crate::report;
 use crate::report_set::build_set;
+use quorate_api::policy::Policy;
 
-const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
+pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
 const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
 const DEFAULT_INPUT_AGE_PERIOD_COUNT: u32 = 3;
 
@@ -48,6 +48,8 @@ pub struct JobParameters {
     pub recipients: Vec<String>,
     /// The time from the opening of the job to its deadline.
     pub deadline: Duration,
+    /// Whether the job stays open until its deadline, also after every bank has submitted.
+    pub waits_for_deadline: bool,
     /// The job fails with fewer inputs. Any value up to t+2 means t+2. The default is all banks for
     /// a series, and the creator's [`crate::Policy::min_bank_count`] for a single job.
     pub min_bank_count: Option<usize>,
@@ -69,6 +71,7 @@ impl JobParameters {
             reports: Arc::default(),
             recipients: Vec::new(),
             deadline: DEFAULT_DEADLINE,
+            waits_for_deadline: false,
             min_bank_count: None,
             currency: None,
             as_of: None,
@@ -86,7 +89,7 @@ impl JobParameters {
     }
 
     /// Returns the validated specification, its program, and the blobs that it names.
-    fn build_specification(
+    pub(crate) fn build_specification(
         mut self,
         roster: &Roster,
         creator: MemberId,
@@ -156,6 +159,8 @@ impl JobParameters {
             currency: self.currency,
             as_of: self.as_of,
             series: self.series,
+            waits_for_deadline: self.waits_for_deadline,
+            origin: Origin::Creation,
         };
         let min_fresh_count = specification.get_min_fresh_count(roster.get_parameters().threshold);
         specification.min_bank_count = specification.min_bank_count.max(min_fresh_count);
@@ -214,28 +219,12 @@ impl<E: Environment> Client<E> {
         )
         .await?;
 
-        let definition = Definition {
-            specification: specification.clone(),
-            created_at: self.environment.get_time(),
-        };
-        definition.validate_fields(&self.roster)?;
-        let request =
-            RequestBody::CreateJob(Box::new(Signed::new(&self.identity, creator, definition)));
-        // After a quorum has learned the decision, every later quorum contains a party that knows it.
-        let mut answers = Exchange::start_request(self, "creating the job", request, deadline)
-            .collect_quorum(|_, answer| match answer {
-                ResponseBody::Definition(decided)
-                    if decided.verify_signature(&self.roster).is_ok() =>
-                {
-                    Some(*decided)
-                }
-                _ => None,
-            })
+        let decided = self
+            .propose_definition(specification.clone(), deadline)
             .await?;
-        let created = answers.pop().and_then(|(_, decided)| {
+        let created = decided.and_then(|decided| {
             let program =
-                find_repeated_program(&decided.value.specification, &specification, program)
-                    .filter(|_| decided.signer == creator)?;
+                find_repeated_program(&decided.value.specification, &specification, program)?;
             let now = self.environment.get_time();
             Some((
                 JobInstance::resolve_id(decided, &parameters.id, now)?,
@@ -253,7 +242,39 @@ impl<E: Environment> Client<E> {
             program: Arc::new(program),
             counterparties: parameters.counterparties.clone(),
             approved_program: None,
+            has_restatement_consent: false,
         })
+    }
+
+    /// Proposes a new job. Returns the decided definition of its ID, unless another member created it.
+    pub(crate) async fn propose_definition(
+        &self,
+        specification: Specification,
+        deadline: Timestamp,
+    ) -> Result<Option<Signed<Definition>>, ClientError> {
+        let creator = self.member;
+        let definition = Definition {
+            specification,
+            created_at: self.environment.get_time(),
+        };
+        definition.validate_fields(&self.roster)?;
+        let request =
+            RequestBody::CreateJob(Box::new(Signed::new(&self.identity, creator, definition)));
+        // After a quorum has learned the decision, every later quorum contains a party that knows it.
+        let mut answers = Exchange::start_request(self, "creating the job", request, deadline)
+            .collect_quorum(|_, answer| match answer {
+                ResponseBody::Definition(decided)
+                    if decided.verify_signature(&self.roster).is_ok() =>
+                {
+                    Some(*decided)
+                }
+                _ => None,
+            })
+            .await?;
+        Ok(answers
+            .pop()
+            .map(|(_, decided)| decided)
+            .filter(|decided| decided.signer == creator))
     }
 
     /// Cancels a job or one occurrence before it is due, or ends a series.
@@ -266,7 +287,7 @@ impl<E: Environment> Client<E> {
         .await
     }
 
-    async fn await_completion(
+    pub(crate) async fn await_completion(
         &self,
         activity: &'static str,
         request: RequestBody,

@@ -10,7 +10,7 @@ use quorate_files::FileError;
 use quorate_transport::TransportError;
 use quorate_transport::membership::ConfigError;
 
-use crate::policy::PolicyViolation;
+use quorate_api::policy::PolicyViolation;
 
 /// Why an operation did not succeed.
 #[derive(Debug, thiserror::Error)]

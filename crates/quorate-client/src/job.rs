@@ -41,6 +41,8 @@ pub struct Job {
     pub counterparties: Option<Arc<CounterpartyList>>,
     /// See [`Self::with_approval`].
     pub(crate) approved_program: Option<Digest>,
+    /// See [`Self::with_restatement_consent`].
+    pub(crate) has_restatement_consent: bool,
 }
 
 impl Job {
@@ -56,6 +58,7 @@ impl Job {
     }
 
     /// Returns another one-based `occurrence` of the same series, or `None` for any other job.
+    /// It is valid only if no amendment lies between the two.
     pub fn with_occurrence(&self, occurrence: u32) -> Option<Self> {
         let instance = JobInstance {
             definition: self.instance.definition.clone(),
@@ -89,13 +92,16 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
         let as_of = parse_time("as_of", as_of)?;
-        let (party, mut instance) = self.read_instance(id, true, deadline).await?;
+        let (party, mut instance) = self.read_schedule(id, true, deadline).await?;
         if let Some(as_of) = as_of {
             let is_named =
                 |found: &JobInstance| id.get_occurrence().is_none() || found.get_id() == *id;
             instance = (instance.find_by_as_of_time(as_of).filter(is_named))
                 .ok_or_else(|| build_as_of_error(&instance, as_of))?;
         }
+        let (party, instance) = self
+            .read_amendments((party, instance), false, deadline)
+            .await?;
         self.download_job(party, instance, deadline).await
     }
 
@@ -131,6 +137,7 @@ impl<E: Environment> Client<E> {
             program: Arc::new(program),
             counterparties,
             approved_program: None,
+            has_restatement_consent: false,
         })
     }
 
@@ -154,9 +161,68 @@ impl<E: Environment> Client<E> {
         Ok(list)
     }
 
+    /// Like [`Self::read_schedule`], with the amendments of the occurrence.
+    pub(crate) async fn read_instance(
+        &self,
+        id: &JobId,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<(PartyId, JobInstance), ClientError> {
+        let scheduled = self.read_schedule(id, should_wait, deadline).await?;
+        let id = scheduled.1.get_id();
+        match self.read_amendments(scheduled, should_wait, deadline).await {
+            Err(ClientError::Timeout { .. }) if should_wait => Err(ClientError::Unfinished(id)),
+            outcome => outcome,
+        }
+    }
+
+    /// Gives `instance` the definition of its occurrence. That is final with `should_wait` or after the
+    /// amendment deadline, and otherwise the latest that one party knows.
+    async fn read_amendments(
+        &self,
+        (party, instance): (PartyId, JobInstance),
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<(PartyId, JobInstance), ClientError> {
+        let Some(amendment_deadline) = instance.get_amendment_deadline() else {
+            return Ok((party, instance));
+        };
+        let request = RequestBody::GetOccurrence {
+            job: instance.get_id(),
+            requires_final: should_wait || self.environment.get_time() >= amendment_deadline,
+        };
+        let mut exchange = Exchange::start_request(self, "reading the job", request, deadline);
+        loop {
+            let (party, answer) = exchange.receive_answer().await?;
+            if let Some(instance) = self.accept_occurrence(&instance, answer) {
+                return Ok((party, instance));
+            }
+        }
+    }
+
+    /// Returns `instance` with the definition in `answer`, if the creator has signed that for the series.
+    pub(crate) fn accept_occurrence(
+        &self,
+        instance: &JobInstance,
+        answer: ResponseBody,
+    ) -> Option<JobInstance> {
+        let ResponseBody::Definition(definition) = answer else {
+            return None;
+        };
+        let is_valid = definition.signer == instance.definition.signer
+            && definition.value.specification.id == instance.get_specification().id
+            && definition.verify_signature(&self.roster).is_ok();
+        is_valid.then_some(JobInstance {
+            definition: *definition,
+            occurrence: instance.occurrence,
+        })
+    }
+
+    /// Returns the job `id` with the definition that it was created with.
+    ///
     /// A decided definition is final and signed, so the first answer suffices. The ID of a series is
     /// resolved for the time of the call, plus the timer tolerance if `allows_early_timer`.
-    pub(crate) async fn read_instance(
+    pub(crate) async fn read_schedule(
         &self,
         id: &JobId,
         allows_early_timer: bool,
@@ -183,7 +249,7 @@ impl<E: Environment> Client<E> {
     }
 
     /// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.
-    async fn download_through_cache(
+    pub(crate) async fn download_through_cache(
         &self,
         job: &JobId,
         content: ContentId,

@@ -4,6 +4,7 @@
 //! completes on the first sufficient answers, and ends at a deadline. The operations are generic
 //! over an [`Environment`]; [`NetworkClient`] runs them over TLS connections.
 
+mod amendment;
 mod amounts_tag;
 mod audit;
 mod client;
@@ -18,7 +19,9 @@ mod list_cache;
 mod network;
 mod options;
 mod parsing_turn;
-mod policy;
+mod restatement;
+mod stale_inputs;
+
 mod program;
 mod program_summary;
 mod progress;
@@ -38,6 +41,7 @@ pub use quorate_api::request::JobState;
 pub use quorate_api::specification::Series;
 pub use quorate_api::statement::{InputReceipt, ResultCertificate};
 
+pub use amendment::{AmendmentOptions, ListSource};
 pub use audit::{
     AuditDocument, AuditError, AuditFormat, InputSummary, InputUsage, MAX_AUDIT_DOCUMENT_BYTES,
     PlanSummary,
@@ -51,10 +55,11 @@ pub use job::Job;
 pub use network::{ClientConfig, NetworkChannel, NetworkClient, NetworkEnvironment};
 pub use options::JobOptions;
 pub use parsing_turn::ParsingTurn;
-pub use policy::{FloorRule, Policy, PolicyViolation};
 pub use program::compute_program_digest;
 pub use program_summary::{ArraySummary, ProgramSummary};
+pub use quorate_api::policy::{FloorRule, Policy, PolicyViolation};
 pub use report::ReportOptions;
+pub use restatement::RestatementOptions;
 pub use result::JobResult;
 pub use status::{JobStatus, format_time};
 pub use submission::StoredInput;

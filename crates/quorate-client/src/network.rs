@@ -22,7 +22,7 @@ use crate::client::Client;
 use crate::disk_cache::find_cache_directory;
 use crate::environment::{Channel, ChannelEvent, Environment};
 use crate::error::ClientError;
-use crate::policy::Policy;
+use quorate_api::policy::Policy;
 
 /// How long [`NetworkClient::close`] waits for uploads. Parties fetch the rest from each other.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);

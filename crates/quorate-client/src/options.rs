@@ -24,6 +24,8 @@ pub struct JobOptions {
     #[serde(with = "humantime_serde")]
     #[param(value_type = Option<String>)]
     pub deadline: Option<Duration>,
+    /// The job stays open until its deadline, so that the last bank can still replace its input.
+    pub wait_for_deadline: bool,
     /// Makes a series whose occurrences open at this interval, such as `1h`.
     #[serde(with = "humantime_serde")]
     #[param(value_type = Option<String>)]
@@ -137,6 +139,7 @@ impl JobOptions {
         let mut parameters = JobParameters {
             recipients: self.recipients,
             min_bank_count: self.min_banks,
+            waits_for_deadline: self.wait_for_deadline,
             currency: self.currency.map(|code| code.to_ascii_uppercase()),
             as_of: parse_time("as_of", self.as_of.as_deref())?,
             ..parameters
@@ -156,16 +159,18 @@ impl JobOptions {
     }
 }
 
-fn build_error(name: &'static str, cause: impl ToString) -> ClientError {
+pub(crate) fn build_error(name: &'static str, cause: impl ToString) -> ClientError {
     ClientError::InvalidOption(name, cause.to_string())
 }
 
-fn split_names<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+pub(crate) fn split_names<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Vec<String>, D::Error> {
     let names = String::deserialize(deserializer)?;
     Ok(names.split(',').map(str::to_owned).collect())
 }
 
-fn parse_rounding_unit(text: &str) -> Result<u64, ClientError> {
+pub(crate) fn parse_rounding_unit(text: &str) -> Result<u64, ClientError> {
     let hundredths = parse_amount(text)
         .map_err(|cause| build_error("round_to", format!("the amount {cause}")))?;
     (u64::try_from(hundredths).ok().filter(|&unit| unit > 0))

@@ -193,6 +193,20 @@ impl JobResult {
         if sources.len() > list.len() {
             return Err(build_error());
         }
+        let mut mismatched_banks = vec![Vec::new(); parameters.counterparty_count];
+        for (bank, change) in &self.list_changes {
+            let pairs: Vec<_> = match &parameters.mapping {
+                Some(mapping) => mapping.rows.iter_pairs().collect(),
+                None => (0..parameters.counterparty_count)
+                    .map(|row| (row, row))
+                    .collect(),
+            };
+            for (source, target) in pairs {
+                if change.is_mismatched[source] && mismatched_banks[target].last() != Some(bank) {
+                    mismatched_banks[target].push(bank.clone());
+                }
+            }
+        }
         let has_totals = self.view == ReportView::Totals.get_index();
         let view = if has_totals {
             ReportView::Totals
@@ -217,6 +231,7 @@ impl JobResult {
                     counterparty_id,
                     name,
                     total_exposure: row.total_hundredths.map(i128::from),
+                    missing_banks: std::mem::take(&mut mismatched_banks[row.counterparty_index]),
                     limit: parameters
                         .get_limits()
                         .map(|limits| limits[row.counterparty_index].into()),
@@ -231,6 +246,7 @@ impl JobResult {
             included_banks: self.included_banks.clone(),
             absent_banks: self.absent_banks.clone(),
             stale_banks: self.stale_banks.clone(),
+            stale_inputs: self.stale_inputs.clone(),
         })
     }
 }

@@ -162,7 +162,9 @@ impl<E: Environment> Client<E> {
         )?;
         Ok(JobResult {
             set_report: Some(Arc::new(report)),
-            ..self.build_result(job, view)
+            ..self
+                .add_list_changes(self.build_result(job, view), deadline)
+                .await?
         })
     }
 }

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
+use quorate_api::list_change::ListChange;
 use quorate_api::plan::{Participation, Plan};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
 use quorate_api::specification::{JobInstance, derive_report_digest};
 use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify_statement};
+use quorate_files::StaleInput;
 use quorate_math::Field;
 use quorate_types::identity::Signature;
 use quorate_types::ids::{Digest, PartyId, PartySet};
@@ -24,6 +26,7 @@ use crate::exchange::Exchange;
 use crate::job::Job;
 use crate::reconstruction::reconstruct_robustly;
 use crate::report_set::LoadedReport;
+use crate::stale_inputs::describe_stale_input;
 
 /// How long a request that does not wait listens for a share after the first `Unfinished`.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -49,6 +52,10 @@ pub struct JobResult {
     pub stale_banks: Vec<String>,
     /// The banks without an input.
     pub absent_banks: Vec<String>,
+    /// The age of each carried input.
+    pub stale_inputs: Vec<StaleInput>,
+    /// The banks whose carried inputs have another list than the job.
+    pub(crate) list_changes: Vec<(String, Arc<ListChange>)>,
     pub(crate) set_report: Option<Arc<LoadedReport>>,
 }
 
@@ -96,7 +103,8 @@ impl<E: Environment> Client<E> {
             self.reconstruct_view(&instance, should_wait, deadline),
             self.download_job(party, instance.clone(), deadline)
         )?;
-        Ok(self.build_result(job, view))
+        self.add_list_changes(self.build_result(job, view), deadline)
+            .await
     }
 
     /// Returns this member's view of the result. With `should_wait`, the parties send their shares
@@ -110,14 +118,30 @@ impl<E: Environment> Client<E> {
         let view = self
             .reconstruct_view(&job.instance, should_wait, deadline)
             .await?;
-        Ok(self.build_result(job.clone(), view))
+        self.add_list_changes(self.build_result(job.clone(), view), deadline)
+            .await
     }
 
     pub(crate) fn build_result(&self, job: Job, reconstructed: ReconstructedView) -> JobResult {
         let plan = &reconstructed.certificate.plan;
+        let describe_input = |bank: usize| {
+            let saved_at = plan.inputs[bank].as_ref()?.committed_at;
+            Some(describe_stale_input(
+                &self.roster,
+                bank,
+                saved_at,
+                plan.get_due_time(),
+            ))
+        };
         JobResult {
             job,
             set_report: None,
+            list_changes: Vec::new(),
+            stale_inputs: plan
+                .find_banks(&[Participation::Stale])
+                .into_iter()
+                .filter_map(describe_input)
+                .collect(),
             view: reconstructed.view,
             output: reconstructed.output,
             included_banks: get_bank_names(&self.roster, plan.get_included_banks()),

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{JobFailure, Participation};
 use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
+use quorate_files::StaleInput;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 use serde::{Serialize, Serializer};
@@ -15,6 +16,7 @@ use crate::client::{Client, get_bank_names};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
+use crate::stale_inputs::describe_stale_input;
 
 /// How long the client waits for a quorum after the first answer.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -47,6 +49,8 @@ pub struct JobStatus {
     pub submitted_banks: Vec<String>,
     /// The banks whose earlier input was carried forward.
     pub stale_banks: Vec<String>,
+    /// The age of each carried input.
+    pub stale_inputs: Vec<StaleInput>,
     /// The banks whose saved inputs are lost. The job fails unless they replace them in time.
     pub lost_banks: Vec<String>,
     /// The digest of the decided plan, in hexadecimal.
@@ -255,6 +259,18 @@ impl<E: Environment> Client<E> {
                 .filter(|view| view.lost_banks.contains(PartyId(bank as u8)));
             reports.count() > self.roster.get_parameters().threshold
         };
+        let describe_input = |bank| {
+            let view = views
+                .iter()
+                .find(|view| view.participation.get(bank) == Some(&Participation::Stale))?;
+            let due_at = latest.due_at.unwrap_or(latest.deadline_at);
+            Some(describe_stale_input(
+                &self.roster,
+                bank,
+                (*view.input_times.get(bank)?)?,
+                due_at,
+            ))
+        };
         let count_handoffs = |party| {
             views
                 .iter()
@@ -271,6 +287,7 @@ impl<E: Environment> Client<E> {
             handoff_count: banks.clone().filter_map(count_handoffs).sum(),
             submitted_banks: find_banks(Participation::Fresh),
             stale_banks: find_banks(Participation::Stale),
+            stale_inputs: banks.clone().filter_map(describe_input).collect(),
             lost_banks: get_bank_names(&self.roster, banks.clone().filter(is_lost)),
             plan_digest: views
                 .iter()
@@ -310,6 +327,7 @@ mod tests {
             committee: (0..member_count).map(PartyId).collect(),
             handoff_counts: Vec::new(),
             participation: Vec::new(),
+            input_times: Vec::new(),
             opened_at: Timestamp(0),
             deadline_at: Timestamp(0),
             due_at: None,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorate_api::bundle::Bundle;
 use quorate_api::content_id::ContentId;
 use quorate_api::dealt_bundle::DealtBundle;
+use quorate_api::input_terms::InputTerms;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use quorate_api::plan::{BundleId, InputRecord};
@@ -17,6 +18,7 @@ use quorate_circuit::Program;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::Roster;
+use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -37,6 +39,7 @@ pub struct StoredInput {
     bank: PartyId,
     fingerprint: AmountsFingerprint,
     amounts_tag: Digest,
+    terms: Option<Arc<Signed<InputTerms>>>,
     is_replacement: bool,
     /// The slot as the client last read it.
     status: SlotStatus,
@@ -139,7 +142,17 @@ impl<E: Environment> Client<E> {
         let build_bundle = self.environment.run_blocking(build);
         let ((data, bundle, fingerprint), status) =
             tokio::try_join!(build_bundle, self.read_slot(&id, true, deadline))?;
+        let terms = job.instance.occurrence.map(|_| {
+            let terms = InputTerms::new(
+                &job.instance,
+                &job.program,
+                bundle.header.digest,
+                &self.policy,
+            );
+            Arc::new(Signed::new(&self.identity, self.member, terms))
+        });
         let mut input = StoredInput {
+            terms,
             job: job.instance.clone(),
             bank,
             amounts_tag: fingerprint.create_tag(bundle.header.digest),
@@ -216,6 +229,7 @@ impl<E: Environment> Client<E> {
             amounts_tag: input.amounts_tag,
             committed_at: self.environment.get_time(),
             occurrence: input.job.occurrence,
+            terms: input.terms.clone(),
         };
         Ok(InputProposal::Input(record, receipts.clone()))
     }

@@ -47,6 +47,18 @@ pub struct JobSummary {
     pub period: Option<String>,
     /// How long a series carries an input forward.
     pub max_input_age: Option<String>,
+    /// Whether the job stays open until its deadline.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waits_for_deadline: bool,
+    /// The number of the latest amendment that applies to this occurrence.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amendment: Option<u32>,
+    /// The occurrence that this job restates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restated_job: Option<String>,
+    /// The only bank that submits to a restatement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub correcting_bank: Option<String>,
 }
 
 /// What a concentration report discloses.
@@ -115,6 +127,7 @@ impl JobSummary {
     /// Summarizes `instance` with the names of `roster`.
     pub fn new(roster: &Roster, instance: &JobInstance) -> Self {
         let specification = instance.get_specification();
+        let restatement = specification.get_restatement();
         let format_duration = |duration: Duration| humantime::format_duration(duration).to_string();
         Self {
             id: instance.get_id(),
@@ -129,6 +142,13 @@ impl JobSummary {
             opened_at: format_time(instance.get_opening_time()),
             deadline_at: format_time(instance.get_deadline()),
             min_bank_count: specification.min_bank_count,
+            waits_for_deadline: specification.waits_for_deadline,
+            amendment: specification
+                .get_amendment()
+                .map(|amendment| amendment.number),
+            restated_job: restatement.map(|restatement| restatement.source.to_string()),
+            correcting_bank: restatement
+                .map(|restatement| get_member_name(roster, restatement.bank.into())),
             currency: specification.currency.clone(),
             as_of: instance.get_as_of_time().map(format_time),
             period: (specification.series).map(|series| format_duration(series.period)),

@@ -1,12 +1,13 @@
 //! The counterparty list of a job.
 
-use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::fmt;
 use std::hash::BuildHasher;
 use std::path::Path;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
+pub(crate) use quorate_circuit::report::normalize_id;
+use quorate_circuit::report::trim_id;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -329,24 +330,4 @@ pub(crate) fn check_id(column: &'static str, id: &str) -> Result<(), FileErrorKi
         return Err(FileErrorKind::ControlCharacter(column));
     }
     check_limit("the length of an ID in bytes", id.len(), MAX_ID_BYTES)
-}
-
-/// Returns the form in which IDs are compared.
-#[inline]
-pub(crate) fn normalize_id(id: &str) -> Cow<'_, str> {
-    let id = trim_id(id);
-    // Bytes from 'a' up include the lower-case letters and everything outside ASCII.
-    if id.bytes().fold(0, u8::max) >= b'a' {
-        Cow::Owned(id.to_uppercase())
-    } else {
-        Cow::Borrowed(id)
-    }
-}
-
-#[inline]
-fn trim_id(id: &str) -> &str {
-    match id.as_bytes() {
-        [b'!'..=b'~', .., b'!'..=b'~'] => id,
-        _ => id.trim(),
-    }
 }

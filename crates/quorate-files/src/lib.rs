@@ -30,7 +30,7 @@ pub use options::InputOptions;
 pub use output::escape_terminal_text;
 pub use program_input::parse_program_input;
 pub use program_result::ProgramResult;
-pub use report::{OutputFormat, Report, ReportRow, UnknownFormatError};
+pub use report::{OutputFormat, Report, ReportRow, StaleInput, UnknownFormatError};
 pub use report_set::{ListFile, ReportDefinition, ResolvedReport};
 pub use table::{
     MAX_FILE_BYTES, MAX_ROW_COUNT, MemoryColumn, TableLayout, TableSource, matches_column,

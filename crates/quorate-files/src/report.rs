@@ -58,6 +58,20 @@ pub struct ReportRow {
         skip_serializing_if = "Option::is_none"
     )]
     pub limit: Option<i128>,
+    /// The stale banks whose inputs lack this row, or have other counterparties in it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missing_banks: Vec<String>,
+}
+
+/// An input that was carried forward.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct StaleInput {
+    /// Its bank.
+    pub bank: String,
+    /// When it was saved, in RFC 3339.
+    pub saved_at: String,
+    /// Its age when the job became due.
+    pub age_seconds: u64,
 }
 
 fn serialize_total<S: Serializer>(total: &Option<i128>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -84,6 +98,9 @@ pub struct Report {
     pub absent_banks: Vec<String>,
     /// The banks whose inputs were carried forward.
     pub stale_banks: Vec<String>,
+    /// The age of each carried input.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stale_inputs: Vec<StaleInput>,
 }
 
 impl Report {
@@ -100,11 +117,31 @@ impl Report {
 
     /// Returns the lines that qualify the rows: the occurrence, currency, time and missing inputs.
     pub fn list_notes(&self) -> Vec<String> {
-        list_notes(
+        let mut notes = list_notes(
             &self.job_id,
             [&self.currency, &self.as_of],
             [&self.absent_banks, &self.stale_banks],
-        )
+        );
+        for StaleInput {
+            bank,
+            saved_at,
+            age_seconds,
+        } in &self.stale_inputs
+        {
+            notes.push(format!(
+                "input of {bank}: {age_seconds} s old, saved at {saved_at}"
+            ));
+            let rows = self
+                .rows
+                .iter()
+                .filter(|row| row.missing_banks.contains(bank));
+            let ranks = Vec::from_iter(rows.map(|row| row.rank.to_string()));
+            notes
+                .extend((!ranks.is_empty()).then(|| {
+                    format!("ranks that the input of {bank} lacks: {}", ranks.join(", "))
+                }));
+        }
+        notes
     }
 
     /// Returns the CSV form, for a reader who does not see [`Self::list_notes`]. It has the column
@@ -121,6 +158,8 @@ impl Report {
         let mut header = COLUMN_NAMES.to_vec();
         header.extend(self.has_limits().then_some("limit"));
         header.extend(has_names.then_some("name"));
+        let has_marks = self.rows.iter().any(|row| !row.missing_banks.is_empty());
+        header.extend(has_marks.then_some("missing_banks"));
         let rows = self.rows.iter().map(|row| {
             let cells = [
                 row.rank.to_string().into(),
@@ -130,6 +169,11 @@ impl Report {
             (cells.into_iter())
                 .chain(row.limit.map(|limit| format_amount(limit).into()))
                 .chain(has_names.then(|| escape_formula(&row.name)))
+                .chain(has_marks.then(|| {
+                    escape_formula(&row.missing_banks.join(" "))
+                        .into_owned()
+                        .into()
+                }))
         });
         write_result_csv(&header, rows, missing_banks)
     }
@@ -201,6 +245,7 @@ mod tests {
             name: name.to_owned(),
             total_exposure,
             limit: None,
+            missing_banks: Vec::new(),
         };
         Report {
             job_id: "daily".to_owned(),
@@ -214,6 +259,7 @@ mod tests {
             included_banks: vec!["bank-01".to_owned()],
             absent_banks: vec!["bank-02".to_owned()],
             stale_banks: Vec::new(),
+            stale_inputs: Vec::new(),
         }
     }
 

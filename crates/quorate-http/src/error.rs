@@ -60,9 +60,13 @@ impl ErrorCode {
             Refusal::BankAsCreator
             | Refusal::NotCreator(_)
             | Refusal::NotBank
+            | Refusal::NotCorrectingBank(_)
             | Refusal::NotRecipient(_) => Self::Forbidden,
             Refusal::ConflictingJob(_)
             | Refusal::NotOpen(_)
+            | Refusal::NotSeries(_)
+            | Refusal::NotRestatable(_)
+            | Refusal::RestatementWindow(..)
             | Refusal::JobClosed(_)
             | Refusal::AlreadySubmitted(_)
             | Refusal::AlreadyDue(_)

@@ -10,7 +10,7 @@ use axum::extract::Request;
 use axum::http::header;
 use http_body_util::BodyExt;
 use quorate_circuit::custom::CustomProgram;
-use quorate_client::JobOptions;
+use quorate_client::{JobOptions, ListSource};
 use quorate_files::{
     Counterparty, CounterpartyList, Exposures, InputFile, InputOptions, ListFile, MAX_FILE_BYTES,
     TableSource,
@@ -152,6 +152,20 @@ impl Upload {
             group_id: row.group_id,
         });
         Ok(CounterpartyList::new(counterparties.collect())?.into())
+    }
+
+    /// Returns the list of an amendment, or `None` for an empty body.
+    pub(crate) fn to_list_source(&self) -> Result<Option<ListSource>, ApiError> {
+        Ok(match self.is_json {
+            _ if self.bytes.is_empty() => None,
+            true => Some(ListSource::Rows(
+                self.parse_counterparties(&mut JobOptions::default())?.list,
+            )),
+            false => Some(ListSource::File(
+                FILE_NAME.to_owned(),
+                self.bytes.to_vec().into(),
+            )),
+        })
     }
 
     pub(crate) fn parse_exposures(&self, options: &InputOptions) -> Result<Exposures, ApiError> {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::action::{AllComponents, Delivery, Envelopes};
-use crate::directory::{DecodedProgram, ExpiredGroups};
+use crate::directory::{ComparedLists, DecodedProgram, ExpiredGroups};
 use crate::ids::{PartyId, encode_value};
 use crate::inputs::{InputOutput, RepairMessage};
 use crate::peers::LinkReport;
@@ -59,6 +59,8 @@ pub enum TaskOutput {
     Preparation(Box<preparation::TaskOutput>),
     /// A task of the job directory.
     Program(Box<DecodedProgram>),
+    /// A comparison of two counterparty lists.
+    Lists(Box<ComparedLists>),
     /// A task of the input store.
     Input(Box<InputOutput>),
     /// A task for a client's request.
@@ -99,6 +101,7 @@ implement_from!(Message {
 implement_from!(TaskOutput {
     content::TaskOutput => |output| Self::Content(Box::new(output)),
     preparation::TaskOutput => |output| Self::Preparation(Box::new(output)),
+    ComparedLists => |output| Self::Lists(Box::new(output)),
     DecodedProgram => |output| Self::Program(Box::new(output)),
     InputOutput => |output| Self::Input(Box::new(output)),
     ServiceOutput => |output| Self::Service(Box::new(output)),

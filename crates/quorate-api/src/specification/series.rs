@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_types::time::Timestamp;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// The upper bound of [`Series::get_timer_tolerance`].
 const MAX_TIMER_TOLERANCE: Duration = Duration::from_secs(5);
@@ -20,7 +20,7 @@ pub struct Series {
 }
 
 /// Where the period boundaries of a series are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Alignment {
     /// The creation time is the first boundary. Release 0.1.0 created only such series.
     Creation,
@@ -85,45 +85,4 @@ impl Series {
     fn get_period_us(self) -> u64 {
         (Timestamp::default() + self.period).0.max(1)
     }
-}
-
-/// The signed and stored form of an `Option<Series>`, with the period and the maximum input age.
-/// The first two variants have the encoding of release 0.1.0, so its digests and signatures hold.
-#[derive(Serialize, Deserialize)]
-enum EncodedSeries {
-    None,
-    Creation(Duration, Duration),
-    Clock(Duration, Duration),
-    StartAt(Duration, Duration, Timestamp),
-}
-
-pub(super) fn serialize_series<S: Serializer>(
-    series: &Option<Series>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    let encoded = series.map_or(EncodedSeries::None, |series| {
-        let (period, age) = (series.period, series.max_input_age);
-        match series.alignment {
-            Alignment::Creation => EncodedSeries::Creation(period, age),
-            Alignment::Clock => EncodedSeries::Clock(period, age),
-            Alignment::StartAt(time) => EncodedSeries::StartAt(period, age, time),
-        }
-    });
-    encoded.serialize(serializer)
-}
-
-pub(super) fn deserialize_series<'a, D: Deserializer<'a>>(
-    deserializer: D,
-) -> Result<Option<Series>, D::Error> {
-    let (period, max_input_age, alignment) = match EncodedSeries::deserialize(deserializer)? {
-        EncodedSeries::None => return Ok(None),
-        EncodedSeries::Creation(period, age) => (period, age, Alignment::Creation),
-        EncodedSeries::Clock(period, age) => (period, age, Alignment::Clock),
-        EncodedSeries::StartAt(period, age, time) => (period, age, Alignment::StartAt(time)),
-    };
-    Ok(Some(Series {
-        period,
-        max_input_age,
-        alignment,
-    }))
 }

@@ -205,6 +205,7 @@ fn parse_report(json: &[u8]) -> anyhow::Result<Report> {
     let printed: PrintedReport = serde_json::from_slice(json)?;
     let rows = printed.rows.into_iter().map(|row| {
         anyhow::Ok(ReportRow {
+            missing_banks: Vec::new(),
             rank: row.rank,
             counterparty_id: row.counterparty_id,
             name: String::new(),
@@ -232,6 +233,7 @@ mod tests {
         let rows = (1..)
             .zip([10i128.pow(20), 5, -5])
             .map(|(rank, total)| ReportRow {
+                missing_banks: Vec::new(),
                 rank,
                 counterparty_id: format!("CP{rank}"),
                 name: String::new(),

@@ -10,6 +10,7 @@ mod clos;
 mod contributors;
 mod cost;
 mod digits;
+mod ids;
 mod input;
 mod keys;
 mod layout;
@@ -33,6 +34,7 @@ pub(crate) mod tournament;
 mod tuning;
 mod variables;
 
+pub use ids::{normalize_id, trim_id};
 pub use mapping::ReportMapping;
 pub use output::ReportRow;
 pub use parameters::{

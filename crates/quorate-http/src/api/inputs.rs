@@ -22,6 +22,9 @@ pub(super) struct SubmitQuery {
     /// Replaces an earlier input with other amounts, if the job has not closed.
     #[serde(default)]
     pub replace: bool,
+    /// Consents to a restatement, whose recipients can compute this bank's correction.
+    #[serde(default)]
+    restate: bool,
     /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job.
     pub as_of: Option<String>,
 }
@@ -30,6 +33,9 @@ pub(super) struct SubmitQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct CheckQuery {
+    /// Consents to a restatement, whose recipients can compute this bank's correction.
+    #[serde(default)]
+    restate: bool,
     /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job.
     as_of: Option<String>,
 }
@@ -103,7 +109,8 @@ async fn submit_input(
         client,
         ..
     } = parameters;
-    let receipt = client.submit_input(&input.job, input.values, query.replace, deadline);
+    let job = input.job.clone().with_restatement_consent(query.restate);
+    let receipt = client.submit_input(&job, input.values, query.replace, deadline);
     Ok(Json(SavedInput {
         receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt.await?),
         skipped_ids: input.skipped_ids,
@@ -126,7 +133,12 @@ async fn check_input(
 ) -> Result<Json<CheckedInput>, ApiError> {
     let as_of = parameters.query.as_of.as_deref();
     let input = read_input(&state, &id, as_of, &parameters, options, request).await?;
-    state.client.check_policy(&input.job)?;
+    state.client.check_policy(
+        &input
+            .job
+            .clone()
+            .with_restatement_consent(parameters.query.restate),
+    )?;
     Ok(Json(CheckedInput {
         job_id: input.job.get_id().to_string(),
         row_count: input.row_count,

@@ -4,7 +4,9 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use quorate_client::{JobDescription, JobOptions, JobParameters, JobStatus};
+use quorate_client::{
+    AmendmentOptions, JobDescription, JobOptions, JobParameters, JobStatus, RestatementOptions,
+};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -20,6 +22,8 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
         .routes(routes!(get_specification))
         .routes(routes!(get_counterparties))
         .routes(routes!(cancel_job))
+        .routes(routes!(amend_series))
+        .routes(routes!(restate_occurrence))
 }
 
 /// List the most recently opened jobs
@@ -72,6 +76,52 @@ pub(super) async fn create_job(
     let parse_upload = move || Ok((build_parameters(query, &upload)?, upload.into_permit()));
     let (parameters, _permit) = state.run_blocking(parse_upload).await?;
     let job = state.client.create_job(&parameters, deadline).await?;
+    Ok(Json(job.build_description(state.client.get_roster())))
+}
+
+/// Change a series from its next occurrence on
+///
+/// The body is the new counterparty list, or empty. The series keeps what the request omits, and
+/// repeating the request is a success.
+#[utoipa::path(post, path = "/v1/jobs/{id}/amend", tag = "jobs", params(JobPath, AmendmentOptions, TimeoutQuery),
+    request_body(content(
+        (TableFile = "application/octet-stream"), (Vec<CounterpartyRow> = "application/json"))),
+    responses((status = 200, description = "The next occurrence.", body = JobDescription), ErrorResponses))]
+async fn amend_series(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    parameters: Parameters<AmendmentOptions>,
+    request: Request,
+) -> Result<Json<JobDescription>, ApiError> {
+    let upload = state
+        .uploads
+        .read_upload(request, parameters.timeout)
+        .await?;
+    let parse_upload = move || Ok((upload.to_list_source()?, upload.into_permit()));
+    let (list, _permit) = state.run_blocking(parse_upload).await?;
+    // The client parses the list.
+    let _parsing_permit = state.blocking_permits.acquire().await;
+    let job = state
+        .client
+        .amend_series(&id, parameters.query, list, parameters.deadline)
+        .await?;
+    Ok(Json(job.build_description(state.client.get_roster())))
+}
+
+/// Repeat a finished occurrence as a new job, in which one bank corrects its input
+#[utoipa::path(post, path = "/v1/jobs/{id}/restate", tag = "jobs", params(JobPath, RestatementOptions, TimeoutQuery),
+    responses((status = 200, description = "The new job exists.", body = JobDescription), ErrorResponses))]
+async fn restate_occurrence(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query, deadline, ..
+    }: Parameters<RestatementOptions>,
+) -> Result<Json<JobDescription>, ApiError> {
+    let job = state
+        .client
+        .restate_occurrence(&id, query, deadline)
+        .await?;
     Ok(Json(job.build_description(state.client.get_roster())))
 }
 

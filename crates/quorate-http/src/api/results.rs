@@ -62,6 +62,8 @@ struct ReportResult {
     absent_banks: Vec<String>,
     /// The banks whose inputs were carried forward.
     stale_banks: Vec<String>,
+    /// The age of each carried input.
+    stale_inputs: Vec<quorate_files::StaleInput>,
     /// The signed certificate, which `quorate audit verify` checks offline.
     #[schema(value_type = Object)]
     certificate: AuditDocument,
@@ -81,6 +83,9 @@ struct ResultRow {
     /// The limit, in a report of the totals above their limits.
     #[serde(skip_serializing_if = "Option::is_none")]
     limit: Option<String>,
+    /// The stale banks whose inputs lack this row, or have other counterparties in it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    missing_banks: Vec<String>,
 }
 
 impl ReportResult {
@@ -89,6 +94,7 @@ impl ReportResult {
             rank: row.rank,
             counterparty_id: row.counterparty_id,
             name: row.name,
+            missing_banks: row.missing_banks,
             limit: row.limit.map(format_amount),
             total_exposure: row.total_exposure.map(format_amount),
         });
@@ -101,6 +107,7 @@ impl ReportResult {
             included_banks: report.included_banks,
             absent_banks: report.absent_banks,
             stale_banks: report.stale_banks,
+            stale_inputs: report.stale_inputs,
             certificate,
         }
     }

@@ -19,7 +19,7 @@ use crate::preparation::{Claim, PreparedProgram};
 use crate::time::Timestamp;
 
 /// How long a client's upload may still be in flight before the party fetches the blob itself.
-const REPAIR_DELAY: Duration = Duration::from_secs(5);
+pub(super) const REPAIR_DELAY: Duration = Duration::from_secs(5);
 
 /// The lifecycle of a job at one party. A job only moves to a later variant.
 #[derive(Clone)]
@@ -43,6 +43,8 @@ pub(super) struct Defaults {
 pub struct Job {
     pub instance: JobInstance,
     pub digest: Digest,
+    /// Whether an amendment may still replace the job. Until then, it takes no input and does not close.
+    pub(super) is_amendable: bool,
     /// The index and the definition of a report of a set. Such a job has no slots.
     report: Option<(u8, Arc<SetReport>)>,
     phase: JobPhase,
@@ -67,6 +69,7 @@ impl Job {
         let mut job = Self {
             digest: instance.compute_digest(),
             instance,
+            is_amendable: false,
             report: None,
             phase: JobPhase::Collecting,
             slots: vec![Slot::default(); bank_count],
@@ -156,6 +159,10 @@ impl Job {
             .filter(|_| is_listed)
     }
 
+    pub fn is_amendable(&self) -> bool {
+        self.is_amendable
+    }
+
     pub fn is_collecting(&self) -> bool {
         matches!(self.phase, JobPhase::Collecting)
     }
@@ -225,14 +232,11 @@ impl Job {
             let slot = self.slots.get(bank.to_index());
             slot.is_none_or(|slot| slot.find_end(Certainty::Probable).fresh_count > 0)
         };
+        let specification = self.instance.get_specification();
         now >= self.instance.get_deadline()
             || self.get_decided_closing().is_some()
-            || self
-                .instance
-                .get_specification()
-                .suppliers
-                .iter()
-                .all(has_input)
+            || (!specification.waits_for_deadline
+                && specification.get_submitters().iter().all(has_input))
     }
 
     /// Returns the plan if every register that it depends on has a value of this `certainty`.
@@ -259,8 +263,12 @@ impl Job {
         is_decided: bool,
     ) -> Result<(), postcard::Error> {
         match register {
-            JobRegister::Preparation { attempt }
-                if is_decided && self.claim.as_ref().map(Claim::get_attempt) < Some(attempt) =>
+            JobRegister::Preparation {
+                amendment_count,
+                attempt,
+            } if is_decided
+                && amendment_count == self.instance.count_own_amendments()
+                && self.claim.as_ref().map(Claim::get_attempt) < Some(attempt) =>
             {
                 self.claim = Some(postcard::from_bytes(value)?);
             }

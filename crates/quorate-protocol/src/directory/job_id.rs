@@ -10,6 +10,9 @@ const DEFINITION_INDEX: u32 = 0;
 const CLOSING_INDEX: u32 = 1;
 const FIRST_SLOT_INDEX: u32 = 2;
 const SLOTS_PER_POSITION: u32 = 128;
+const FIRST_AMENDMENT_INDEX: u32 = 1 << 29;
+/// Each amendment of an occurrence has its own registers for preparations.
+const ATTEMPTS_PER_AMENDMENT: u32 = 1 << 24;
 /// The plan is a function of the registers before this index.
 pub(crate) const FIRST_PREPARATION_INDEX: u32 = 1 << 30;
 /// The registers from this index on belong to the engine.
@@ -18,14 +21,16 @@ pub(crate) const FIRST_ENGINE_INDEX: u32 = 1 << 31;
 /// One register of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum JobRegister {
-    /// Decides the signed [`super::Definition`]. An occurrence uses that of its series.
+    /// Decides the signed [`super::Definition`]. A series has its first one here.
     Definition,
     /// Decides the [`super::Closing`].
     Closing,
     /// Decides the value at `position` in the input slot of `bank`.
     Slot { bank: usize, position: u32 },
-    /// Decides the [`crate::preparation::Claim`] of `attempt`.
-    Preparation { attempt: u32 },
+    /// Decides the [`crate::preparation::Claim`] of `attempt`, after the occurrence's own amendments.
+    Preparation { amendment_count: u32, attempt: u32 },
+    /// Decides the amendment at `position` in the chain of an occurrence, or the end of that chain.
+    Amendment { position: u32 },
 }
 
 /// Maps a job to its register group and keys.
@@ -49,7 +54,11 @@ impl JobRegisters for JobId {
         let index = match register {
             JobRegister::Definition => DEFINITION_INDEX,
             JobRegister::Closing => CLOSING_INDEX,
-            JobRegister::Preparation { attempt } => FIRST_PREPARATION_INDEX + attempt,
+            JobRegister::Preparation {
+                amendment_count,
+                attempt,
+            } => FIRST_PREPARATION_INDEX + amendment_count * ATTEMPTS_PER_AMENDMENT + attempt,
+            JobRegister::Amendment { position } => FIRST_AMENDMENT_INDEX + position,
             JobRegister::Slot { bank, position } => {
                 FIRST_SLOT_INDEX + position * SLOTS_PER_POSITION + bank as u32
             }
@@ -64,7 +73,11 @@ impl JobRegister {
             DEFINITION_INDEX => Self::Definition,
             CLOSING_INDEX => Self::Closing,
             FIRST_PREPARATION_INDEX.. => Self::Preparation {
-                attempt: index - FIRST_PREPARATION_INDEX,
+                amendment_count: (index - FIRST_PREPARATION_INDEX) / ATTEMPTS_PER_AMENDMENT,
+                attempt: index % ATTEMPTS_PER_AMENDMENT,
+            },
+            FIRST_AMENDMENT_INDEX..FIRST_PREPARATION_INDEX => Self::Amendment {
+                position: index - FIRST_AMENDMENT_INDEX,
             },
             _ => Self::Slot {
                 bank: ((index - FIRST_SLOT_INDEX) % SLOTS_PER_POSITION) as usize,

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, SlotValue};
-use quorate_api::specification::JobInstance;
+
 use serde::Serialize;
 
+use super::amendments::encode_closing;
 use super::job::Defaults;
 use super::{Directory, FIRST_ENGINE_INDEX, Job, JobRegister, JobRegisters};
 use crate::action::CLIENT_PRIORITY;
@@ -44,10 +45,15 @@ impl Directory {
         content: &mut Content,
         id: &JobId,
     ) -> bool {
+        self.apply_amendments(context.now, content, id);
         if !self.jobs.contains_key(id) {
             self.open_job(context, content, id);
         }
-        let Some(job) = self.jobs.get_mut(id).filter(|job| job.get_plan().is_none()) else {
+        let Some(job) = self
+            .jobs
+            .get_mut(id)
+            .filter(|job| job.get_plan().is_none() && !job.is_amendable)
+        else {
             return false;
         };
         if job.get_decided_closing().is_some() {
@@ -59,7 +65,8 @@ impl Directory {
         }
         let job = &self.jobs[id];
         let is_decided = job.get_plan().is_some();
-        if is_decided {
+        if let Some(plan) = job.get_plan().map(|plan| plan.value.clone()) {
+            self.retain_carried_lists(context.now, content, id, &plan);
             tracing::info!(job = %id, "the plan is decided");
             self.open_jobs.remove(id);
         } else if job.is_closing() && id.get_report().is_none() {
@@ -81,10 +88,11 @@ impl Directory {
     /// Removes a job whose registers were deleted.
     pub fn remove_job(&mut self, context: &mut Context, content: &mut Content, id: JobId) {
         if let Some(job) = self.jobs.remove(&id) {
-            tracing::info!(job = %id, "the job is deleted");
+            tracing::info!(job = %id, "the job is removed");
             job.release_blobs(context, content);
         }
         self.open_jobs.remove(&id);
+        self.list_changes.remove_job(&id);
         self.changed_jobs.extend(id.get_successor());
         self.changed_jobs.insert(id);
     }
@@ -98,6 +106,10 @@ impl Directory {
         value: &impl Serialize,
         kind: ProposalKind,
     ) {
+        let value = Bytes::from(match (register, self.jobs.get(id)) {
+            (JobRegister::Closing, Some(job)) => encode_closing(&job.instance, encode_value(value)),
+            _ => encode_value(value),
+        });
         let mut defaults = self.jobs.get_mut(id).and_then(Job::get_defaults);
         let is_new = |defaults: &mut Defaults| defaults.proposed_registers.insert(register);
         let propose = match kind {
@@ -106,7 +118,7 @@ impl Directory {
             ProposalKind::Default => return,
         };
         let key = id.to_register_key(register);
-        let value = Bytes::from(encode_value(value));
+
         if let Err(error) = propose(&mut self.registers, key.clone(), value.clone()) {
             // The next tick proposes a refused default again.
             if let Some(defaults) = defaults {
@@ -139,12 +151,12 @@ impl Directory {
             return;
         }
 
-        let instance = JobInstance {
-            definition,
-            occurrence: id.get_occurrence(),
+        let Some((instance, is_amendable)) = self.build_instance(id) else {
+            return;
         };
         let bank_count = self.roster.get_parties().len();
-        let job = Job::new(context.now, content, instance, bank_count);
+        let mut job = Job::new(context.now, content, instance, bank_count);
+        job.is_amendable = is_amendable;
         self.insert_job(context, content, id, job);
     }
 

@@ -3,15 +3,18 @@
 //! All durable state is in write-once registers and content blobs. Everything else is derived
 //! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
+mod amendments;
 #[cfg(test)]
 pub(crate) mod fixture;
 mod job;
 mod job_id;
 mod keys;
 mod lifecycle;
+mod list_changes;
 mod programs;
 mod queries;
 mod report_sets;
+mod retained_blobs;
 mod retention;
 #[cfg(test)]
 mod tests;
@@ -31,8 +34,12 @@ pub(crate) use self::job_id::{
 pub use self::job_id::{JobId, JobIdError};
 pub(crate) use self::keys::KeyEpochs;
 pub(crate) use self::lifecycle::ProposalKind;
+pub use self::list_changes::ComparedLists;
+pub(crate) use self::list_changes::InputMaps;
+use self::list_changes::ListChanges;
 pub use self::programs::DecodedProgram;
 use self::programs::ProgramLoads;
+use self::retained_blobs::RetainedBlobs;
 pub use self::retention::ExpiredGroups;
 pub(crate) use self::retention::Retention;
 use crate::content::Content;
@@ -40,7 +47,7 @@ use crate::context::Context;
 use crate::ids::{Digest, PartyId};
 use crate::key_setup;
 use crate::preparation::PreparedProgram;
-use crate::register::{RegisterEvent, Registers};
+use crate::register::{RegisterEvent, RegisterKey, Registers};
 use crate::roster::Roster;
 use crate::time::Timestamp;
 pub use quorate_api::limits;
@@ -88,7 +95,7 @@ pub(crate) enum Command {
     UpdateContinuity,
     /// A register of this job that belongs to the engine, with this index, is decided.
     PassDecision(JobId, u32, Bytes),
-    /// The registers of these jobs were deleted.
+    /// The registers of these jobs were deleted, or an amendment has superseded them.
     RemoveJobs(Vec<JobId>),
 }
 
@@ -103,6 +110,12 @@ pub(crate) struct Directory {
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
     programs: ProgramLoads,
+    list_changes: ListChanges,
+    retained_blobs: RetainedBlobs,
+    /// The jobs that must be removed and opened again with an amended definition.
+    superseded_jobs: BTreeSet<JobId>,
+    /// The undecided amendment registers for which this party has proposed the end of the chain.
+    proposed_chain_ends: BTreeSet<RegisterKey>,
 }
 
 impl Directory {
@@ -121,6 +134,10 @@ impl Directory {
             jobs: BTreeMap::new(),
             open_jobs: BTreeSet::new(),
             programs: ProgramLoads::default(),
+            list_changes: ListChanges::default(),
+            retained_blobs: RetainedBlobs::default(),
+            superseded_jobs: BTreeSet::new(),
+            proposed_chain_ends: BTreeSet::new(),
             roster,
             registers,
             keys,
@@ -142,9 +159,10 @@ impl Directory {
             self.keys.handle_tick(context);
         }
         let now = context.get_confirmed_time();
+        self.end_due_amendments(now);
         let is_late = |job: &mut Job| match job.get_defaults() {
             Some(defaults) => defaults.has_refusal,
-            None => now >= job.instance.get_deadline(),
+            None => now >= job.instance.get_deadline() && !job.is_amendable,
         };
         let open_jobs = self.open_jobs.iter();
         let late_jobs = open_jobs.filter(|id| self.jobs.get_mut(id).is_some_and(is_late));
@@ -164,13 +182,17 @@ impl Directory {
         }
 
         (self.programs).decode_programs(context, &self.roster, &self.jobs, digest, data);
+        self.list_changes.handle_blob(context, digest, data);
     }
 
     pub fn install_program(&mut self, DecodedProgram(ids, program): DecodedProgram) {
         let prepared_program = (program.as_ref().ok())
             .and_then(|program| PreparedProgram::new(program, self.roster.get_parameters()));
-        for id in ids {
-            match (self.jobs.get_mut(&id), &program) {
+        for (id, digest) in ids {
+            match (
+                self.jobs.get_mut(&id).filter(|job| job.digest == digest),
+                &program,
+            ) {
                 (Some(job), Ok(program)) => {
                     job.set_program(program.clone(), prepared_program.clone())
                 }
@@ -213,6 +235,9 @@ impl Directory {
         context: &mut Context,
         content: &mut Content,
     ) -> Option<Command> {
+        if let Some(id) = self.superseded_jobs.pop_first() {
+            return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
+        }
         loop {
             match self.registers.poll_event(context)? {
                 RegisterEvent::Synced => return Some(Command::AdvanceAllJobs),
@@ -238,6 +263,7 @@ impl Directory {
                 RegisterEvent::Deleted { group, .. } => {
                     self.keys.handle_deletion(&group);
                     if let Some(id) = JobId::from_group(&group) {
+                        self.retained_blobs.release_blobs(context, content, &id);
                         return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
                     }
                 }

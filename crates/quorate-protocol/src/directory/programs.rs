@@ -14,9 +14,9 @@ use crate::context::Context;
 use crate::ids::{Digest, encode_value};
 use crate::roster::Roster;
 
-/// The program of these jobs, or why it is invalid.
+/// The program of the jobs with these IDs and digests, or why it is invalid.
 pub struct DecodedProgram(
-    pub(super) Vec<JobId>,
+    pub(super) Vec<(JobId, Digest)>,
     pub(super) Result<Arc<Program>, String>,
 );
 
@@ -44,7 +44,11 @@ impl ProgramLoads {
     ) {
         let mut groups = BTreeMap::new();
         for id in self.0.remove(&digest).unwrap_or_default() {
-            if let Some(job) = jobs.get(&id) {
+            // An amendment may have replaced the job.
+            if let Some(job) = jobs
+                .get(&id)
+                .filter(|job| job.get_program_blob().digest == digest)
+            {
                 let specification = job.instance.get_specification();
                 let report = job.get_report().cloned();
                 let key =
@@ -52,7 +56,7 @@ impl ProgramLoads {
                 let (.., ids) = groups
                     .entry(key)
                     .or_insert((specification, report, Vec::new()));
-                ids.push(id);
+                ids.push((id, job.digest));
             }
         }
         for (specification, report, ids) in groups.into_values() {

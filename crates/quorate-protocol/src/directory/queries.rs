@@ -112,7 +112,7 @@ impl Directory {
         if instance.is_some_and(is_early) {
             return Err(Refusal::NotOpen(id.clone()));
         }
-        Ok(job.filter(|_| self.registers.is_synced()))
+        Ok(job.filter(|job| self.registers.is_synced() && !job.is_amendable))
     }
 
     pub fn check_not_deleted(&self, id: &JobId) -> Result<(), Refusal> {
@@ -153,6 +153,21 @@ impl Directory {
     /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input to an
     /// occurrence that was not cancelled, or else absence. Returns `None` until that is decided.
     pub fn find_carried_value(&self, instance: &JobInstance, bank: usize) -> Option<SlotValue> {
+        if let Some(restatement) = instance.get_specification().get_restatement() {
+            if restatement.bank.to_index() == bank
+                || self.check_not_deleted(&restatement.source).is_err()
+            {
+                return Some(SlotValue::Closed);
+            }
+            let input = self
+                .jobs
+                .get(&restatement.source)?
+                .get_plan()?
+                .value
+                .inputs
+                .get(bank)?;
+            return Some(input.clone().map_or(SlotValue::Closed, SlotValue::Carried));
+        }
         let id = instance.get_id();
         let predecessors = std::iter::successors(id.get_predecessor(), JobId::get_predecessor);
         for predecessor in predecessors.map_while(|id| self.jobs.get(&id)) {
@@ -170,8 +185,13 @@ impl Directory {
         Some(SlotValue::Closed)
     }
 
-    /// Returns whether an undecided occurrence may still take carried inputs from the plan of `id`.
+    /// Returns whether an undecided job may still take carried inputs from the plan of `id`.
     pub(super) fn is_carry_source(&self, id: &JobId) -> bool {
+        let mut restatements = (self.iter_open_jobs())
+            .filter_map(|(_, job)| job.instance.get_specification().get_restatement());
+        if restatements.any(|restatement| restatement.source == *id) {
+            return true;
+        }
         for successor in std::iter::successors(id.get_successor(), JobId::get_successor) {
             let Some(job) = self.jobs.get(&successor) else {
                 return self.get_tombstone(&successor).is_none();

@@ -168,6 +168,7 @@ impl Retention {
                 }
                 continue;
             }
+            let tombstone = super::amendments::encode_tombstone(&job.instance, closing);
             // Only its set names the register group of a report.
             if directory.iter_reports(id).next().is_some() {
                 continue;

@@ -20,6 +20,8 @@ fn build_series() -> Series {
 pub(super) fn build_plan() -> Plan {
     let content = ContentId::from_bytes(b"content");
     let specification = Specification {
+        waits_for_deadline: false,
+        origin: Default::default(),
         id: "hourly".parse().unwrap(),
         program: content,
         counterparties: Some(content),
@@ -39,6 +41,7 @@ pub(super) fn build_plan() -> Plan {
         created_at: Timestamp(7),
     };
     let record = InputRecord {
+        terms: None,
         bundle: BundleId {
             header: content,
             parts: vec![content],

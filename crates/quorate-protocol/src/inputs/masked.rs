@@ -111,7 +111,7 @@ impl MaskedInputs {
             party,
             program: job.get_program()?,
             bank: PartyId(bank as u8),
-            job: job.instance.compute_occurrence_digest(record.occurrence),
+            job: record.get_source_digest(&job.instance),
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::{InputPart, Program};
+use quorate_circuit::{InputKind, InputPart, Program};
 
 use crate::bundle::{BundleError, OpenedBundle, VerifiedHeader};
 use crate::dealing::DealtHeader;
@@ -62,12 +62,21 @@ impl BundleOpener {
         part: Bytes,
     ) -> Result<InputShares, BundleError> {
         let layout = self.program.get_input_layout(self.bank.to_index());
-        let opened = self.open_header(header, &layout).or_else(|error| {
-            let bit_layout =
-                (self.program.get_bit_input_layout()).filter(|_| error == BundleError::WrongLayout);
-            self.open_header(header, &bit_layout.ok_or(error)?)
-        });
-        opened?.open_part(index, part)
+        // A carried input has the length of its own list.
+        let carried_layout = vec![InputPart {
+            kind: InputKind::Integers,
+            length: part.len() / size_of::<u64>(),
+            is_bank_randomness: false,
+        }];
+        let layouts = std::iter::once(layout)
+            .chain(self.program.get_bit_input_layout())
+            .chain([carried_layout]);
+        let opened = layouts
+            .map(|layout| self.open_header(header, &layout))
+            .find(|opened| !matches!(opened, Err(BundleError::WrongLayout)));
+        opened
+            .ok_or(BundleError::WrongLayout)??
+            .open_part(index, part)
     }
 
     fn open_header(

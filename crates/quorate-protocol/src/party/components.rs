@@ -127,6 +127,7 @@ impl Components {
         self.runs.advance_repair(context, resources);
         (resources.inputs).handle_tick(context, &mut resources.content, &resources.directory);
         resources.directory.handle_tick(context);
+        resources.directory.detect_lost_lists(&resources.content);
         self.apply_retention(context);
         self.runs.advance_backlog(context, &mut self.resources);
         self.runs.advance_preparations(context, &mut self.resources);
@@ -179,6 +180,7 @@ impl Components {
             TaskOutput::Preparation(output) => {
                 (resources.preparations).handle_computed(context, content, *output)
             }
+            TaskOutput::Lists(lists) => resources.directory.install_list_change(*lists),
             TaskOutput::Program(program) => resources.directory.install_program(*program),
             TaskOutput::Input(output) => match *output {
                 InputOutput::Shares(plan, input, shares) => {

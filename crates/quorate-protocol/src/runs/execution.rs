@@ -8,11 +8,13 @@ use quorate_api::plan::JobFailure;
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::SharingParameters;
 
-use super::randomness::{OUTCOME_INDEX, bind_dealt_randomness, pass_decision, pass_decisions};
+use super::randomness::{
+    OUTCOME_INDEX, bind_dealt_randomness, get_dealing_index, pass_decision, pass_decisions,
+};
 use super::{Resources, Runs};
 use crate::context::Context;
 use crate::decided_plan::{Certainty, HashedPlan};
-use crate::directory::{Directory, FIRST_ENGINE_INDEX, JobRegisters};
+use crate::directory::{Directory, InputMaps, JobRegisters};
 use crate::engine::{Assignment, Outcome, RandomnessSource, RunState};
 use crate::ids::{Digest, encode_value};
 use crate::inputs::InputRequest;
@@ -42,17 +44,26 @@ impl Runs {
         } else if plan.decision.is_none() {
             return None;
         }
-        let (directory, engine) = (&resources.directory, &mut resources.engine);
-        let job = directory.get_job(id)?;
+        let (directory, engine) = (&mut resources.directory, &mut resources.engine);
         let parameters = directory.get_roster().get_parameters();
-        let key_epoch = match job.get_failure() {
+        let key_epoch = match directory.get_job(id)?.get_failure() {
             Some(failure) => Err(failure.clone()),
-            None => plan.value.check_runnable(parameters.threshold),
+            None => plan.value.check_runnable(directory.get_roster()),
         };
-        match key_epoch.and_then(|epoch| self.randomness.find_source(directory, job, epoch)) {
+        let input_maps = (key_epoch.clone())
+            .and_then(|_| directory.admit_inputs(context, &mut resources.content, id, &plan.value));
+        let job = directory.get_job(id)?;
+        let find_source = |maps| {
+            Ok((
+                self.randomness.find_source(directory, job, key_epoch?)?,
+                maps,
+            ))
+        };
+        match input_maps.and_then(find_source) {
             Ok(_) if job.get_report_set().is_some() => {}
-            Ok(source) => {
-                let mut assignment = assign_plan(parameters, &plan, job.get_program()?, source?);
+            Ok((source, input_maps)) => {
+                let mut assignment =
+                    assign_plan(parameters, &plan, job.get_program()?, source?, input_maps?);
                 assignment.due_at = assignment.due_at + job.get_rank_offset();
                 self.started_plans.insert(id.clone(), plan.clone());
                 self.jobs_by_plan.insert(plan.digest, id.clone());
@@ -147,8 +158,10 @@ impl Runs {
         index: u32,
         value: Bytes,
     ) {
-        if let Some(id) = self.randomness.get_job_id(job) {
-            let key = RegisterKey::new(&id.to_group(), FIRST_ENGINE_INDEX | index);
+        if let Some(id) = self.randomness.get_job_id(job)
+            && let Some(job) = directory.get_job(id)
+        {
+            let key = RegisterKey::new(&id.to_group(), get_dealing_index(job, index));
             if let Err(error) = directory.get_registers_mut().propose_value(key, value) {
                 tracing::warn!(job = %id, index, %error, "a proposal of the engine was refused");
             }
@@ -181,14 +194,18 @@ fn assign_plan(
     plan: &HashedPlan,
     program: Arc<Program>,
     randomness: RandomnessSource,
+    input_maps: InputMaps,
 ) -> Assignment {
     let due_at = plan.value.get_due_time();
 
     let included_banks = plan.value.get_included_banks();
     let bit_layout = program.get_bit_input_layout();
     let is_bit_input = |&bank: &usize| {
-        (plan.value.inputs[bank].as_ref().zip(bit_layout.as_ref()))
-            .is_some_and(|(record, layout)| record.bundle.has_bit_layout(layout, parameters))
+        (plan.value.inputs[bank].as_ref().zip(bit_layout.as_ref())).is_some_and(
+            |(record, layout)| {
+                record.terms.is_none() && record.bundle.has_bit_layout(layout, parameters)
+            },
+        )
     };
     let bit_input_banks = Vec::from_iter(included_banks.iter().copied().filter(is_bit_input));
     let v1_preparation = (bit_input_banks.first())
@@ -200,6 +217,7 @@ fn assign_plan(
         program_context: ProgramContext {
             included_banks,
             bit_input_banks,
+            input_maps,
             phase: match needs_dealers && !parameters.is_dealt {
                 true => Phase::Remainder,
                 false => Phase::Whole,

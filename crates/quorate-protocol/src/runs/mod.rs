@@ -58,9 +58,12 @@ impl Runs {
             return;
         };
         let due_at = plan.value.get_due_time();
-        let threshold = resources.directory.get_roster().get_parameters().threshold;
+
         if context.get_wall_time() - due_at > RECENT_DURATION
-            && plan.value.check_runnable(threshold).is_ok()
+            && plan
+                .value
+                .check_runnable(resources.directory.get_roster())
+                .is_ok()
             && resources.directory.iter_reports(id).next().is_none()
             && !self.jobs_by_plan.contains_key(&plan.digest)
             && !resources.engine.is_restoring(plan.digest)

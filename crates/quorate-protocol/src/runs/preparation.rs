@@ -84,7 +84,9 @@ impl Runs {
         while let Some(event) = resources.preparations.poll_event() {
             match event {
                 Event::Proposal(job, claim) => {
+                    let instance = &resources.directory.get_jobs()[&ids[&job]].instance;
                     let register = JobRegister::Preparation {
+                        amendment_count: instance.count_own_amendments(),
                         attempt: claim.get_attempt(),
                     };
                     resources.propose_value(context, (&ids[&job], register), &claim);

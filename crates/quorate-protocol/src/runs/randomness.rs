@@ -19,6 +19,17 @@ use crate::register::ContinuityValue;
 /// The index of the outcome register. Dealing leaves it free, because attempt 0 has no base.
 pub(super) const OUTCOME_INDEX: u32 = FIRST_ENGINE_INDEX;
 
+/// The bits of a dealing register's index that hold the number of the occurrence's own amendments.
+/// The engine leaves them zero, since a job has fewer than 2^12 stages.
+const AMENDMENT_MASK: u32 = 0xf000;
+
+/// Returns the register index of the engine's dealing register `index` of `job`.
+pub(super) fn get_dealing_index(job: &Job, index: u32) -> u32 {
+    FIRST_ENGINE_INDEX
+        | index
+        | job.instance.count_own_amendments() << AMENDMENT_MASK.trailing_zeros()
+}
+
 /// Where the masks of all jobs come from.
 pub enum Randomness {
     /// The PRSS keys of each plan's key epoch.
@@ -129,6 +140,8 @@ pub(super) fn pass_decision(
     match (index, job.get_plan()) {
         (OUTCOME_INDEX, Some(plan)) => engine.handle_outcome(context, plan.digest, value),
         (..=OUTCOME_INDEX, _) => {}
+        // The register belongs to a definition that an amendment has superseded.
+        _ if index != get_dealing_index(job, index & !AMENDMENT_MASK) => {}
         _ => engine.handle_decision(context, job.digest, value),
     }
 }

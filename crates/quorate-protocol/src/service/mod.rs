@@ -1,5 +1,6 @@
 //! Serves clients: dispatches their requests, and keeps those that wait for a change of a job.
 
+mod corrections;
 mod pending;
 mod proposals;
 mod reads;
@@ -18,10 +19,11 @@ use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 
+use self::corrections::amend_series;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
 use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer};
-use self::reads::{Outcome, load_content, read_definition, read_slot};
+use self::reads::{Outcome, load_content, read_definition, read_occurrence, read_slot};
 pub use self::relay::RelayMessage;
 use self::relay::{Relay, forward_request};
 use self::release::Releases;
@@ -170,7 +172,11 @@ impl Service {
                 return requester.send_response(context, ResponseBody::Busy);
             }
             RequestBody::CreateJob(definition) => definition.value.specification.id.clone(),
-            RequestBody::GetDefinition(job)
+            RequestBody::AmendSeries(proposal) => {
+                proposal.definition.value.specification.id.clone()
+            }
+            RequestBody::GetOccurrence { job, .. }
+            | RequestBody::GetDefinition(job)
             | RequestBody::GetContent(job, _)
             | RequestBody::GetSlot(job)
             | RequestBody::CommitInput { job, .. }
@@ -260,6 +266,12 @@ impl Service {
         let outcome = match body {
             RequestBody::CreateJob(definition) => {
                 create_job(context, resources, runs, member, definition, is_started)
+            }
+            RequestBody::AmendSeries(proposal) => {
+                amend_series(context, resources, member, proposal, is_started)
+            }
+            RequestBody::GetOccurrence { requires_final, .. } => {
+                read_occurrence(&resources.directory, id, *requires_final)
             }
             RequestBody::GetDefinition(_) => read_definition(&resources.directory, id),
             RequestBody::GetContent(_, digest) => {

@@ -9,6 +9,7 @@ use quorate_api::specification::Definition;
 use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
 use quorate_math::SharingParameters;
 
+use super::corrections::check_restatement;
 use super::reads::{Outcome, get_bank, read_definition};
 use crate::context::Context;
 use crate::decided_plan::ProposalState;
@@ -54,6 +55,9 @@ pub(super) fn create_job(
     {
         return Err(Refusal::ClockSkew);
     }
+    if !check_restatement(directory, context.get_wall_time(), member, specification)? {
+        return Ok(Some(ResponseBody::Busy));
+    }
     if runs.count_active_jobs(directory) >= MAX_ACTIVE_JOB_COUNT {
         return Err(Refusal::TooManyJobs);
     }
@@ -90,6 +94,11 @@ pub(super) fn commit_input(
     let Some(job) = directory.find_opened_job(context.get_wall_time(), id)? else {
         return Ok(None);
     };
+    if (job.instance.get_specification().get_restatement())
+        .is_some_and(|restatement| restatement.bank != bank)
+    {
+        return Err(Refusal::NotCorrectingBank(id.clone()));
+    }
     let value = match proposal {
         InputProposal::Input(record, _) => SlotValue::Fresh(record.clone()),
         &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
@@ -149,6 +158,9 @@ fn check_proposal(
         InputProposal::Input(record, _) if record.occurrence != job.instance.occurrence => {
             Err("the input names another occurrence".to_owned())
         }
+        InputProposal::Input(record, _) if !record.has_valid_terms(roster, &job.instance, bank) => {
+            Err("the terms are not those of this input".to_owned())
+        }
         InputProposal::Input(record, receipts) => {
             let statement = BundleStored {
                 job: job.digest,
@@ -202,6 +214,11 @@ pub(super) fn cancel_job(
             Ok(Some(ResponseBody::Done))
         }
         Some(Closing::Run { .. }) => Err(Refusal::AlreadyDue(id.clone())),
+        None if job.is_amendable() => {
+            let id = job.get_id();
+            resources.directory.request_final_definition(&id);
+            Ok(None)
+        }
         None => {
             if job.get_closing().is_none() && !job.should_close(context.get_wall_time()) {
                 let (id, closing) = (job.instance.get_id(), Closing::Cancelled { ends_series });

@@ -33,6 +33,15 @@ pub(super) fn read_definition(directory: &Directory, id: &JobId) -> Outcome {
     Ok(None)
 }
 
+pub(super) fn read_occurrence(directory: &Directory, id: &JobId, requires_final: bool) -> Outcome {
+    read_definition(directory, id)?;
+    directory.find_job(id)?;
+    let found = directory
+        .find_instance(id)
+        .filter(|&(_, is_final)| is_final || (!requires_final && directory.is_synced()));
+    Ok(found.map(|(instance, _)| ResponseBody::Definition(Box::new(instance.definition))))
+}
+
 pub(super) fn load_content(
     context: &mut Context,
     resources: &mut Resources,
@@ -42,23 +51,24 @@ pub(super) fn load_content(
 ) -> Outcome {
     let directory = &resources.directory;
     directory.check_not_deleted(id)?;
-    let Some(definition) = directory.get_definition(id) else {
+    let Some((instance, is_final)) = directory.find_instance(id) else {
         return Ok(None);
     };
     let table = match (id.get_report(), directory.get_job(id)) {
         (Some(_), None) => return Ok(None),
         (_, job) => job.map(|job| job.get_program_blob()),
     };
-    if !(definition.value.specification.iter_content().chain(table))
-        .any(|blob| blob.digest == digest)
+    if !(instance.get_specification().iter_content().chain(table)).any(|blob| blob.digest == digest)
+        && !directory.is_retained_blob(id, digest)
     {
+        // The party may not have learned an amendment yet.
+        if !is_final {
+            return Ok(None);
+        }
         let cause = format!("job {id} has no content {digest}");
         return Err(Refusal::InvalidRequest(cause));
     }
-    // The blob is referenced once the job, or any occurrence of its series, exists.
-    let is_referenced =
-        directory.get_jobs().contains_key(id) || directory.iter_occurrences(id).next().is_some();
-    if is_referenced && !std::mem::replace(is_started, true) {
+    if !std::mem::replace(is_started, true) {
         resources
             .content
             .load_blob(context, digest, CLIENT_PRIORITY);
@@ -67,7 +77,7 @@ pub(super) fn load_content(
 }
 
 pub(super) fn read_slot(
-    resources: &Resources,
+    resources: &mut Resources,
     now: Timestamp,
     member: MemberId,
     id: &JobId,
@@ -83,5 +93,6 @@ pub(super) fn read_slot(
         }
         Some(status)
     });
+    resources.directory.request_final_definition(id);
     Ok(status.map(ResponseBody::Slot))
 }

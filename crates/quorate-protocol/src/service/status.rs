@@ -164,13 +164,8 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
     let known_plan = job.get_plan().or(started_plan);
     let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
     let is_due = due_at < deadline_at || deadline_at <= context.get_wall_time();
-    let participation = (directory.get_input_owner(job).get_slots().iter())
-        .map(|slot| match slot.find_end(Certainty::Decided) {
-            end if end.fresh_count > 0 => Participation::Fresh,
-            end if end.record.is_some() => Participation::Stale,
-            _ => Participation::Absent,
-        })
-        .collect();
+    let inputs = (directory.get_input_owner(job).get_slots().iter())
+        .map(|slot| slot.find_end(Certainty::Decided).record);
     JobView {
         id: job.get_id(),
         state,
@@ -181,7 +176,11 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         committee: run
             .as_ref()
             .map_or(PartySet::default(), |run| run.committee),
-        participation,
+        participation: inputs
+            .clone()
+            .map(|input| Participation::from_input(&job.instance, input))
+            .collect(),
+        input_times: inputs.map(|input| Some(input?.committed_at)).collect(),
         lost_banks: resources.find_lost_banks(job),
         opened_at: job.instance.get_opening_time(),
         deadline_at,

@@ -91,6 +91,9 @@ struct ApprovalOption {
     /// Accept the program with this digest, from `program inspect`, although the policy lacks it
     #[arg(long, value_name = "DIGEST")]
     approve: Option<Digest>,
+    /// Consent to a restatement, whose recipients can compute this bank's correction
+    #[arg(long)]
+    restate: bool,
 }
 
 #[derive(Serialize)]
@@ -200,6 +203,7 @@ impl CheckCommand {
 
 impl ApprovalOption {
     fn apply_to(&self, job: Job) -> Job {
+        let job = job.with_restatement_consent(self.restate);
         match self.approve {
             Some(digest) => job.with_approval(digest),
             None => job,

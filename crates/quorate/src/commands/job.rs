@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::audit::AuditFile;
 use super::connection::ConnectionOptions;
+use super::job_correction::{AmendCommand, RestateCommand};
 use super::job_creation::CreateCommand;
 use super::output::{print_progress, print_result};
 use super::table::{format_list, format_record, format_table};
@@ -20,6 +21,10 @@ use super::table::{format_list, format_record, format_table};
 pub enum JobCommand {
     /// Create a job or a series of them; repeating the command is a success
     Create(Box<CreateCommand>),
+    /// Change a series from its next occurrence on; carried inputs stay valid
+    Amend(Box<AmendCommand>),
+    /// Repeat a finished occurrence as a new job, in which one bank corrects its input
+    Restate(RestateCommand),
     /// Show the specification of a job
     Show {
         #[command(flatten)]
@@ -107,6 +112,8 @@ impl JobCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
             Self::Create(command) => command.run_command(),
+            Self::Amend(command) => command.run_command(),
+            Self::Restate(command) => command.run_command(),
             Self::Show {
                 query,
                 program,

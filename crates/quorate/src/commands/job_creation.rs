@@ -20,6 +20,9 @@ pub struct CreateCommand {
     /// Time after which the job runs without further inputs [default: 10m, or the period if shorter]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     deadline: Option<Duration>,
+    /// Stay open until the deadline, so that the last bank can still replace its input
+    #[arg(long)]
+    wait_for_deadline: bool,
     /// Make a series, whose occurrences ID@1, ID@2, ... open now and then at the multiples of this period
     #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
     every: Option<Duration>,
@@ -93,6 +96,7 @@ impl CreateCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         let mut options = JobOptions {
             deadline: self.deadline,
+            wait_for_deadline: self.wait_for_deadline,
             every: self.every,
             start_at: self.start_at,
             max_input_age: self.max_input_age,

@@ -10,6 +10,7 @@ mod exit_status;
 mod file_options;
 mod input;
 mod job;
+mod job_correction;
 mod job_creation;
 mod key;
 mod log_queue;

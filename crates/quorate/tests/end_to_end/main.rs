@@ -6,6 +6,7 @@
 mod command;
 mod commands;
 mod consortium;
+mod corrections;
 mod dealt;
 mod deployment;
 mod disaster_recovery;

@@ -47,7 +47,17 @@ impl Cluster {
         threshold: usize,
         directory: DirectoryConfig,
     ) -> Self {
-        let parameters = SharingParameters::new(party_count, threshold).unwrap();
+        Self::start_with_parameters(
+            SharingParameters::new(party_count, threshold).unwrap(),
+            directory,
+        )
+        .await
+    }
+
+    pub async fn start_with_parameters(
+        parameters: SharingParameters,
+        directory: DirectoryConfig,
+    ) -> Self {
         let (roster, identities) =
             Roster::generate_local(parameters, &mut ChaCha20Rng::seed_from_u64(0));
         let (roster, identities) = (
@@ -112,6 +122,20 @@ impl Cluster {
             .await
             .unwrap();
         cluster
+    }
+
+    pub fn set_policy(&mut self, bank: usize, policy: Policy) {
+        let environment = TestEnvironment {
+            world: self.world.clone(),
+            member: MemberId(bank as u16),
+        };
+        self.banks[bank] = Client::new(
+            environment,
+            self.roster.clone(),
+            self.identities[bank].clone(),
+            policy,
+        )
+        .unwrap();
     }
 
     pub fn lock_world(&self) -> MutexGuard<'_, World> {

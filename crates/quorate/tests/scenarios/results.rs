@@ -72,6 +72,7 @@ async fn a_job_with_too_few_inputs_fails() {
             JobFailure::TooFewFreshInputs {
                 count: 2,
                 required_count: 3,
+                missing_banks: vec!["bank-03".to_owned(), "bank-04".to_owned()],
             },
         ),
         (
@@ -80,6 +81,7 @@ async fn a_job_with_too_few_inputs_fails() {
             JobFailure::TooFewBanks {
                 count: 3,
                 required_count: 4,
+                missing_banks: vec!["bank-04".to_owned()],
             },
         ),
     ] {

@@ -5,12 +5,14 @@ use quorate_circuit::report::ReportSet;
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
-use crate::client::get_member_name;
-use crate::job::Job;
+use crate::list_change::ListChange;
+use crate::names::get_member_name;
+use crate::specification::JobInstance;
 
 const RISK_DESK_NAME: &str = "risk-desk";
 
 /// The `[policy]` table of a bank's `client.toml`. It is checked before any input leaves the bank.
+/// An input to a series also carries it in its [`crate::input_terms::InputTerms`], which parties store.
 ///
 /// The defaults refuse the jobs whose results, subtracted from each other, isolate a bank
 /// (`journal/disclosure-defaults.md`).
@@ -49,6 +51,12 @@ pub struct Policy {
     /// The largest share of a file's distinct IDs that `skip_unknown` may skip. A list that omits more
     /// chooses the rows that reach the top.
     pub max_skipped_percent: u8,
+    /// The largest share of an input's list that amendments may remove while the input is carried.
+    pub max_removed_percent: u8,
+    /// Whether an input may be carried to a list that has one of its counterparties in another group.
+    pub allow_regrouping: bool,
+    /// How long after its submission a restatement may reuse an input. With 0, none may.
+    pub restatement_window_seconds: u32,
 }
 
 impl Default for Policy {
@@ -68,6 +76,9 @@ impl Default for Policy {
             currencies: Vec::new(),
             programs: Vec::new(),
             max_skipped_percent: 1,
+            max_removed_percent: 1,
+            allow_regrouping: false,
+            restatement_window_seconds: 0,
         }
     }
 }
@@ -136,6 +147,24 @@ pub enum PolicyViolation {
     /// See [`Policy::max_skipped_percent`].
     #[error("its list lacks {0} of the file's {1} IDs, and `max_skipped_percent` is {2}")]
     SkippedIds(usize, usize, u8),
+    /// See [`Policy::max_removed_percent`].
+    #[error(
+        "its list lacks {0} of the input's {1} counterparties, and `max_removed_percent` is {2}"
+    )]
+    RemovedIds(usize, usize, u8),
+    /// See [`Policy::allow_regrouping`].
+    #[error(
+        "its list has {0} of the input's counterparties in another group, and `allow_regrouping` is false"
+    )]
+    Regrouping(usize),
+    /// The input predates both the amendment and signed policies.
+    #[error("it is amended, and the input has no signed policy")]
+    Unsigned,
+    /// The bank has not consented to a restatement.
+    #[error(
+        "it is a restatement, which shows this bank's correction to its recipients; consent with --restate"
+    )]
+    Restatement,
 }
 
 impl Policy {
@@ -154,7 +183,8 @@ impl Policy {
         }
     }
 
-    pub(crate) fn get_min_bank_count(&self, supplier_count: usize) -> usize {
+    /// Returns the fewest inputs that a job with `supplier_count` suppliers must require.
+    pub fn get_min_bank_count(&self, supplier_count: usize) -> usize {
         self.min_bank_count
             .map_or(supplier_count, |count| count.min(supplier_count))
     }
@@ -175,17 +205,39 @@ impl Policy {
             ))
     }
 
-    /// Returns the first rule that `job` breaks.
-    pub fn check_job(&self, roster: &Roster, job: &Job) -> Result<(), PolicyViolation> {
-        let specification = job.instance.get_specification();
-        let creator = get_member_name(roster, job.instance.definition.signer);
+    /// Checks that an input may be carried across `change`.
+    pub fn check_list_change(&self, change: &ListChange) -> Result<(), PolicyViolation> {
+        let percent = self.max_removed_percent;
+        if 100 * change.removed_count > usize::from(percent) * change.old_count {
+            return Err(PolicyViolation::RemovedIds(
+                change.removed_count,
+                change.old_count,
+                percent,
+            ));
+        }
+        if change.regrouped_count > 0 && !self.allow_regrouping {
+            return Err(PolicyViolation::Regrouping(change.regrouped_count));
+        }
+        Ok(())
+    }
+
+    /// Returns the first rule that `job` breaks, with its `program` and a list that `has_groups`.
+    pub fn check_job(
+        &self,
+        roster: &Roster,
+        job: &JobInstance,
+        program: &Program,
+        has_groups: bool,
+    ) -> Result<(), PolicyViolation> {
+        let specification = job.get_specification();
+        let creator = get_member_name(roster, job.definition.signer);
         if !self.creators.contains(&creator) {
             return Err(PolicyViolation::Creator(creator));
         }
         let mut recipients =
             (specification.recipients.iter()).map(|entry| get_member_name(roster, entry.member));
         if let Some(name) = recipients.find(|name| !self.recipients.contains(name))
-            && job.get_custom_program().is_none()
+            && !matches!(program, Program::Custom(_))
         {
             return Err(PolicyViolation::Recipient(name));
         }
@@ -208,26 +260,20 @@ impl Policy {
         if !self.currencies.is_empty() && !specification.currency.as_ref().is_some_and(is_listed) {
             return Err(PolicyViolation::Currency);
         }
-        if !self.allow_groups
-            && job
-                .counterparties
-                .as_ref()
-                .is_some_and(|list| list.has_groups())
-        {
+        if !self.allow_groups && has_groups {
             return Err(PolicyViolation::Groups);
         }
-        self.check_program(job)
+        self.check_program(job, program)
     }
 
-    fn check_program(&self, job: &Job) -> Result<(), PolicyViolation> {
-        match &*job.program {
+    fn check_program(&self, job: &JobInstance, program: &Program) -> Result<(), PolicyViolation> {
+        match program {
             Program::Custom(_) => {
-                let digest = job.instance.get_specification().program.digest;
-                let is_approved = job.approved_program == Some(digest)
-                    || self
-                        .programs
-                        .iter()
-                        .any(|listed| listed.parse().ok() == Some(digest));
+                let digest = job.get_specification().program.digest;
+                let is_approved = self
+                    .programs
+                    .iter()
+                    .any(|listed| listed.parse().ok() == Some(digest));
                 is_approved
                     .then_some(())
                     .ok_or_else(|| PolicyViolation::Program(digest.to_string()))

@@ -1,0 +1,146 @@
+//! The conditions under which the parties may use an input in a job that its bank has not seen.
+
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::signed::Signable;
+use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::list_change::{InputRows, ListChange};
+use crate::plan::{InputRecord, Plan};
+use crate::policy::{FloorRule, Policy, PolicyViolation};
+use crate::specification::JobInstance;
+
+/// What a bank signs with its input to a series. It is stored, so a new field of it or of
+/// [`Policy`] takes a new variant in the encoding of [`InputRecord`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputTerms {
+    /// The digest of the input's header.
+    pub header: Digest,
+    /// The digest of the job that the input was submitted to.
+    pub job: Digest,
+    /// Its rows, if that job has a counterparty list.
+    pub rows: Option<InputRows>,
+    /// The bank's policy at that time.
+    pub policy: Policy,
+}
+
+impl Signable for InputTerms {
+    const CONTEXT: &'static str = "quorate v1 input terms";
+}
+
+impl InputTerms {
+    /// Returns the terms of an input to `job`. They narrow `policy` to the programs that the input fits.
+    pub fn new(job: &JobInstance, program: &Program, header: Digest, policy: &Policy) -> Self {
+        let specification = job.get_specification();
+        let (is_floored, programs) = match program {
+            Program::Report(report) => (report.is_floored, Vec::new()),
+            Program::ReportSet(set) => (set.is_floored, Vec::new()),
+            Program::Custom(_) => (false, vec![specification.program.digest.to_string()]),
+        };
+        Self {
+            header,
+            job: job.compute_digest(),
+            rows: InputRows::from_job(specification, program),
+            policy: Policy {
+                floor: if is_floored {
+                    FloorRule::Always
+                } else {
+                    FloorRule::Never
+                },
+                programs,
+                ..policy.clone()
+            },
+        }
+    }
+}
+
+impl InputRecord {
+    /// Returns the terms, which only an input to a series has, and none of release 0.1.0.
+    pub fn get_terms(&self) -> Option<&InputTerms> {
+        Some(&self.terms.as_ref()?.value)
+    }
+
+    /// Returns whether any terms are signed by `bank` for this input to `job`.
+    pub fn has_valid_terms(&self, roster: &Roster, job: &JobInstance, bank: PartyId) -> bool {
+        self.terms.as_ref().is_none_or(|signed| {
+            let terms = &signed.value;
+            signed.signer == bank.into()
+                && (terms.header, terms.job) == (self.bundle.header.digest, job.compute_digest())
+                && terms.rows.map(|rows| rows.list) == job.get_specification().counterparties
+                && signed.verify_signature(roster).is_ok()
+        })
+    }
+
+    /// Returns the digest of the job that this input of the plan of `job` was submitted to.
+    pub fn get_source_digest(&self, job: &JobInstance) -> Digest {
+        (self.get_terms()).map_or_else(
+            || job.compute_occurrence_digest(self.occurrence),
+            |terms| terms.job,
+        )
+    }
+
+    /// Returns the rows of this input and those of `job`, if they differ.
+    pub fn find_changed_rows(
+        &self,
+        job: &JobInstance,
+        program: &Program,
+    ) -> Option<[InputRows; 2]> {
+        let (old, new) = (
+            self.get_terms()?.rows?,
+            InputRows::from_job(job.get_specification(), program)?,
+        );
+        (old != new).then_some([old, new])
+    }
+
+    /// Checks that `job` may use this input. `change` compares [`Self::find_changed_rows`].
+    pub fn check_use(
+        &self,
+        roster: &Roster,
+        job: &JobInstance,
+        program: &Program,
+        change: Option<&ListChange>,
+    ) -> Result<(), PolicyViolation> {
+        let Some(InputTerms { policy, .. }) = self.get_terms() else {
+            return match job.get_specification().get_amendment() {
+                Some(amendment) if self.occurrence < Some(amendment.first_occurrence) => {
+                    Err(PolicyViolation::Unsigned)
+                }
+                _ => Ok(()),
+            };
+        };
+        let has_groups = change.is_some_and(|change| change.has_groups);
+        policy.check_job(roster, job, program, has_groups)?;
+        change.map_or(Ok(()), |change| policy.check_list_change(change))
+    }
+
+    /// Returns the end of the input's restatement window, if it has one.
+    pub fn get_restatement_deadline(&self) -> Option<Timestamp> {
+        let seconds = self.get_terms()?.policy.restatement_window_seconds;
+        (seconds > 0).then(|| self.committed_at + Duration::from_secs(seconds.into()))
+    }
+}
+
+impl Plan {
+    /// Returns until when every input allows a restatement, if all ever do.
+    pub fn get_restatement_deadline(&self) -> Option<Timestamp> {
+        self.inputs
+            .iter()
+            .flatten()
+            .map(InputRecord::get_restatement_deadline)
+            .min()?
+    }
+
+    /// Returns the indices of the banks whose inputs to a series allow no restatement at `time`.
+    pub fn find_closed_windows(&self, time: Timestamp) -> Vec<usize> {
+        let is_closed = |record: &InputRecord| {
+            record.occurrence.is_some() && record.get_restatement_deadline() < Some(time)
+        };
+        (0..self.inputs.len())
+            .filter(|&bank| self.inputs[bank].as_ref().is_some_and(is_closed))
+            .collect()
+    }
+}

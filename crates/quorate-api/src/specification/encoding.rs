@@ -1,0 +1,105 @@
+//! The signed and stored form of a specification.
+
+use std::time::Duration;
+
+use quorate_types::ids::PartySet;
+use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::series::Alignment;
+use super::{Origin, Recipient, Series, Specification};
+use crate::content_id::ContentId;
+use crate::job_id::JobId;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct EncodedSpecification {
+    id: JobId,
+    program: ContentId,
+    counterparties: Option<ContentId>,
+    recipients: Vec<Recipient>,
+    suppliers: PartySet,
+    deadline: Duration,
+    min_bank_count: usize,
+    currency: Option<String>,
+    as_of: Option<Timestamp>,
+    series: VersionedFields,
+}
+
+/// The fields from `series` on, in the first variant that can hold them. The durations are the period and
+/// the maximum input age. The first two variants have the encoding of release 0.1.0, so its digests hold.
+#[derive(Serialize, Deserialize)]
+enum VersionedFields {
+    None,
+    Creation(Duration, Duration),
+    Clock(Duration, Duration),
+    StartAt(Duration, Duration, Timestamp),
+    Extended(Option<(Duration, Duration, Alignment)>, bool, Origin),
+}
+
+impl From<Specification> for EncodedSpecification {
+    fn from(value: Specification) -> Self {
+        let series =
+            (value.series).map(|series| (series.period, series.max_input_age, series.alignment));
+        Self {
+            id: value.id,
+            program: value.program,
+            counterparties: value.counterparties,
+            recipients: value.recipients,
+            suppliers: value.suppliers,
+            deadline: value.deadline,
+            min_bank_count: value.min_bank_count,
+            currency: value.currency,
+            as_of: value.as_of,
+            series: match series {
+                _ if value.waits_for_deadline || value.origin != Origin::Creation => {
+                    VersionedFields::Extended(series, value.waits_for_deadline, value.origin)
+                }
+                None => VersionedFields::None,
+                Some((period, age, Alignment::Creation)) => VersionedFields::Creation(period, age),
+                Some((period, age, Alignment::Clock)) => VersionedFields::Clock(period, age),
+                Some((period, age, Alignment::StartAt(time))) => {
+                    VersionedFields::StartAt(period, age, time)
+                }
+            },
+        }
+    }
+}
+
+impl From<EncodedSpecification> for Specification {
+    fn from(value: EncodedSpecification) -> Self {
+        let add_defaults = |series| (series, false, Origin::Creation);
+        let (series, waits_for_deadline, origin) = match value.series {
+            VersionedFields::None => add_defaults(None),
+            VersionedFields::Creation(period, age) => {
+                add_defaults(Some((period, age, Alignment::Creation)))
+            }
+            VersionedFields::Clock(period, age) => {
+                add_defaults(Some((period, age, Alignment::Clock)))
+            }
+            VersionedFields::StartAt(period, age, time) => {
+                add_defaults(Some((period, age, Alignment::StartAt(time))))
+            }
+            VersionedFields::Extended(series, waits_for_deadline, origin) => {
+                (series, waits_for_deadline, origin)
+            }
+        };
+        Self {
+            id: value.id,
+            program: value.program,
+            counterparties: value.counterparties,
+            recipients: value.recipients,
+            suppliers: value.suppliers,
+            deadline: value.deadline,
+            min_bank_count: value.min_bank_count,
+            currency: value.currency,
+            as_of: value.as_of,
+            series: series.map(|(period, max_input_age, alignment)| Series {
+                period,
+                max_input_age,
+                alignment,
+            }),
+            waits_for_deadline,
+            origin,
+        }
+    }
+}

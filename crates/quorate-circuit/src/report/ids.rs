@@ -1,0 +1,24 @@
+//! The comparison of counterparty IDs, on which clients and parties must agree.
+
+use std::borrow::Cow;
+
+/// Returns the form in which IDs are compared.
+#[inline]
+pub fn normalize_id(id: &str) -> Cow<'_, str> {
+    let id = trim_id(id);
+    // Bytes from 'a' up include the lower-case letters and everything outside ASCII.
+    if id.bytes().fold(0, u8::max) >= b'a' {
+        Cow::Owned(id.to_uppercase())
+    } else {
+        Cow::Borrowed(id)
+    }
+}
+
+/// Returns `id` without surrounding white space.
+#[inline]
+pub fn trim_id(id: &str) -> &str {
+    match id.as_bytes() {
+        [b'!'..=b'~', .., b'!'..=b'~'] => id,
+        _ => id.trim(),
+    }
+}

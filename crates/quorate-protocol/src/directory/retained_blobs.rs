@@ -1,0 +1,57 @@
+//! Keeps the blobs that an occurrence needs besides those of its job: the content of an amendment
+//! until the job opens, and the lists of carried inputs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_api::content_id::ContentId;
+use quorate_api::job_id::JobId;
+use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
+
+use super::job::REPAIR_DELAY;
+use crate::content::Content;
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct RetainedBlobs(BTreeMap<JobId, BTreeSet<Digest>>);
+
+impl RetainedBlobs {
+    pub fn add_blobs(
+        &mut self,
+        now: Timestamp,
+        content: &mut Content,
+        id: &JobId,
+        blobs: impl IntoIterator<Item = ContentId>,
+    ) {
+        for blob in blobs {
+            if self
+                .0
+                .entry(id.with_report(None))
+                .or_default()
+                .insert(blob.digest)
+            {
+                content.add_reference(blob, now + REPAIR_DELAY);
+            }
+        }
+    }
+
+    pub fn contains_blob(&self, id: &JobId, digest: Digest) -> bool {
+        self.0
+            .get(id)
+            .is_some_and(|digests| digests.contains(&digest))
+    }
+
+    /// Releases the blobs of the deleted job `id`, or of all occurrences of the deleted series `id`.
+    pub fn release_blobs(&mut self, context: &mut Context, content: &mut Content, id: &JobId) {
+        let is_deleted =
+            |other: &JobId, _: &mut _| other == id || other.with_occurrence(None) == *id;
+        let range = id.with_occurrence(None)..=id.with_occurrence(Some(u32::MAX));
+        for digest in self
+            .0
+            .extract_if(range, is_deleted)
+            .flat_map(|(_, digests)| digests)
+        {
+            content.remove_reference(context, digest);
+        }
+    }
+}

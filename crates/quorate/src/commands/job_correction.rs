@@ -1,0 +1,151 @@
+//! `quorate job amend` and `quorate job restate`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use quorate_client::{AmendmentOptions, JobId, ListSource, RestatementOptions, format_time};
+use quorate_files::read_file_bytes;
+
+use super::connection::ConnectionOptions;
+use super::file_options::join_columns;
+use super::job_creation::read_reports;
+use super::output::print_progress;
+
+/// The arguments of `job amend`.
+#[derive(clap::Args)]
+pub struct AmendCommand {
+    /// The series
+    id: JobId,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    #[command(flatten)]
+    changes: ChangeArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+#[command(next_help_heading = "Changes")]
+struct ChangeArguments {
+    /// The new counterparty list, with the columns that the reports of a set name
+    #[arg(long, value_name = "FILE")]
+    counterparties: Option<PathBuf>,
+    /// Read the list from this sheet of a workbook
+    #[arg(long, value_name = "NAME", requires = "counterparties")]
+    sheet: Option<String>,
+    /// The list's own heading of a column, as in counterparty_id=LEI; may be repeated
+    #[arg(
+        long = "column",
+        value_name = "NAME=HEADING",
+        requires = "counterparties"
+    )]
+    columns: Vec<String>,
+    /// Replace the reports with the set in this TOML file
+    #[arg(long, value_name = "FILE", requires = "counterparties")]
+    reports: Option<PathBuf>,
+    /// Number of rows of the result
+    #[arg(long, value_name = "K")]
+    top: Option<usize>,
+    /// Release totals rounded to a multiple of this amount; 0.01 makes them exact
+    #[arg(long, value_name = "AMOUNT")]
+    round_to: Option<String>,
+    /// A member that gets the result, in place of the current ones; may be repeated
+    #[arg(long = "recipient", value_name = "NAME", value_delimiter = ',')]
+    recipients: Vec<String>,
+    /// Time after which an occurrence runs without further inputs
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    deadline: Option<Duration>,
+    /// Whether an occurrence stays open until its deadline, also after every bank has submitted
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    wait_for_deadline: Option<bool>,
+    /// How long a late bank's last input is carried forward
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    max_input_age: Option<Duration>,
+    /// Fail with fewer inputs
+    #[arg(long, value_name = "N")]
+    min_banks: Option<usize>,
+}
+
+/// The arguments of `job restate`.
+#[derive(clap::Args)]
+pub struct RestateCommand {
+    /// The finished occurrence, as in hourly@17
+    id: JobId,
+    /// A name that no other job has had
+    new_id: JobId,
+    /// The bank that corrects its input
+    #[arg(long, value_name = "NAME")]
+    bank: String,
+    /// Time after which the job fails without that input [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    deadline: Option<Duration>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+impl AmendCommand {
+    /// Runs the command.
+    pub fn run_command(self) -> anyhow::Result<()> {
+        let changes = self.changes;
+        let options = AmendmentOptions {
+            deadline: changes.deadline,
+            wait_for_deadline: changes.wait_for_deadline,
+            max_input_age: changes.max_input_age,
+            min_banks: changes.min_banks,
+            recipients: changes.recipients,
+            top: changes.top,
+            round_to: changes.round_to,
+            reports: changes.reports.as_deref().map(read_reports).transpose()?,
+            sheet: changes.sheet,
+            column: join_columns(&changes.columns),
+        };
+        let list = match changes.counterparties {
+            Some(path) => Some(ListSource::File(
+                path.display().to_string(),
+                read_file_bytes(&path)?.to_vec().into(),
+            )),
+            None => None,
+        };
+        self.connection.run_with_client(async |client, deadline| {
+            let job = client
+                .amend_series(&self.id, options, list, deadline)
+                .await?;
+            let opens_at = format_time(job.instance.get_opening_time());
+            print_progress(match job.instance.count_own_amendments() {
+                0 => format!(
+                    "Series {} already has these parameters; nothing changed",
+                    self.id
+                ),
+                _ => format!(
+                    "Series {} is amended from {}, which opens at {opens_at}",
+                    self.id,
+                    job.get_id()
+                ),
+            });
+            Ok(())
+        })
+    }
+}
+
+impl RestateCommand {
+    /// Runs the command.
+    pub fn run_command(self) -> anyhow::Result<()> {
+        let options = RestatementOptions {
+            new_id: self.new_id,
+            bank: self.bank.clone(),
+            deadline: self.deadline,
+        };
+        self.connection.run_with_client(async |client, deadline| {
+            let job = client
+                .restate_occurrence(&self.id, options, deadline)
+                .await?;
+            print_progress(format_args!(
+                "Job {} restates {}; it needs `input submit --restate` from {} by {}",
+                job.get_id(),
+                self.id,
+                self.bank,
+                format_time(job.instance.get_deadline())
+            ));
+            Ok(())
+        })
+    }
+}

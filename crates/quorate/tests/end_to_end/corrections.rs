@@ -1,0 +1,146 @@
+//! Amendments, skipped IDs and restatements, through the command line and the HTTP API.
+
+use std::time::{Duration, SystemTime};
+
+use crate::harness::{RISK_DESK, TestCluster, to_party};
+use crate::http_server::TestServer;
+
+fn build_list(count: usize) -> String {
+    "counterparty_id,name\n".to_owned()
+        + &String::from_iter((0..count).map(|index| format!("C{index},\n")))
+}
+
+/// Returns an input with the IDs of a list of `count` rows, in which C0 has `amount`.
+fn build_input(count: usize, amount: usize) -> String {
+    format!("counterparty_id,exposure\nC0,{amount}\n")
+        + &String::from_iter((1..count).map(|index| format!("C{index},0\n")))
+}
+
+#[test]
+fn every_member_gets_the_amended_list() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.write_file("list.csv", &build_list(2));
+    let start_at =
+        humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_secs(86_400));
+    cluster.run_as(RISK_DESK, &format!("job create hourly --counterparties list.csv --top 2 --every 1h --start-at {start_at}")).expect_success();
+    cluster
+        .run_as(RISK_DESK, "job create single --counterparties list.csv")
+        .expect_success();
+    cluster.write_file("list.csv", &build_list(3));
+    cluster
+        .run_as(RISK_DESK, "job amend single --top 1")
+        .expect_error(1, "not the ID of a series");
+    cluster
+        .run_as("bank-01", "job amend hourly --top 1")
+        .expect_error(1, "only the creator");
+    cluster
+        .run_as(RISK_DESK, "job amend hourly --deadline 2h")
+        .expect_error(2, "period");
+    let outcome = cluster.run_as(
+        RISK_DESK,
+        "job amend hourly --counterparties list.csv --wait-for-deadline",
+    );
+    assert!(outcome.expect_success().stderr.contains("from hourly@1"));
+
+    let server = TestServer::start_server(&cluster, RISK_DESK);
+    let amended = server
+        .call_api("POST /v1/jobs/hourly/amend", &build_list(4))
+        .parse_json();
+    assert_eq!(amended["job"]["amendment"], 2);
+    assert_eq!(amended["job"]["waits_for_deadline"], true);
+    assert_eq!(amended["report"]["result_row_count"], 2);
+    let amended = server
+        .call_api("POST /v1/jobs/hourly/amend?top=3", "")
+        .parse_json();
+    assert_eq!(amended["report"]["result_row_count"], 3);
+    let list = cluster.run_as("bank-02", "job show hourly --counterparties");
+    assert_eq!(list.expect_success().stdout, build_list(4));
+}
+
+#[test]
+fn a_bank_skips_unlisted_ids_and_restates_its_input() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    for bank in 1..=4 {
+        let path = cluster.get_client_config_path(to_party(bank));
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(
+            path,
+            text.replace("window_seconds = 0", "window_seconds = 86400"),
+        )
+        .unwrap();
+    }
+    cluster.write_file("list.csv", &build_list(99));
+    let start_at = humantime::format_rfc3339_seconds(SystemTime::now());
+    cluster.run_as(RISK_DESK, &format!("job create daily --counterparties list.csv --top 1 --every 1day --deadline 1day --start-at {start_at}")).expect_success();
+    cluster.write_file("input.csv", &build_input(101, 1));
+    cluster
+        .run_as("bank-01", "input submit daily input.csv")
+        .expect_error(2, "line 101: unknown counterparty_id \"C99\"")
+        .expect_error(2, "\"C100\" (line 102)");
+    let submit = "input submit daily input.csv --skip-unknown";
+    cluster
+        .run_as("bank-01", submit)
+        .expect_error(1, "max_skipped_percent");
+    cluster.write_file("input.csv", &build_input(100, 1));
+    for bank in 2..=4 {
+        assert!(
+            cluster
+                .run_as(to_party(bank), submit)
+                .expect_success()
+                .stderr
+                .contains("\"C99\"")
+        );
+    }
+    let [desk, bank] =
+        [RISK_DESK, "bank-01"].map(|member| TestServer::start_server(&cluster, member));
+    let saved = bank.call_api(
+        "PUT /v1/jobs/daily/input?skip_unknown=true",
+        &build_input(100, 1),
+    );
+    assert_eq!(saved.parse_json()["skipped_ids"][0], "C99");
+    let get_total = |id: &str| {
+        let arguments = format!("job result {id} --wait --format json --certificate certificate");
+        cluster.run_as(RISK_DESK, &arguments).parse_json()["rows"][0]["total_exposure"].clone()
+    };
+    assert_eq!(get_total("daily@1"), "4.00");
+
+    cluster
+        .run_as(RISK_DESK, "job restate daily@1 first --bank bank-02")
+        .expect_success();
+    cluster.write_file("input.csv", &build_input(99, 10));
+    cluster
+        .run_as("bank-02", "input submit first input.csv")
+        .expect_error(1, "--restate");
+    cluster
+        .run_as(
+            "bank-02",
+            "input submit first input.csv --restate --receipt receipt",
+        )
+        .expect_success();
+    assert_eq!(get_total("first"), "13.00");
+    let roster = cluster.get_directory().join("roster.toml");
+    let audit = cluster.run_quorate(&format!(
+        "audit verify certificate receipt --roster {}",
+        roster.display()
+    ));
+    assert!(
+        audit
+            .expect_success()
+            .stdout
+            .contains("includes this input")
+    );
+
+    let created = desk.call_api(
+        "POST /v1/jobs/daily@1/restate?new_id=second&bank=bank-01",
+        "",
+    );
+    assert_eq!(created.parse_json()["job"]["restated_job"], "daily@1");
+    bank.call_api("PUT /v1/jobs/second/input", &build_input(99, 20))
+        .expect_error(403, "outside_policy", "restatement");
+    bank.call_api(
+        "PUT /v1/jobs/second/input?restate=true",
+        &build_input(99, 20),
+    )
+    .expect_success();
+    assert_eq!(get_total("second"), "23.00");
+}

@@ -1,0 +1,48 @@
+"""Amendments, skipped IDs and restatements against real parties."""
+
+from datetime import UTC, datetime, timedelta
+
+import pandas as pd
+import pytest
+from local_cluster import TIMEOUT_SECONDS
+
+import quorate
+
+
+def test_an_amendment_keeps_the_reports_of_a_set(clients):
+    desk, bank, *_ = clients
+    desk.create_report(
+        "amended",
+        pd.DataFrame({"counterparty_id": ["A"], "sector": ["energy"]}),
+        reports=[{"name": "energy", "where": {"sector": "energy"}}],
+        every="1h",
+        start_at=datetime.now(UTC) + timedelta(days=1),
+    )
+    with pytest.raises(quorate.InvalidInputError, match="sector"):
+        desk.amend_series("amended", ["A", "B"])
+    table = pd.DataFrame({"counterparty_id": ["A", "B"], "name": ["", "Beta"], "sector": "energy"})
+    assert desk.amend_series("amended", table, wait_for_deadline=True) == "amended@1"
+    assert desk.amend_series("amended", deadline=timedelta(minutes=5)) == "amended@1"
+    assert bank.get_counterparties("amended") == [("A", "", None), ("B", "Beta", None)]
+
+
+def test_a_bank_skips_an_unlisted_id_and_restates_its_input(cluster, clients):
+    desk, ids = clients[0], [f"C{index}" for index in range(100)]
+    desk.create_report("restated", ids, every="1day", deadline="1day", start_at=datetime.now(UTC))
+    for name in cluster.banks:
+        text = cluster.get_config_path(name).read_text()
+        path = cluster.get_config_path(name).with_name("restating.toml")
+        path.write_text(text.replace("window_seconds = 0", "window_seconds = 86400"))
+        with (
+            quorate.Client(path, timeout=TIMEOUT_SECONDS) as bank,
+            pytest.warns(quorate.SkippedIdsWarning, match="'X'"),
+        ):
+            bank.submit_exposures("restated", dict.fromkeys([*ids, "X"], 1), skip_unknown=True)
+    assert desk.get_report("restated@1").rows[0].total_exposure == 4
+
+    desk.restate_occurrence("restated@1", "corrected", bank="bank-01")
+    with pytest.raises(quorate.RefusedError, match="restatement"):
+        clients[1].submit_exposures("corrected", {"C5": 7})
+    clients[1].submit_exposures("corrected", {"C5": 7}, restate=True)
+    report = desk.get_report("corrected")
+    assert (report.rows[0], report.stale_inputs) == ((1, "C5", "", 10), [])
