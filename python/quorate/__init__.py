@@ -27,7 +27,17 @@ from quorate.functions import (
     where,
 )
 from quorate.program import Program
-from quorate.records import ClusterStatus, Counterparty, JobStatus, ProgramResult, Report, ReportRow
+from quorate.records import (
+    ClusterStatus,
+    Counterparty,
+    FailedJob,
+    JobStatus,
+    ProgramResult,
+    Report,
+    ReportChanges,
+    ReportRow,
+    RowChange,
+)
 
 atexit.register(_native.stop_runtime)
 
@@ -39,6 +49,7 @@ __all__ = [
     "ClusterStatus",
     "ClusterTimeoutError",
     "Counterparty",
+    "FailedJob",
     "InvalidInputError",
     "JobFailedError",
     "JobStatus",
@@ -49,7 +60,9 @@ __all__ = [
     "QuorateError",
     "RefusedError",
     "Report",
+    "ReportChanges",
     "ReportRow",
+    "RowChange",
     "SkippedIdsWarning",
     "UnfinishedError",
     "broadcast_to",

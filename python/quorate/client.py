@@ -4,7 +4,7 @@ import json
 import operator
 import os
 import warnings
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -28,13 +28,16 @@ from quorate.records import (
     Counterparty,
     Duration,
     ExposureOptions,
+    FailedJob,
     FileOptions,
     JobOptions,
     JobStatus,
     ProgramResult,
     Report,
+    ReportChanges,
     ReportOptions,
     ReportRow,
+    RowChange,
 )
 
 _DURATION_OPTIONS = ("deadline", "every", "max_input_age")
@@ -223,7 +226,62 @@ class Client:
         ]
         limits = {row[1]: Decimal(row[4]) for row in rows if row[4] is not None}
         missing = {row[1]: row[5] for row in rows if row[5]}
-        return Report(rows=report_rows, limits=limits, missing_banks=missing, **json.loads(fields))
+        return Report(
+            rows=report_rows,
+            limits=limits,
+            report=report,
+            missing_banks=missing,
+            **json.loads(fields),
+        )
+
+    def get_changes(
+        self,
+        job_id: str,
+        *,
+        report: str | None = None,
+        wait: bool = True,
+        timeout: Duration | None = None,
+    ) -> ReportChanges:
+        """Returns the entries, exits and moves since the previous report of a series."""
+        text = self._get_client().get_changes(job_id, report, wait, self._format_timeout(timeout))
+        fields = json.loads(text)
+        rows = fields.pop("rows")
+        for row in rows:
+            for key in ("total_exposure", "previous_total_exposure", "difference"):
+                row[key] = None if row[key] is None else Decimal(row[key])
+        return ReportChanges(rows=[RowChange(**row) for row in rows], **fields)
+
+    def export_csv(
+        self,
+        job_id: str,
+        *,
+        report: str | None = None,
+        columns: Sequence[str] = (),
+        changes: bool = False,
+        wait: bool = True,
+        timeout: Duration | None = None,
+    ) -> str:
+        """Returns a report or its `changes` as `quorate job result --format csv` prints them."""
+        names = columns if isinstance(columns, str) else ",".join(columns)
+        return self._get_client().export_csv(
+            (job_id, report), names or None, changes, wait, self._format_timeout(timeout)
+        )
+
+    def follow_reports(
+        self, job_id: str, *, report: str | None = None, timeout: Duration | None = None
+    ) -> Iterator[Report | FailedJob]:
+        """Yields the reports of `job_id` and of each later occurrence, until the series ends.
+
+        `report` selects one report of a set. `timeout` applies to each request to the parties.
+        """
+        cursor = _native.Client.create_cursor(job_id, report)
+        timeout = self._format_timeout(timeout)
+        while step := self._get_client().wait_for_next_result(cursor, timeout):
+            cursor, fields = step[0], json.loads(step[1])
+            if "failure" in fields:
+                yield FailedJob(**fields)
+            else:
+                yield self.get_report(**fields, timeout=timeout)
 
     def get_outputs(
         self, job_id: str, *, wait: bool = True, timeout: Duration | None = None
@@ -250,9 +308,24 @@ class Client:
         status = self._get_client().get_status(job_id, self._format_timeout(timeout))
         return cast("JobStatus", json.loads(status))
 
-    def list_jobs(self, *, timeout: Duration | None = None) -> list[JobStatus]:
-        """Returns the most recently opened jobs, newest first."""
-        statuses = self._get_client().list_jobs(self._format_timeout(timeout))
+    def list_jobs(
+        self,
+        series: str | None = None,
+        *,
+        since: datetime | str | None = None,
+        until: datetime | str | None = None,
+        after: str | None = None,
+        limit: int | None = None,
+        timeout: Duration | None = None,
+    ) -> list[JobStatus]:
+        """Returns up to `limit` jobs that opened from `since` and before `until`, newest first.
+
+        `after` is the ID of the last job of the previous page.
+        """
+        options = {"series": series, "since": since, "until": until, "after": after, "limit": limit}
+        statuses = self._get_client().list_jobs(
+            _encode_options(options), self._format_timeout(timeout)
+        )
         return cast("list[JobStatus]", json.loads(statuses))
 
     def cancel_job(self, job_id: str, *, timeout: Duration | None = None) -> None:

@@ -154,6 +154,8 @@ class Report(Result):
     rows: list[ReportRow] = field(repr=False)
     # The limit of each row by its ID, in a report of the totals above their limits.
     limits: dict[str, Decimal] = field(default_factory=dict, repr=False)
+    # The name that selected the report in its set.
+    report: str | None = None
     # By the ID of a row, the stale banks whose inputs lack it.
     missing_banks: dict[str, list[str]] = field(default_factory=dict, repr=False)
 
@@ -163,3 +165,42 @@ class ProgramResult(Result):
     """The result of a program: the outputs that this recipient gets, by name."""
 
     outputs: Outputs = field(repr=False)
+
+
+class RowChange(NamedTuple):
+    """A row that differs from the previous report. A value that a report lacks is `None`."""
+
+    rank: int | None
+    counterparty_id: str
+    name: str
+    total_exposure: Decimal | None
+    change: Literal["entry", "exit", "move"]
+    previous_rank: int | None
+    previous_total_exposure: Decimal | None
+    difference: Decimal | None
+    missing_banks: list[str]
+
+
+@dataclass(frozen=True)
+class ReportChanges:
+    """The changes since the report of `previous_job_id`. Without one, every row is an entry."""
+
+    job_id: str
+    report: str | None
+    currency: str | None
+    as_of: str | None
+    absent_banks: list[str]
+    stale_banks: list[str]
+    previous_job_id: str | None
+    previous_absent_banks: list[str]
+    previous_stale_banks: list[str]
+    rows: list[RowChange] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class FailedJob:
+    """A job without a result, or one `report` of a set without one."""
+
+    job_id: str
+    report: str | None
+    failure: str

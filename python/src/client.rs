@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use pyo3::prelude::*;
 use quorate_client::{
-    AuditDocument, ClientError, Job, JobId, JobOptions, JobParameters, JobResult, NetworkClient,
-    compute_program_digest,
+    AuditDocument, ClientError, Job, JobId, JobOptions, JobParameters, JobResult, ListOptions,
+    NetworkClient, ResultCursor, compute_program_digest,
 };
-use quorate_files::format_amount;
+use quorate_files::{CsvColumns, format_amount};
 use quorate_types::time::Timestamp;
 use serde_json::json;
 
@@ -73,10 +73,11 @@ impl Client {
         )
     }
 
-    fn list_jobs(&self, python: Python<'_>, timeout: &str) -> PyResult<String> {
+    fn list_jobs(&self, python: Python<'_>, options: &str, timeout: &str) -> PyResult<String> {
+        let options: ListOptions = decode_options(options)?;
         encode_json(
-            &self.run_operation(python, timeout, async |client, deadline| {
-                client.list_jobs(deadline).await
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                client.list_job_page(&options, deadline).await
             })?,
         )
     }
@@ -272,6 +273,83 @@ impl Client {
                 ))
             },
         )
+    }
+
+    /// Returns the JSON of the changes since the previous report.
+    fn get_changes(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        report: Option<String>,
+        should_wait: bool,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let id = parse_job_id(id)?;
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                let result = client
+                    .get_named_result(&id, report.as_deref(), should_wait, deadline)
+                    .await?;
+                let comparison = client.compare_with_previous(result, deadline).await?;
+                Ok(run_blocking(move || comparison.compute_changes()).await)
+            })?,
+        )
+    }
+
+    /// `selector` is the job ID and the name of the report.
+    fn export_csv(
+        &self,
+        python: Python<'_>,
+        selector: (String, Option<String>),
+        columns: Option<&str>,
+        has_changes: bool,
+        should_wait: bool,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let (id, report) = (parse_job_id(&selector.0)?, selector.1);
+        let columns = columns.map(str::parse::<CsvColumns>).transpose();
+        let columns = columns.map_err(convert_input_error)?.unwrap_or_default();
+        self.run_operation(python, timeout, async move |client, deadline| {
+            let result = client
+                .get_named_result(&id, report.as_deref(), should_wait, deadline)
+                .await?;
+            if has_changes {
+                let comparison = client.compare_with_previous(result, deadline).await?;
+                return Ok(run_blocking(move || comparison.render_csv(&columns)).await);
+            }
+            run_blocking(move || Ok(result.to_report()?.render_csv(&columns))).await
+        })
+    }
+
+    /// Returns the JSON of the cursor at the job `id`.
+    #[staticmethod]
+    fn create_cursor(id: &str, report: Option<String>) -> PyResult<String> {
+        encode_json(&ResultCursor::new(parse_job_id(id)?, report))
+    }
+
+    /// Returns the JSON of the next cursor and of the job, report and failure at `cursor`.
+    fn wait_for_next_result(
+        &self,
+        python: Python<'_>,
+        cursor: &str,
+        timeout: &str,
+    ) -> PyResult<Option<(String, String)>> {
+        let mut cursor: ResultCursor = decode_options(cursor)?;
+        let next = self.run_operation(python, timeout, async move |client, deadline| {
+            let timeout = deadline - client.compute_deadline(Default::default());
+            let outcome = client.wait_for_next_result(&mut cursor, timeout).await?;
+            Ok(outcome.map(|outcome| (cursor, outcome)))
+        })?;
+        let Some((cursor, outcome)) = next else {
+            return Ok(None);
+        };
+        let fields = match outcome {
+            Ok(result) => {
+                json!({"job_id": result.job.get_id(), "report": result.get_report_name()})
+            }
+            Err(failure) => json!(failure),
+        };
+        Ok(Some((encode_json(&cursor)?, fields.to_string())))
     }
 
     /// Returns the outputs, and the JSON of the other fields.

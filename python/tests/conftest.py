@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from local_cluster import RISK_DESK, TIMEOUT_SECONDS, start_cluster
+from local_cluster import RISK_DESK, TIMEOUT_SECONDS, run_occurrence, start_cluster
 
 import quorate
 
@@ -33,3 +33,17 @@ def clients(cluster):
     yield clients
     for client in clients:
         client.close()
+
+
+@pytest.fixture(scope="module")
+def ended_series(clients, request):
+    """The IDs of the only two results of a series. bank-04 is stale in the second."""
+    desk, *banks = clients
+    series = request.module.__name__
+    desk.create_report(series, {"A": "Alpha", "B": "Beta", "C": "Gamma"}, top=2, every="3s")
+    job_ids = [
+        run_occurrence(desk, banks, series, {"A": 3, "B": 2, "C": 1}),
+        run_occurrence(desk, banks[:3], series, {"B": 5, "C": 2}),
+    ]
+    desk.cancel_job(series)
+    return job_ids

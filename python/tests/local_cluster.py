@@ -2,9 +2,12 @@
 
 import contextlib
 import subprocess
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+
+import quorate
 
 RISK_DESK = "risk-desk"
 # Long enough for a loaded machine with two cores. Only a failing test waits this long.
@@ -69,3 +72,18 @@ def start_cluster(
         yield cluster
     finally:
         cluster.run_command("cluster", "down", cluster.directory)
+
+
+def run_occurrence(
+    desk: quorate.Client, banks: list[quorate.Client], series: str, exposures: dict[str, int]
+) -> str:
+    """Repeats the submissions until they all reach one occurrence, and returns its ID."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        job_id = desk.get_status(series)["id"]
+        with contextlib.suppress(quorate.RefusedError):
+            for bank in banks:
+                bank.submit_exposures(job_id, exposures)
+            return desk.get_report(job_id).job_id
+        time.sleep(0.1)
+    raise TimeoutError

@@ -1,23 +1,19 @@
 """The dashboard in a real browser: `chromium` on PATH, or the program in QUORATE_BROWSER."""
 
-import contextlib
 import csv
 import json
 import os
 import re
 import shutil
 import signal
-import time
 import urllib.parse
 import urllib.request
 from datetime import UTC, datetime
 
 import openapi_spec_validator
 import pytest
-from local_cluster import RISK_DESK, TIMEOUT_SECONDS, start_cluster
+from local_cluster import RISK_DESK, TIMEOUT_SECONDS, run_occurrence, start_cluster
 from playwright.sync_api import expect, sync_playwright
-
-import quorate
 
 HTML_NAME = '<img src="icon.svg" onerror="document.title=1"><b>Acme</b>'
 FORMULA_NAME = "=SUM(1,2)"
@@ -250,20 +246,8 @@ def test_a_stale_input_is_named_and_does_not_count_as_submitted(page, cluster, c
     desk, *banks = clients
     desk.create_report("carried", ["A"], every="3s", start_at=datetime.now(UTC))
 
-    def run_occurrence(suppliers):
-        """Repeats the submissions until they all reach one occurrence."""
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            job_id = desk.get_status("carried")["id"]
-            with contextlib.suppress(quorate.RefusedError):
-                for bank in suppliers:
-                    bank.submit_exposures(job_id, {"A": len(suppliers)})
-                return desk.get_report(job_id).job_id
-            time.sleep(0.1)
-        raise TimeoutError
-
-    run_occurrence(banks)
-    job_id = run_occurrence(banks[:3])
+    run_occurrence(desk, banks, "carried", {"A": 4})
+    job_id = run_occurrence(desk, banks[:3], "carried", {"A": 3})
     desk.cancel_job("carried")
     with cluster.start_server(RISK_DESK) as server:
         sign_in(page, server)
@@ -277,3 +261,17 @@ def test_a_stale_input_is_named_and_does_not_count_as_submitted(page, cluster, c
             "rank,counterparty_id,total_exposure,name,absent_banks,stale_banks",
             "1,A,13.00,,,bank-04",
         ]
+
+
+def test_an_occurrence_shows_its_changes(page, cluster, ended_series):
+    first_id, job_id = ended_series
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        page.locator("#jobs").get_by_role("link", name=job_id, exact=True).click()
+        expect(page.locator("#changes h2 small")).to_have_text("1 entry, 1 exit, 1 move")
+        cells = ["entry", "Gamma", "C", "\N{EN DASH} → 2", "\N{EN DASH}", "7.00", "\N{EN DASH}"]
+        cells += ["exit", "Alpha", "A", "1 → \N{EN DASH}", "12.00", "\N{EN DASH}", "\N{EN DASH}"]
+        cells += ["move", "Beta", "B", "2 → 1", "8.00", "17.00", "9.00"]
+        expect(page.locator("#changes td")).to_have_text(cells)
+        page.locator("#changes").get_by_role("link", name=first_id).click()
+        expect(page.locator("#changes")).to_contain_text("no previous report")

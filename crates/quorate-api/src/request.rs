@@ -15,6 +15,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::client_frame::{deserialize_blob, deserialize_blobs};
+use crate::job_filter::JobFilter;
 use crate::job_id::JobId;
 use crate::plan::{InputRecord, JobFailure, Participation, Plan};
 use crate::refusal::Refusal;
@@ -82,12 +83,7 @@ pub enum RequestBody {
     /// Answered with `ResultShare` or `Failed`, preceded by `Unfinished` if the job has not ended.
     GetResult(JobId),
     /// Answered with `Jobs`: the most recently opened ones, also below quorum.
-    ListJobs {
-        /// Selects one job, or the occurrences of one series.
-        id: Option<JobId>,
-        /// Selects only the newest job that has a result.
-        is_last_finished: bool,
-    },
+    ListJobs(JobFilter),
     /// Answered with `PartyStatus`, also below quorum.
     GetPartyStatus,
     /// Passes a request on to parties that the client cannot reach. Answered with `Relayed`.

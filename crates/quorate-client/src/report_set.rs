@@ -118,6 +118,13 @@ impl Job {
     }
 }
 
+impl JobResult {
+    /// Returns the name of the report in its set.
+    pub fn get_report_name(&self) -> Option<&str> {
+        Some(&self.set_report.as_ref()?.name)
+    }
+}
+
 impl<E: Environment> Client<E> {
     /// Like [`Self::get_result_by_id`]. Of a set, it returns the report `name` as soon as that is ready.
     pub async fn get_named_result(

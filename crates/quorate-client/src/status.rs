@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::{JobFailure, Participation};
 use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
 use quorate_files::StaleInput;
@@ -155,19 +157,17 @@ impl<E: Environment> Client<E> {
 
     /// Returns the most recently opened jobs, newest first.
     pub async fn list_jobs(&self, deadline: Timestamp) -> Result<Vec<JobStatus>, ClientError> {
-        self.list_matching_jobs(None, deadline).await
+        self.list_filtered_jobs(JobFilter::default(), deadline)
+            .await
     }
 
-    /// Like [`Self::list_jobs`], but `id` selects one job, or the occurrences of one series.
-    pub async fn list_matching_jobs(
+    pub(crate) async fn list_filtered_jobs(
         &self,
-        id: Option<&JobId>,
+        filter: JobFilter,
         deadline: Timestamp,
     ) -> Result<Vec<JobStatus>, ClientError> {
-        let request = RequestBody::ListJobs {
-            id: id.cloned(),
-            is_last_finished: false,
-        };
+        let max_count = filter.max_count.unwrap_or(MAX_LISTED_JOB_COUNT);
+        let request = RequestBody::ListJobs(filter);
         let mut exchange = Exchange::start_request(self, "listing the jobs", request, deadline);
         let accept = |answer| match answer {
             ResponseBody::Jobs(views) => Some(views),
@@ -177,10 +177,11 @@ impl<E: Environment> Client<E> {
             .collect_available(self.get_quorum_size(), accept, |_| GRACE_PERIOD)
             .await?;
         let answer_count = answers.len();
-        Ok(self.merge_jobs(
-            answers.into_iter().flat_map(|(_, views)| views),
-            answer_count,
-        ))
+        let views = answers.into_iter().flat_map(|(_, views)| views);
+        let mut statuses = self.merge_jobs(views, answer_count);
+        // Beyond `max_count`, a job can be missing from the page of every party that knows it.
+        statuses.truncate(max_count);
+        Ok(statuses)
     }
 
     /// Returns the newest occurrence of the series `id` that has a result, or else `id`.
@@ -189,10 +190,25 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobId, ClientError> {
-        let request = RequestBody::ListJobs {
+        let filter = JobFilter {
             id: Some(id.clone()),
-            is_last_finished: true,
+            state: StateFilter::Finished,
+            ..JobFilter::default()
         };
+        let last_id = self.find_last_occurrence(filter, deadline).await?;
+        Ok(last_id.unwrap_or_else(|| id.clone()))
+    }
+
+    /// Returns the newest occurrence that `filter` selects at any party of a quorum.
+    pub(crate) async fn find_last_occurrence(
+        &self,
+        filter: JobFilter,
+        deadline: Timestamp,
+    ) -> Result<Option<JobId>, ClientError> {
+        let request = RequestBody::ListJobs(JobFilter {
+            max_count: Some(1),
+            ..filter
+        });
         // A result is released by 2t+1 parties, so every quorum has a party that knows of it.
         let answers = Exchange::start_request(self, "finding the last result", request, deadline)
             .collect_quorum(|_, answer| match answer {
@@ -201,10 +217,7 @@ impl<E: Environment> Client<E> {
             })
             .await?;
         let views = answers.into_iter().flat_map(|(_, views)| views);
-        Ok(views
-            .map(|view| view.id)
-            .max()
-            .unwrap_or_else(|| id.clone()))
+        Ok(views.map(|view| view.id).max())
     }
 
     /// Returns one status per job ID in `views`, newest first.

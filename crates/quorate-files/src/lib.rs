@@ -4,7 +4,9 @@
 //! with the file, the line and the cause. `docs/files.md` lists the accepted forms and the limits.
 
 mod amount;
+mod changes;
 mod counterparties;
+mod csv_columns;
 mod error;
 mod exposures;
 mod input_file;
@@ -22,7 +24,9 @@ mod table;
 pub use amount::{
     AMOUNT_LIMIT_HUNDREDTHS, AmountError, format_amount, format_decimal, parse_amount,
 };
+pub use changes::{ReportChanges, ReportComparison, RowChange};
 pub use counterparties::{Counterparty, CounterpartyList, Groups, MAX_COUNTERPARTY_COUNT};
+pub use csv_columns::{CsvColumn, CsvColumns, UnknownColumnError};
 pub use error::{FileError, FileErrorKind};
 pub use exposures::Exposures;
 pub use input_file::InputFile;

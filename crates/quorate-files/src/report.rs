@@ -5,7 +5,8 @@ use std::str::FromStr;
 use serde::{Serialize, Serializer};
 
 use crate::amount::format_amount;
-use crate::output::{escape_formula, escape_terminal_text, write_result_csv};
+use crate::csv_columns::CsvColumns;
+use crate::output::{escape_formula, escape_terminal_text};
 
 const COLUMN_NAMES: [&str; 3] = ["rank", "counterparty_id", "total_exposure"];
 
@@ -40,7 +41,7 @@ impl FromStr for OutputFormat {
 }
 
 /// One counterparty or group of a [`Report`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ReportRow {
     /// The position by descending total, from 1.
     pub rank: usize,
@@ -108,7 +109,7 @@ impl Report {
     pub fn render_text(&self, format: OutputFormat) -> String {
         match format {
             OutputFormat::Table => self.render_table(),
-            OutputFormat::Csv => self.write_rows(false, [&[], &[]]),
+            OutputFormat::Csv => self.render_csv(&CsvColumns::default()),
             OutputFormat::Json => {
                 serde_json::to_string_pretty(self).expect("a report has no maps") + "\n"
             }
@@ -121,6 +122,11 @@ impl Report {
             &self.job_id,
             [&self.currency, &self.as_of],
             [&self.absent_banks, &self.stale_banks],
+        );
+        notes.extend(
+            self.report
+                .iter()
+                .map(|name| format!("report: {}", escape_terminal_text(name))),
         );
         for StaleInput {
             bank,
@@ -144,38 +150,20 @@ impl Report {
         notes
     }
 
-    /// Returns the CSV form, for a reader who does not see [`Self::list_notes`]. It has the column
-    /// `name` if `has_names`, and the columns `absent_banks` and `stale_banks` if there are any.
-    pub fn render_csv(&self, has_names: bool) -> String {
-        self.write_rows(has_names, [&self.absent_banks, &self.stale_banks])
+    /// Returns the CSV form with the optional `columns`.
+    pub fn render_csv(&self, columns: &CsvColumns) -> String {
+        let rows = self.rows.iter().map(|row| {
+            let id = escape_formula(&row.counterparty_id);
+            (
+                row,
+                [row.rank.to_string().into(), id, format_total(row).into()],
+            )
+        });
+        columns.write_rows(self, COLUMN_NAMES, rows)
     }
 
     fn has_limits(&self) -> bool {
         self.rows.iter().any(|row| row.limit.is_some())
-    }
-
-    fn write_rows(&self, has_names: bool, missing_banks: [&[String]; 2]) -> String {
-        let mut header = COLUMN_NAMES.to_vec();
-        header.extend(self.has_limits().then_some("limit"));
-        header.extend(has_names.then_some("name"));
-        let has_marks = self.rows.iter().any(|row| !row.missing_banks.is_empty());
-        header.extend(has_marks.then_some("missing_banks"));
-        let rows = self.rows.iter().map(|row| {
-            let cells = [
-                row.rank.to_string().into(),
-                escape_formula(&row.counterparty_id),
-                format_total(row).into(),
-            ];
-            (cells.into_iter())
-                .chain(row.limit.map(|limit| format_amount(limit).into()))
-                .chain(has_names.then(|| escape_formula(&row.name)))
-                .chain(has_marks.then(|| {
-                    escape_formula(&row.missing_banks.join(" "))
-                        .into_owned()
-                        .into()
-                }))
-        });
-        write_result_csv(&header, rows, missing_banks)
     }
 
     /// The name comes last, so that wide characters in it do not shift other columns.

@@ -1,12 +1,13 @@
 // The selected job: its details and, for a recipient, its report.
 
 import { buildJobPath, fetchJson, fetchResponse } from "./api.js";
-import { createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
+import { createBadge, createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
 import { createStateBadge } from "./jobs.js";
 
 const CHART_ROW_COUNT = 12;
 const TABLE_ROW_COUNT = 1000;
 const DOWNLOAD_TIMEOUT_SECONDS = 60;
+const CHANGE_TONES = { entry: "warning", exit: "neutral", move: "active" };
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** The selected job's ID and what has been loaded for it. Both documents are immutable. */
@@ -90,6 +91,53 @@ function normalizeText(text) {
   return text.normalize("NFD").replace(/\p{Mark}/gu, "").toLowerCase();
 }
 
+function createChangeTable({ previous_job_id: previousId, rows, ...banks }) {
+  if (!previousId) return [createNote("There is no previous report to compare with.")];
+  const countRows = (kind) => rows.filter(({ change }) => change === kind).length;
+  const counts = [["entry", "entries"], ["exit"], ["move"]].map((words) => formatCount(countRows(words[0]), ...words));
+  const createRow = (row) =>
+    createElement(
+      "tr",
+      {},
+      createElement("td", {}, createBadge(CHANGE_TONES[row.change], row.change)),
+      createElement("td.text", { title: row.name }, row.name),
+      createElement("td.text.muted", { title: row.counterparty_id }, row.counterparty_id),
+      createElement("td.number", {}, `${row.previous_rank ?? "–"} → ${row.rank ?? "–"}`),
+      [row.previous_total_exposure, row.total_exposure, row.difference].map((amount) =>
+        createElement("td.number", {}, formatAmount(amount)),
+      ),
+    );
+  const shownRows = rows.toSorted((left, right) => left.change.localeCompare(right.change)).slice(0, TABLE_ROW_COUNT);
+  const headings = ["Change", "Name", "ID", ">Rank", ">Previous total", ">Total", ">Difference"];
+  const notes = [
+    banks.previous_stale_banks.length > 0 && `${previousId} has stale inputs of ${banks.previous_stale_banks.join(", ")}.`,
+    banks.previous_absent_banks.length > 0 && `${previousId} excludes ${banks.previous_absent_banks.join(", ")}.`,
+    rows.length > TABLE_ROW_COUNT && `The first ${TABLE_ROW_COUNT} changes are shown.`,
+  ];
+  return [
+    createElement("h2", {}, "Changes since ", createJobLink(previousId), createElement("small", {}, counts.join(", "))),
+    ...notes.filter(Boolean).map((text) => createNote(text)),
+    createElement("div.scroll", { hidden: rows.length === 0 }, createTable(headings, shownRows.map(createRow))),
+  ];
+}
+
+/** Returns an area that loads the changes of the occurrence `id`, or of its `report`. */
+function createChanges(id, report) {
+  const area = createElement("div", { id: "changes" });
+  const showChanges = async () => {
+    area.replaceChildren(createNote("Loading the changes…"));
+    try {
+      const path = buildJobPath(id, report ? `changes?${new URLSearchParams({ report })}` : "changes");
+      area.replaceChildren(...createChangeTable(await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS)));
+    } catch (error) {
+      const retry = createElement("button", { type: "button", onclick: showChanges }, "Retry");
+      area.replaceChildren(createNote(`The changes cannot be loaded: ${error.message}.`, "error"), retry);
+    }
+  };
+  showChanges();
+  return area;
+}
+
 function createReport(id, result, options) {
   const { rows } = result;
   const createRow = (row) =>
@@ -131,7 +179,8 @@ function createReport(id, result, options) {
     : createChart(rows.slice(0, CHART_ROW_COUNT));
   const qualifiers = listQualifiers(result, options).join(" ");
   const note = createElement("p.note", { id: "qualifiers", hidden: !qualifiers }, qualifiers);
-  return [heading, error, note, createElement("div.columns", {}, table, chart)];
+  const changes = id.includes("@") ? [createChanges(id, result.report)] : [];
+  return [heading, error, note, createElement("div.columns", {}, table, chart), ...changes];
 }
 
 /** Returns a menu of the `reports` of a set, and an area that shows the chosen one. */

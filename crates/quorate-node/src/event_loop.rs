@@ -168,12 +168,15 @@ impl EventLoop {
     }
 
     fn take_snapshot(&self) -> Snapshot {
-        let party = self.party.get_statistics();
-        let faulty_members =
-            (party.faulty_parties.iter()).filter_map(|party| self.roster.get_member(party.into()));
         Snapshot {
-            faulty_banks: faulty_members.map(|member| member.name.clone()).collect(),
-            party,
+            party: self.party.get_statistics(),
+            outcomes: self.party.summarize_outcomes(),
+            member_names: self
+                .roster
+                .get_members()
+                .iter()
+                .map(|member| member.name.clone())
+                .collect(),
             traffic: self.endpoint.get_traffic(),
             storage: self.storage.get_statistics(),
             queued_event_count: self.receiver.len(),

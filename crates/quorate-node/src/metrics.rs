@@ -9,15 +9,41 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use quorate_protocol::party::PartyStatistics;
+use quorate_protocol::ids::PartySet;
+use quorate_protocol::party::{PartyStatistics, SeriesOutcomes};
 use quorate_transport::Traffic;
 
 use crate::storage::StorageStatistics;
 
-/// The state of a party at one moment. It holds counts only, never job data.
+/// The cumulative fields of [`PartyStatistics`], each with the name of its counter.
+const COUNTER_NAMES: [(&str, &str); 19] = [
+    ("forwarded_bytes", "link_forwarded_bytes"),
+    ("received_upload_bytes", "upload_received_bytes"),
+    ("finished_job_count", "finished_jobs"),
+    ("prepared_job_count", "prepared_jobs"),
+    ("opened_bytes", "opened_value_bytes"),
+    ("hop_count", "hops"),
+    ("handoff_count", "handoffs"),
+    ("stopped_attempt_count", "stopped_attempts"),
+    ("preemption_count", "preemptions"),
+    ("catch_up_sent_bytes", "catch_up_bytes"),
+    ("randomness_wait_ms", "randomness_wait_milliseconds"),
+    ("randomness_discard_count", "randomness_discards"),
+    ("early_segment_count", "early_segments"),
+    ("dealt_sent_bytes", "dealt_bytes"),
+    ("epoch_change_count", "epoch_changes"),
+    ("interrupted_epoch_count", "interrupted_epochs"),
+    ("incomplete_segment_count", "incomplete_segments"),
+    ("repeated_dealing_count", "repeated_dealings"),
+    ("recovered_share_bytes", "share_recovery_bytes"),
+];
+
+/// The state of a party at one moment. It holds no amount or share.
 pub(crate) struct Snapshot {
     pub party: PartyStatistics,
-    pub faulty_banks: Vec<String>,
+    pub outcomes: Vec<SeriesOutcomes>,
+    /// In roster order, which starts with the banks.
+    pub member_names: Vec<String>,
     pub traffic: Traffic,
     pub storage: Arc<StorageStatistics>,
     pub queued_event_count: usize,
@@ -106,10 +132,8 @@ impl Snapshot {
             registry.register(name, help, ConstGauge::new(value));
         }
         let faulty_parties = Family::<[(&str, String); 1], Gauge>::default();
-        for bank in &self.faulty_banks {
-            faulty_parties
-                .get_or_create(&[("bank", bank.clone())])
-                .set(1);
+        for bank in self.iter_bank_names(self.party.faulty_parties) {
+            faulty_parties.get_or_create(&[("bank", bank)]).set(1);
         }
         registry.register(
             "faulty_party",
@@ -122,9 +146,87 @@ impl Snapshot {
                 registry.register(name, name.replace('_', " "), ConstGauge::new(value));
             }
         }
+        for (field, name) in COUNTER_NAMES {
+            let value = party_fields[field].as_u64().ok_or(fmt::Error)?;
+            registry.register(name, name.replace('_', " "), ConstCounter::new(value));
+        }
+        self.register_outcomes(&mut registry);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)?;
         Ok(text)
+    }
+
+    fn iter_bank_names(&self, banks: PartySet) -> impl Iterator<Item = String> {
+        banks
+            .iter()
+            .filter_map(|bank| self.member_names.get(bank.to_index()).cloned())
+    }
+
+    fn register_outcomes(&self, registry: &mut Registry) {
+        let [
+            last_success,
+            failures,
+            consecutive_failures,
+            stale_banks,
+            absent_banks,
+        ] = [
+            (
+                "last_success_timestamp_seconds",
+                "When the latest job with a result became due, or 0",
+            ),
+            ("failed_job_count", "Retained jobs that have failed"),
+            (
+                "consecutive_failure_count",
+                "Jobs that have failed since the last success",
+            ),
+            (
+                "stale_bank",
+                "1 for each bank with a carried input in the latest ended job",
+            ),
+            (
+                "absent_bank",
+                "1 for each bank without an input in the latest ended job",
+            ),
+        ]
+        .map(|(name, help)| {
+            let family = Family::<Vec<(&str, String)>, Gauge>::default();
+            registry.register(name, help, family.clone());
+            family
+        });
+        for outcomes in &self.outcomes {
+            let series = (
+                "series",
+                outcomes
+                    .series
+                    .clone()
+                    .map(String::from)
+                    .unwrap_or_default(),
+            );
+            let success_us = outcomes.last_success_at.unwrap_or_default().0;
+            for (family, value) in [
+                (
+                    &last_success,
+                    Duration::from_micros(success_us).as_secs() as i64,
+                ),
+                (&failures, outcomes.failure_count as i64),
+                (
+                    &consecutive_failures,
+                    outcomes.consecutive_failure_count as i64,
+                ),
+            ] {
+                family.get_or_create(&vec![series.clone()]).set(value);
+            }
+            for (family, banks) in [
+                (&stale_banks, outcomes.stale_banks),
+                (&absent_banks, outcomes.absent_banks),
+            ] {
+                for bank in self.iter_bank_names(banks) {
+                    family
+                        .get_or_create(&vec![series.clone(), ("bank", bank)])
+                        .set(1);
+                }
+            }
+        }
     }
 }
 
@@ -135,8 +237,12 @@ mod tests {
     #[test]
     fn faulty_party_is_named_in_a_label() {
         let snapshot = Snapshot {
-            party: PartyStatistics::default(),
-            faulty_banks: vec!["bank-02".to_owned()],
+            party: PartyStatistics {
+                faulty_parties: PartySet::from_iter([quorate_protocol::ids::PartyId(1)]),
+                ..PartyStatistics::default()
+            },
+            outcomes: Vec::new(),
+            member_names: vec!["bank-01".to_owned(), "bank-02".to_owned()],
             traffic: Traffic::default(),
             storage: Arc::default(),
             queued_event_count: 0,

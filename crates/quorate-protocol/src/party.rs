@@ -1,6 +1,7 @@
 //! One party: its components, and the routing between them and the peers.
 
 mod components;
+mod outcomes;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use self::components::Components;
+pub use self::outcomes::SeriesOutcomes;
 use crate::action::{Action, Delivery, Outbox, TaskOutput};
 use crate::context::Context;
 use crate::dealing::SegmentId;
@@ -290,6 +292,11 @@ impl Party {
             faulty_parties: (self.components.resources.engine).get_faulty_parties(),
             engine: (self.components.resources.engine).get_statistics(),
         }
+    }
+
+    /// Returns the outcomes of each series. The time is linear in the number of jobs.
+    pub fn summarize_outcomes(&self) -> Vec<SeriesOutcomes> {
+        outcomes::summarize_outcomes(&self.components.resources.directory)
     }
 
     /// Returns the first violated invariant of any component. The time is linear in the number of jobs.

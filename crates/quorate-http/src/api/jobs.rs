@@ -5,7 +5,8 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use quorate_client::{
-    AmendmentOptions, JobDescription, JobOptions, JobParameters, JobStatus, RestatementOptions,
+    AmendmentOptions, JobDescription, JobOptions, JobParameters, JobStatus, ListOptions,
+    RestatementOptions,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -26,15 +27,17 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
         .routes(routes!(restate_occurrence))
 }
 
-/// List the most recently opened jobs
-#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(TimeoutQuery), responses(
-    (status = 200, description = "Up to 1,000 jobs, newest first.", body = Vec<JobStatus>),
+/// List jobs by series and time
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(ListOptions, TimeoutQuery), responses(
+    (status = 200, description = "A page of jobs, newest first.", body = Vec<JobStatus>),
     ErrorResponses))]
 async fn list_jobs(
     State(state): State<ApiState>,
-    Parameters { deadline, .. }: Parameters,
+    Parameters {
+        query, deadline, ..
+    }: Parameters<ListOptions>,
 ) -> Result<Json<Vec<JobStatus>>, ApiError> {
-    Ok(Json(state.client.list_jobs(deadline).await?))
+    Ok(Json(state.client.list_job_page(&query, deadline).await?))
 }
 
 /// Create a concentration report or a series of them

@@ -1,10 +1,14 @@
 //! A recipient's results.
 
+use std::time::Duration;
+
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use quorate_client::{AuditDocument, JobId, JobResult};
-use quorate_files::{Report, format_amount};
+use quorate_client::{AuditDocument, FailedJob, JobId, JobResult, ResultCursor};
+use quorate_files::{CsvColumn, CsvColumns, Report, ReportChanges, format_amount};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -12,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiState, ErrorResponses, build_csv_response};
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::extract::{JobPath, Parameters, TimeoutQuery};
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
@@ -39,6 +43,42 @@ pub(super) struct ResultQuery {
     pub format: ResultFormat,
     /// Adds the column `name` to the CSV of a report.
     names: bool,
+    /// The further columns of a report's CSV, separated by commas: `name`, `limit`, `job_id`, `report`,
+    /// `as_of`, `currency`, `absent_banks`, `stale_banks`.
+    #[param(value_type = Option<String>)]
+    columns: Option<CsvColumns>,
+}
+
+impl ResultQuery {
+    fn select_columns(&self, report: &Report) -> CsvColumns {
+        let mut columns = self.columns.clone().unwrap_or_default();
+        if self.names {
+            columns.add_column(CsvColumn::Name);
+        }
+        let is_complete = report.absent_banks.is_empty() && report.stale_banks.is_empty();
+        if self.columns.is_none() && !is_complete {
+            columns.add_column(CsvColumn::AbsentBanks);
+            columns.add_column(CsvColumn::StaleBanks);
+        }
+        columns
+    }
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct FollowQuery {
+    /// The only report of a set to send.
+    report: Option<String>,
+}
+
+/// One line of a stream of results. An error is the last line.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum ResultLine {
+    Report(Box<ReportResult>),
+    Failure(FailedJob),
+    Error(ApiError),
 }
 
 /// The result of a concentration report.
@@ -114,7 +154,10 @@ impl ReportResult {
 }
 
 pub(super) fn build_router() -> OpenApiRouter<ApiState> {
-    OpenApiRouter::new().routes(routes!(get_report))
+    OpenApiRouter::new()
+        .routes(routes!(get_report))
+        .routes(routes!(get_changes))
+        .routes(routes!(follow_reports))
 }
 
 /// Fetch the result of a report, as its recipient
@@ -135,10 +178,93 @@ async fn get_report(
         let report = result.to_report()?;
         Ok(match query.format {
             ResultFormat::Json => Json(ReportResult::new(report, certificate)).into_response(),
-            ResultFormat::Csv => build_csv_response(report.render_csv(query.names)),
+            ResultFormat::Csv => {
+                build_csv_response(report.render_csv(&query.select_columns(&report)))
+            }
         })
     };
     state.run_blocking(render_report).await
+}
+
+/// Fetch the entries, exits and moves since the previous report of a series
+#[utoipa::path(get, path = "/v1/jobs/{id}/changes", tag = "results",
+    params(JobPath, ResultQuery, TimeoutQuery), responses(
+    (status = 200, description = "The changes.",
+        content((ReportChanges = "application/json"), (String = "text/csv"))),
+    ErrorResponses))]
+async fn get_changes(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query, deadline, ..
+    }: Parameters<ResultQuery>,
+) -> Result<Response, ApiError> {
+    let (result, _) = fetch_result(&state, id, &query, deadline).await?;
+    let comparison = state.client.compare_with_previous(result, deadline).await?;
+    let render_changes = move || {
+        Ok(match query.format {
+            ResultFormat::Json => Json(comparison.compute_changes()).into_response(),
+            ResultFormat::Csv => build_csv_response(
+                comparison.render_csv(&query.select_columns(&comparison.current)),
+            ),
+        })
+    };
+    state.run_blocking(render_changes).await
+}
+
+/// Stream this and each later report until the series ends
+///
+/// `timeout` applies to each request to the parties.
+#[utoipa::path(get, path = "/v1/jobs/{id}/results", tag = "results",
+    params(JobPath, FollowQuery, TimeoutQuery), responses(
+    (status = 200, description = "One JSON object per line.", body = ResultLine,
+        content_type = "application/x-ndjson"),
+    ErrorResponses))]
+async fn follow_reports(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query,
+        deadline,
+        timeout,
+        ..
+    }: Parameters<FollowQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    let job = state.client.get_job(&id, deadline).await?;
+    job.require_counterparties()?;
+    let cursor = ResultCursor::new(job.get_id(), query.report);
+    let lines = futures_util::stream::unfold(Some((state, cursor)), move |position| async move {
+        let (state, mut cursor) = position?;
+        let line = read_result_line(&state, &mut cursor, timeout)
+            .await
+            .transpose()?;
+        let position = line.is_ok().then_some((state, cursor));
+        let text = serde_json::to_string(&line.unwrap_or_else(ResultLine::Error));
+        Some((text.map(|text| text + "\n"), position))
+    });
+    Ok((
+        [(header::CONTENT_TYPE, "application/x-ndjson")],
+        Body::from_stream(lines),
+    ))
+}
+
+async fn read_result_line(
+    state: &ApiState,
+    cursor: &mut ResultCursor,
+    timeout: Duration,
+) -> Result<Option<ResultLine>, ApiError> {
+    let result = match state.client.wait_for_next_result(cursor, timeout).await? {
+        Some(Ok(result)) => result,
+        Some(Err(failure)) => return Ok(Some(ResultLine::Failure(failure))),
+        None => return Ok(None),
+    };
+    let certificate =
+        AuditDocument::from_certificate(state.client.get_roster(), &result.certificate);
+    let report = state.run_blocking(move || Ok(result.to_report()?)).await?;
+    Ok(Some(ResultLine::Report(Box::new(ReportResult::new(
+        report,
+        certificate,
+    )))))
 }
 
 pub(super) async fn fetch_result(
@@ -154,6 +280,14 @@ pub(super) async fn fetch_result(
     let result = client
         .get_named_result(&id, query.report.as_deref(), query.wait, deadline)
         .await?;
+    let is_report_csv =
+        matches!(query.format, ResultFormat::Csv) && result.job.get_custom_program().is_none();
+    if query.columns.is_some() && !is_report_csv {
+        return Err(ApiError::new(
+            ErrorCode::InvalidRequest,
+            "columns requires a report and format=csv",
+        ));
+    }
     let certificate = AuditDocument::from_certificate(client.get_roster(), &result.certificate);
     Ok((result, certificate))
 }

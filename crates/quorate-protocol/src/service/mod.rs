@@ -152,16 +152,13 @@ impl Service {
                 send_outcome(context, requester, outcome);
                 return;
             }
-            RequestBody::ListJobs { .. } | RequestBody::GetStatus(_)
+            RequestBody::ListJobs(_) | RequestBody::GetStatus(_)
                 if !resources.directory.get_registers().has_intact_state() =>
             {
                 return requester.send_response(context, ResponseBody::Busy);
             }
-            RequestBody::ListJobs {
-                id,
-                is_last_finished,
-            } => {
-                let jobs = list_jobs(context, resources, runs, id.as_ref(), *is_last_finished);
+            RequestBody::ListJobs(filter) => {
+                let jobs = list_jobs(context, resources, runs, filter);
                 return requester.send_response(context, jobs);
             }
             RequestBody::GetPartyStatus => {

@@ -1,5 +1,6 @@
 //! A party's view of its jobs and of the cluster. It is served below quorum too.
 
+use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::Participation;
@@ -63,11 +64,10 @@ pub(super) fn list_jobs(
     context: &Context,
     resources: &Resources,
     runs: &Runs,
-    id: Option<&JobId>,
-    is_last_finished: bool,
+    filter: &JobFilter,
 ) -> ResponseBody {
     let directory = &resources.directory;
-    let candidates = match id {
+    let candidates = match &filter.id {
         None => directory.get_jobs().range::<JobId, _>(..),
         Some(id) => {
             let last = id.with_occurrence(id.get_occurrence().or(Some(u32::MAX)));
@@ -77,19 +77,26 @@ pub(super) fn list_jobs(
     let is_listed = |job: &&Job| {
         let has_opened = job.instance.occurrence <= Some(1)
             || job.instance.get_opening_time() <= context.get_wall_time();
-        (job.has_ended() && job.get_failure().is_none()) || (has_opened && !is_last_finished)
+        let has_failed = job.get_failure().is_some();
+        let is_finished = job.has_ended() && !has_failed;
+        is_finished
+            || match filter.state {
+                StateFilter::Any => has_opened,
+                StateFilter::NotFailed => has_opened && !has_failed,
+                StateFilter::Finished => false,
+            }
     };
     let mut jobs: Vec<&Job> = candidates
+        .filter(|(id, job)| filter.is_in_range(job.instance.get_opening_time(), id))
         .map(|(_, job)| job)
         .filter(|job| job.get_report().is_none())
         .filter(is_listed)
         .collect();
     jobs.sort_by_cached_key(|job| std::cmp::Reverse(job.instance.get_opening_time()));
-    let max_count = if is_last_finished {
-        1
-    } else {
-        MAX_LISTED_JOB_COUNT
-    };
+    let max_count = filter
+        .max_count
+        .unwrap_or(usize::MAX)
+        .min(MAX_LISTED_JOB_COUNT);
     let newest = jobs.into_iter().take(max_count);
     ResponseBody::Jobs(
         newest

@@ -1,18 +1,16 @@
 //! `quorate job`.
 
-use std::path::PathBuf;
-
 use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_client::{
-    AuditDocument, ClientError, JobDescription, JobStatus, JobSummary, ReportSummary, format_time,
+    ClientError, JobDescription, JobStatus, JobSummary, ListOptions, ReportSummary, format_time,
 };
-use quorate_files::OutputFormat;
 use serde::Serialize;
 
-use super::audit::AuditFile;
 use super::connection::ConnectionOptions;
 use super::job_correction::{AmendCommand, RestateCommand};
 use super::job_creation::CreateCommand;
+use super::job_result::ResultCommand;
 use super::output::{print_progress, print_result};
 use super::table::{format_list, format_record, format_table};
 
@@ -40,7 +38,7 @@ pub enum JobCommand {
     Status(JobQuery),
     /// Fetch the result of a job, as its recipient
     Result(ResultCommand),
-    /// List the newest jobs
+    /// List jobs by series and time, newest first
     List(ListCommand),
     /// Cancel a job or one occurrence before it is due, or end a series
     Cancel {
@@ -63,35 +61,23 @@ pub struct JobQuery {
     connection: ConnectionOptions,
 }
 
-/// The arguments of `job result`.
-#[derive(clap::Args)]
-pub struct ResultCommand {
-    /// The job; the ID of a series names the occurrence that opened last or, with --wait, opens within 5 s
-    id: JobId,
-    /// The report of a set
-    #[arg(long, value_name = "NAME")]
-    report: Option<String>,
-    /// Wait for an unfinished job, up to the timeout
-    #[arg(long)]
-    wait: bool,
-    /// Take the newest occurrence of the series that has a result
-    #[arg(long, conflicts_with = "wait")]
-    last_finished: bool,
-    /// table, csv or json
-    #[arg(long, default_value = "table")]
-    format: OutputFormat,
-    /// Save the signed certificate in this file or directory
-    #[arg(long, value_name = "PATH")]
-    certificate: Option<PathBuf>,
-    #[command(flatten)]
-    connection: ConnectionOptions,
-}
-
 /// The arguments of `job list`.
 #[derive(clap::Args)]
 pub struct ListCommand {
     /// List only this job, or the occurrences of this series
     id: Option<JobId>,
+    /// List only jobs that opened at or after this UTC time
+    #[arg(long, value_name = "TIME")]
+    since: Option<String>,
+    /// List only jobs that opened before this UTC time
+    #[arg(long, value_name = "TIME")]
+    until: Option<String>,
+    /// Continue after this job, the last of the previous page
+    #[arg(long, value_name = "ID")]
+    after: Option<JobId>,
+    /// The size of the page
+    #[arg(long, value_name = "N", default_value_t = MAX_LISTED_JOB_COUNT)]
+    limit: usize,
     /// Print a JSON array of the objects of `job status`
     #[arg(long)]
     json: bool,
@@ -151,50 +137,17 @@ impl JobCommand {
     }
 }
 
-impl ResultCommand {
-    fn run_command(self) -> anyhow::Result<()> {
-        let certificate_file = self
-            .certificate
-            .as_deref()
-            .map(AuditFile::create_file)
-            .transpose()?;
-        self.connection.run_with_client(async |client, deadline| {
-            let mut id = self.id;
-            if self.last_finished {
-                id = client.find_last_finished(&id, deadline).await?;
-            }
-            let result = client
-                .get_named_result(&id, self.report.as_deref(), self.wait, deadline)
-                .await?;
-            let (text, notes) = if result.job.get_custom_program().is_some() {
-                let outputs = result.to_program_result()?;
-                (outputs.render_text(self.format), outputs.list_notes())
-            } else {
-                let report = result.to_report()?;
-                (report.render_text(self.format), report.list_notes())
-            };
-            if let Some(file) = certificate_file {
-                let roster = client.get_roster();
-                file.save_document(&AuditDocument::from_certificate(
-                    roster,
-                    &result.certificate,
-                ))?;
-            }
-            print_result(&text)?;
-            if self.format == OutputFormat::Csv {
-                notes.iter().for_each(print_progress);
-            }
-            Ok(())
-        })
-    }
-}
-
 impl ListCommand {
     fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
-            let statuses = client
-                .list_matching_jobs(self.id.as_ref(), deadline)
-                .await?;
+            let options = ListOptions {
+                series: self.id,
+                since: self.since,
+                until: self.until,
+                after: self.after,
+                limit: Some(self.limit),
+            };
+            let statuses = client.list_job_page(&options, deadline).await?;
             statuses.iter().take(1).for_each(report_missing_quorum);
             let text = if self.json {
                 serde_json::to_string_pretty(&statuses)?
@@ -209,7 +162,14 @@ impl ListCommand {
                 ];
                 format_table(header, statuses.iter().map(format_job))
             };
-            Ok(print_result(&text)?)
+            print_result(&text)?;
+            if let Some(last) = statuses.get(self.limit - 1) {
+                print_progress(format_args!(
+                    "The page is full; continue with --after={}",
+                    last.id
+                ));
+            }
+            Ok(())
         })
     }
 }

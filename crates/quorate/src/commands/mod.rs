@@ -12,6 +12,7 @@ mod input;
 mod job;
 mod job_correction;
 mod job_creation;
+mod job_result;
 mod key;
 mod log_queue;
 mod output;

@@ -24,5 +24,6 @@ mod programs;
 mod report_sets;
 mod resources;
 mod results;
+mod series_results;
 mod submissions;
 mod upgrade;

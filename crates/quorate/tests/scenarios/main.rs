@@ -11,6 +11,7 @@ mod recovery;
 mod repair;
 mod results;
 mod series;
+mod series_results;
 mod submission;
 mod upgrade;
 mod world;

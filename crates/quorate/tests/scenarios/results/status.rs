@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
-use quorate_client::{JobState, Series};
+use quorate_client::{JobState, ListOptions, Series};
 use quorate_protocol::storage::DiskCondition;
 
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
@@ -62,7 +62,25 @@ async fn a_series_is_found_behind_more_newer_jobs_than_a_list_holds() {
         desk.find_last_finished(id, deadline).await.unwrap(),
         first.get_id()
     );
-    let statuses = desk.list_matching_jobs(Some(id), deadline).await.unwrap();
+    let options = ListOptions {
+        series: Some(id.clone()),
+        ..ListOptions::default()
+    };
+    let statuses = desk.list_job_page(&options, deadline).await.unwrap();
     let ids = Vec::from_iter(statuses.iter().map(|status| status.id.to_string()));
     assert_eq!(ids, ["series@2", "series@1"]);
+
+    // Jobs with equal opening times span the page boundaries.
+    let mut options = ListOptions {
+        limit: Some(400),
+        ..ListOptions::default()
+    };
+    let mut listed_ids = std::collections::BTreeSet::new();
+    for expected_count in [400, 400, 202, 0] {
+        let page = desk.list_job_page(&options, deadline).await.unwrap();
+        assert_eq!(page.len(), expected_count);
+        options.after = page.last().map(|status| status.id.clone());
+        listed_ids.extend(page.into_iter().map(|status| status.id));
+    }
+    assert_eq!(listed_ids.len(), MAX_LISTED_JOB_COUNT + 2);
 }

@@ -1,0 +1,47 @@
+//! Selects a page of jobs.
+
+use std::cmp::Reverse;
+
+use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::job_id::JobId;
+
+/// Selects jobs. A page has them by descending opening time, and then by ID.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobFilter {
+    /// One job, or the occurrences of one series.
+    pub id: Option<JobId>,
+    /// The required state.
+    pub state: StateFilter,
+    /// The inclusive lower bound of the opening time.
+    pub since: Option<Timestamp>,
+    /// The exclusive upper bound of the opening time.
+    pub until: Option<Timestamp>,
+    /// The opening time and the ID of the last job of the previous page.
+    pub after: Option<(Timestamp, JobId)>,
+    /// The size of the page, if it is below [`crate::limits::MAX_LISTED_JOB_COUNT`].
+    pub max_count: Option<usize>,
+}
+
+/// Selects jobs by their state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateFilter {
+    /// Every job.
+    #[default]
+    Any,
+    /// The jobs that have a result.
+    Finished,
+    /// The jobs that have a result or can still get one.
+    NotFailed,
+}
+
+impl JobFilter {
+    /// Returns whether the job `id` is within `since`, `until` and `after`.
+    pub fn is_in_range(&self, opened_at: Timestamp, id: &JobId) -> bool {
+        self.since.is_none_or(|since| since <= opened_at)
+            && self.until.is_none_or(|until| opened_at < until)
+            && (self.after.as_ref())
+                .is_none_or(|(time, last_id)| (Reverse(*time), last_id) < (Reverse(opened_at), id))
+    }
+}

@@ -1,0 +1,145 @@
+//! The optional columns of a report's CSV form.
+
+use std::borrow::Cow;
+use std::str::FromStr;
+
+use serde::Deserialize;
+
+use crate::amount::format_amount;
+use crate::output::{escape_formula, write_csv};
+use crate::report::{Report, ReportRow};
+
+const NAMED_COLUMNS: [(&str, CsvColumn); 9] = [
+    ("name", CsvColumn::Name),
+    ("limit", CsvColumn::Limit),
+    ("job_id", CsvColumn::JobId),
+    ("report", CsvColumn::Report),
+    ("as_of", CsvColumn::AsOf),
+    ("currency", CsvColumn::Currency),
+    ("absent_banks", CsvColumn::AbsentBanks),
+    ("stale_banks", CsvColumn::StaleBanks),
+    ("missing_banks", CsvColumn::MissingBanks),
+];
+
+/// An optional column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CsvColumn {
+    /// The name of the counterparty.
+    Name,
+    /// Its limit. A report with limits always has this column.
+    Limit,
+    /// The job, with the occurrence.
+    JobId,
+    /// The name of the report in its set.
+    Report,
+    /// The time that the totals refer to.
+    AsOf,
+    /// The ISO 4217 code of the totals.
+    Currency,
+    /// The banks without an input, separated by spaces.
+    AbsentBanks,
+    /// The banks with a carried input, separated by spaces.
+    StaleBanks,
+    /// The stale banks whose inputs lack the row. A report with such a row always has this column.
+    MissingBanks,
+}
+
+impl CsvColumn {
+    fn get_name(self) -> &'static str {
+        NAMED_COLUMNS[self as usize].0
+    }
+
+    fn format_cell(self, report: &Report, row: &ReportRow) -> String {
+        let text = match self {
+            Self::Limit => return row.limit.map(format_amount).unwrap_or_default(),
+            Self::Name => &row.name,
+            Self::MissingBanks => &row.missing_banks.join(" "),
+            Self::JobId => &report.job_id,
+            Self::Report => report.report.as_deref().unwrap_or_default(),
+            Self::AsOf => report.as_of.as_deref().unwrap_or_default(),
+            Self::Currency => report.currency.as_deref().unwrap_or_default(),
+            Self::AbsentBanks => &report.absent_banks.join(" "),
+            Self::StaleBanks => &report.stale_banks.join(" "),
+        };
+        escape_formula(text).into_owned()
+    }
+}
+
+/// Distinct optional columns in output order. The text form is their names, separated by commas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct CsvColumns(Vec<CsvColumn>);
+
+/// A name that is not a [`CsvColumn`].
+#[derive(Debug, thiserror::Error)]
+#[error("unknown column {0:?}, expected one of {names}", names = NAMED_COLUMNS.map(|(name, _)| name).join(", "))]
+pub struct UnknownColumnError(String);
+
+impl CsvColumns {
+    /// Appends `column` unless it is present.
+    pub fn add_column(&mut self, column: CsvColumn) {
+        if !self.0.contains(&column) {
+            self.0.push(column);
+        }
+    }
+
+    /// Writes `header` and the cells of `rows`, each followed by these columns.
+    pub(crate) fn write_rows<'a, const N: usize>(
+        &self,
+        report: &Report,
+        header: [&str; N],
+        rows: impl Iterator<Item = (&'a ReportRow, [Cow<'a, str>; N])> + Clone,
+    ) -> String {
+        let mut columns = self.clone();
+        if rows.clone().any(|(row, _)| !row.missing_banks.is_empty()) {
+            columns.add_column(CsvColumn::MissingBanks);
+        }
+        let mut columns = columns.0;
+        if !columns.contains(&CsvColumn::Limit) && rows.clone().any(|(row, _)| row.limit.is_some())
+        {
+            columns.insert(0, CsvColumn::Limit);
+        }
+        let names = columns.iter().map(|column| column.get_name());
+        let rows = rows.map(|(row, cells)| {
+            let format_cell = move |column: &CsvColumn| column.format_cell(report, row).into();
+            cells.into_iter().chain(columns.iter().map(format_cell))
+        });
+        write_csv(&Vec::from_iter(header.into_iter().chain(names)), rows)
+    }
+}
+
+impl FromStr for CsvColumns {
+    type Err = UnknownColumnError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut columns = Self::default();
+        for name in text.split(',').map(str::trim) {
+            let entry = NAMED_COLUMNS.iter().find(|entry| entry.0 == name);
+            columns.add_column(entry.ok_or_else(|| UnknownColumnError(name.to_owned()))?.1);
+        }
+        Ok(columns)
+    }
+}
+
+impl TryFrom<String> for CsvColumns {
+    type Error = UnknownColumnError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_name_selects_its_column_once() {
+        for (name, column) in NAMED_COLUMNS {
+            assert_eq!(column.get_name(), name);
+            let columns: CsvColumns = format!("{name}, {name}").parse().unwrap();
+            assert_eq!(columns.0, [column]);
+        }
+        assert!("name,".parse::<CsvColumns>().is_err());
+    }
+}

@@ -1,0 +1,192 @@
+//! `quorate job result`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use quorate_circuit::Program;
+use quorate_client::{
+    AuditDocument, ClientError, FailedJob, JobId, JobResult, NetworkClient, ResultCursor,
+};
+use quorate_files::{CsvColumn, CsvColumns, OutputFormat};
+use quorate_types::time::Timestamp;
+
+use super::audit::AuditFile;
+use super::connection::ConnectionOptions;
+use super::output::{print_progress, print_result};
+
+/// The arguments of `job result`.
+#[derive(clap::Args)]
+pub struct ResultCommand {
+    /// The job; the ID of a series names the occurrence that opened last or, with --wait, opens within 5 s
+    id: JobId,
+    /// The report of a set
+    #[arg(long, value_name = "NAME")]
+    report: Option<String>,
+    /// Wait for an unfinished job, up to the timeout
+    #[arg(long)]
+    wait: bool,
+    /// Take the newest occurrence of the series that has a result
+    #[arg(long, conflicts_with = "wait")]
+    last_finished: bool,
+    /// Print the entries, exits and moves since the previous report of the series
+    #[arg(long)]
+    changes: bool,
+    /// Print this and each later result until the series ends; the timeout applies to each request
+    #[arg(long)]
+    follow: bool,
+    /// table, csv or json
+    #[arg(long, default_value = "table")]
+    format: OutputFormat,
+    /// Further CSV columns, of name,limit,job_id,report,as_of,currency,absent_banks,stale_banks
+    #[arg(long, value_name = "NAMES")]
+    columns: Option<CsvColumns>,
+    /// Save the signed certificate in this file or directory
+    #[arg(long, value_name = "PATH")]
+    certificate: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+impl ResultCommand {
+    /// Runs the command.
+    pub fn run_command(self) -> anyhow::Result<()> {
+        if self.columns.is_some() && self.format != OutputFormat::Csv {
+            return Err(ClientError::InvalidOption(
+                "columns",
+                "it requires --format csv".to_owned(),
+            )
+            .into());
+        }
+        let certificate_file = self.create_certificate_file()?;
+        self.connection.run_with_client(async |client, deadline| {
+            let mut id = self.id.clone();
+            if self.last_finished {
+                id = client.find_last_finished(&id, deadline).await?;
+            }
+            if self.follow {
+                // An interrupted wait must not leave a temporary file.
+                drop(certificate_file);
+                return self.follow_results(client, id).await;
+            }
+            let result = client
+                .get_named_result(&id, self.report.as_deref(), self.wait, deadline)
+                .await?;
+            save_certificate(client, &result, certificate_file)?;
+            let (text, notes) = self.render_result(client, result, deadline).await?;
+            print_result(&text)?;
+            self.print_notes(&notes);
+            Ok(())
+        })
+    }
+
+    fn create_certificate_file(&self) -> anyhow::Result<Option<AuditFile>> {
+        Ok(self
+            .certificate
+            .as_deref()
+            .map(AuditFile::create_file)
+            .transpose()?)
+    }
+
+    async fn follow_results(&self, client: &NetworkClient, id: JobId) -> anyhow::Result<()> {
+        let timeout = self.connection.timeout;
+        let mut cursor = ResultCursor::new(id, self.report.clone());
+        let mut has_header = false;
+        while let Some(outcome) = client.wait_for_next_result(&mut cursor, timeout).await? {
+            let result = match outcome {
+                Ok(result) => result,
+                Err(FailedJob {
+                    job_id,
+                    report,
+                    failure,
+                }) => {
+                    let prefix = report.map_or(String::new(), |name| format!("report {name} of "));
+                    print_progress(format_args!("{prefix}job {job_id} failed: {failure}"));
+                    continue;
+                }
+            };
+            save_certificate(client, &result, self.create_certificate_file()?)?;
+            let (text, notes) = self
+                .render_result(client, result, client.compute_deadline(timeout))
+                .await?;
+            let text = match self.format {
+                // JSON strings have no raw line breaks, so this only removes the indentation.
+                OutputFormat::Json => text.lines().map(str::trim_start).chain(["\n"]).collect(),
+                OutputFormat::Csv if has_header => text.split_inclusive('\n').skip(1).collect(),
+                _ => text,
+            };
+            has_header = true;
+            match io::stdout().write_all(text.as_bytes()) {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
+                outcome => outcome?,
+            }
+            self.print_notes(&notes);
+        }
+        Ok(())
+    }
+
+    /// Returns the text and the notes.
+    async fn render_result(
+        &self,
+        client: &NetworkClient,
+        result: JobResult,
+        deadline: Timestamp,
+    ) -> Result<(String, Vec<String>), ClientError> {
+        let columns = self.select_columns(&result);
+        if self.changes {
+            let comparison = client.compare_with_previous(result, deadline).await?;
+            let text = match self.format {
+                OutputFormat::Csv => comparison.render_csv(&columns),
+                format => comparison.render_text(format),
+            };
+            return Ok((text, comparison.list_notes()));
+        }
+        if result.job.get_custom_program().is_some() {
+            if self.columns.is_some() {
+                let cause = format!("job {} is not a report", result.job.get_id());
+                return Err(ClientError::InvalidOption("columns", cause));
+            }
+            let outputs = result.to_program_result()?;
+            return Ok((outputs.render_text(self.format), outputs.list_notes()));
+        }
+        let report = result.to_report()?;
+        let text = match self.format {
+            OutputFormat::Csv => report.render_csv(&columns),
+            format => report.render_text(format),
+        };
+        Ok((text, report.list_notes()))
+    }
+
+    /// With `--follow`, all reports share one header, and each row names its report.
+    fn select_columns(&self, result: &JobResult) -> CsvColumns {
+        let mut columns = self.columns.clone().unwrap_or_default();
+        if self.follow {
+            columns.add_column(CsvColumn::JobId);
+            if matches!(*result.job.program, Program::ReportSet(_)) {
+                columns.add_column(CsvColumn::Report);
+                columns.add_column(CsvColumn::Limit);
+            }
+            columns.add_column(CsvColumn::MissingBanks);
+        }
+        columns
+    }
+
+    fn print_notes(&self, notes: &[String]) {
+        if self.format == OutputFormat::Csv {
+            notes.iter().for_each(print_progress);
+        }
+    }
+}
+
+fn save_certificate(
+    client: &NetworkClient,
+    result: &JobResult,
+    file: Option<AuditFile>,
+) -> anyhow::Result<()> {
+    if let Some(file) = file {
+        file.save_document(&AuditDocument::from_certificate(
+            client.get_roster(),
+            &result.certificate,
+        ))?;
+    }
+    Ok(())
+}
