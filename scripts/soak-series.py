@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs a series on a consortium that is set up as docs/deployment.md describes.
 
-Every party is restarted in turn, and the PRSS keys rotate. The script compares each report with a
-cleartext sort, verifies its certificate, and prints the disk and memory use of the parties.
+The list is amended every tenth period while one bank is silent, and every party is restarted in
+turn. The script compares each report with a cleartext sort, verifies its certificate, and prints
+the disk and memory use of the parties.
 """
 
 import argparse
@@ -13,12 +14,15 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 TOP_COUNT = 200
 RISK_DESK = "risk-desk"
+AMENDMENT_INTERVAL = 10
+
+Amounts = dict[str, int]
 
 
 def parse_options() -> argparse.Namespace:
@@ -34,6 +38,11 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument(
         "--address-prefix", default="127.0.1", help="bank I listens on PREFIX.I:7400"
+    )
+    parser.add_argument(
+        "--short-timers",
+        action="store_true",
+        help="delete jobs after 4 periods and rotate the PRSS keys every 15",
     )
     return parser.parse_args()
 
@@ -74,7 +83,8 @@ class Consortium:
             text = path.read_text()
             for key, period_count in [("retention", 4), ("key_rotation_period", 15)]:
                 seconds = period_count * self.options.period_seconds
-                text = re.sub(f"(?m)^{key} = .*", f'{key} = "{seconds}s"', text)
+                if self.options.short_timers:
+                    text = re.sub(f"(?m)^{key} = .*", f'{key} = "{seconds}s"', text)
             path.write_text(text)
             self.run_command(f"party bootstrap --config {bank}/party.toml")
 
@@ -108,38 +118,59 @@ class Consortium:
         )
         return f"disk {disk_kib / 1024:.1f} MiB, memory {memory_kib / 1024:.1f} MiB"
 
-    def submit_input(self, occurrence: int, bank: str, amounts: list[int]) -> None:
-        """Submits `amounts`, in list order, as the input of `bank`."""
-        rows = "".join(f"C{index},{amount}\n" for index, amount in enumerate(amounts))
+    def write_list(self, ids: list[str]) -> None:
+        """Writes the risk desk's counterparty list."""
+        rows = "".join(f"{name},Name of {name}\n" for name in ids)
+        (self.directory / "list.csv").write_text("counterparty_id,name\n" + rows)
+
+    def submit_input(self, bank: str, amounts: Amounts) -> None:
+        """Submits `amounts` as the input of `bank` to the current occurrence, like its timer."""
+        rows = "".join(f"{name},{amount}\n" for name, amount in amounts.items())
         (self.directory / bank / "exposures.csv").write_text("counterparty_id,exposure\n" + rows)
-        self.run_command(f"input submit soak@{occurrence} {bank}/exposures.csv", bank)
+        self.run_command(f"input submit soak {bank}/exposures.csv", bank)
 
     def verify_report(
-        self, occurrence: int, amounts: list[list[int]], stale_banks: list[str]
-    ) -> None:
-        """Checks the report and the certificate of `occurrence` against all banks' `amounts`."""
+        self, occurrence: int, ids: list[str], inputs: dict[str, Amounts], stale_banks: list[str]
+    ) -> int:
+        """Checks the report and the certificate of `occurrence`, and counts its marked rows."""
         arguments = (
             f"job result soak@{occurrence} --wait --format json --certificate {occurrence}.json"
         )
         report = json.loads(self.run_command(arguments, RISK_DESK))
         self.run_command(f"audit verify {occurrence}.json --roster {RISK_DESK}/roster.toml")
-        totals = sorted(enumerate(map(sum, zip(*amounts, strict=True))), key=lambda row: -row[1])
-        expected = [(f"C{index}", f"{total}.00") for index, total in totals[:TOP_COUNT]]
-        rows = [(row["counterparty_id"], row["total_exposure"]) for row in report["rows"]]
+        totals = {name: sum(amounts.get(name, 0) for amounts in inputs.values()) for name in ids}
+        expected = [
+            (name, f"{totals[name]}.00", [bank for bank in inputs if name not in inputs[bank]])
+            for name in sorted(ids, key=lambda name: -totals[name])[:TOP_COUNT]
+        ]
+        rows = [
+            (row["counterparty_id"], row["total_exposure"], row.get("missing_banks", []))
+            for row in report["rows"]
+        ]
         assert rows == expected, f"report {occurrence} is wrong"
         assert report["stale_banks"] == stale_banks, f"report {occurrence}: {report['stale_banks']}"
+        return sum(bool(banks) for _, _, banks in rows)
+
+
+def change_list(ids: list[str], unlisted_ids: list[str], generator: random.Random) -> list[str]:
+    """Returns `ids` in another order, with 1% of them exchanged for slightly more unlisted ones."""
+    ids, count = generator.sample(ids, len(ids)), len(ids) // 100
+    generator.shuffle(unlisted_ids)
+    added_ids = [unlisted_ids.pop() for _ in range(count + 1)]
+    unlisted_ids += ids[:count]
+    return added_ids + ids[count:]
 
 
 def run_series(
     consortium: Consortium, options: argparse.Namespace, executor: ThreadPoolExecutor
 ) -> None:
-    """Creates the series, submits its inputs and verifies every report."""
-    rows = "".join(f"C{index},Name {index}\n" for index in range(options.counterparties))
-    (consortium.directory / "list.csv").write_text("counterparty_id,name\n" + rows)
+    """Creates the series, submits its inputs, amends its list and verifies every report."""
+    ids = [f"C{index}" for index in range(options.counterparties)]
+    unlisted_ids = [f"N{index}" for index in range(len(ids) // 50 + options.periods)]
+    consortium.write_list(ids)
     generator = random.Random(1)
-    pool = [
-        int(1000 * generator.paretovariate(1.1)) - 1500 for _ in range(2 * options.counterparties)
-    ]
+    pool_size = 2 * len(ids) + len(unlisted_ids)
+    pool = [int(1000 * generator.paretovariate(1.1)) - 1500 for _ in range(pool_size)]
     period = options.period_seconds
     opened_at = int(time.time()) + 2
     start_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(opened_at))
@@ -152,31 +183,42 @@ def run_series(
     restarts = (
         [] if options.no_restart else [executor.submit(consortium.restart_parties, *schedule)]
     )
-    amounts: dict[str, list[int]] = {}
+    inputs: dict[str, Amounts] = {}
     checks = []
     key_epochs: set[str] = set()
     for occurrence in range(1, options.periods + 1):
         time.sleep(max(0, opened_at + (occurrence - 1) * period - time.time()))
-        stale_banks = [generator.choice(consortium.banks)] if occurrence % 7 == 0 else []
-        fresh_banks = [bank for bank in consortium.banks if bank not in stale_banks]
-        for bank in fresh_banks:
-            offset = generator.randrange(options.counterparties)
-            amounts[bank] = pool[offset : offset + options.counterparties]
-        submit_input = partial(consortium.submit_input, occurrence)
-        list(executor.map(submit_input, fresh_banks, [amounts[bank] for bank in fresh_banks]))
+        # One bank is silent for two periods before each amendment and two after it.
+        cycle, phase = divmod(occurrence + 1, AMENDMENT_INTERVAL)
+        stale_banks = [consortium.banks[cycle % options.parties]] if cycle and phase < 4 else []
+        tasks: list[Future[Any]] = []
+        next_ids = ids
+        if occurrence % AMENDMENT_INTERVAL == 0:
+            next_ids = change_list(ids, unlisted_ids, generator)
+            consortium.write_list(next_ids)
+            arguments = "job amend soak --counterparties list.csv"
+            tasks.append(executor.submit(consortium.run_command, arguments, RISK_DESK))
+        for bank in consortium.banks:
+            if bank not in stale_banks:
+                offset = generator.randrange(options.counterparties)
+                inputs[bank] = dict(zip(ids, pool[offset:], strict=False))
+                tasks.append(executor.submit(consortium.submit_input, bank, inputs[bank]))
+        for task in tasks:
+            task.result()
         checks.append(
-            executor.submit(
-                consortium.verify_report, occurrence, list(amounts.values()), stale_banks
-            )
+            executor.submit(consortium.verify_report, occurrence, ids, dict(inputs), stale_banks)
         )
+        ids = next_ids
         if occurrence % 10 == 0:
             print(f"period {occurrence}: {consortium.format_usage()}", flush=True)
-    for task in checks + restarts:
-        task.result()
+    marked_count = sum(check.result() for check in checks)
+    for restart in restarts:
+        restart.result()
     for bank in consortium.banks:
         log = (consortium.directory / bank / "party.log").read_text()
         key_epochs.update(re.findall(r'keys are installed","epoch":(\d+)', log))
-    print(f"all {len(checks)} reports are correct; {len(key_epochs)} key epochs")
+    print(f"all {len(checks)} reports are correct")
+    print(f"{marked_count} rows that a stale input lacks; {len(key_epochs)} key epochs")
 
 
 def main() -> None:

@@ -144,3 +144,24 @@ impl Plan {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_types::ids::encode_value;
+
+    use super::*;
+
+    #[test]
+    fn stored_terms_keep_their_encoding() {
+        let terms = InputTerms {
+            header: Digest([1; 32]),
+            job: Digest([2; 32]),
+            rows: None,
+            policy: Policy::default(),
+        };
+        let names = b"\x01\x09risk-desk";
+        let rules = [232, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0, 0];
+        let expected = [&[1; 32][..], &[2; 32], &[0], names, names, &rules];
+        assert_eq!(encode_value(&terms), expected.concat());
+    }
+}
