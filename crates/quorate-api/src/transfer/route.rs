@@ -31,11 +31,11 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// A link is saturated while a sample of [`MIN_SATURATION_DURATION`] is below this rate.
 pub(super) const SATURATION_MBIT: u64 = 25;
 const MIN_SATURATION_DURATION: Duration = Duration::from_millis(150);
-const SATURATION_HOLD_DURATION: Duration = Duration::from_secs(1);
+const SATURATION_HOLD_DURATION: Duration = Duration::from_millis(1500);
 /// A silent party is replaced after this time, which doubles until a bundle is stored.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
-/// The timeout grows by the time that this much takes at the best measured rate.
+/// The timeout grows by the time that this much takes at the party's measured rate.
 const PAUSE_BYTES: f64 = 128_000.0;
 /// A forwarder gets this time for the receipts, plus that of its copies at [`FORWARDER_MBIT`].
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -153,6 +153,12 @@ impl RouteSelector {
         rate: RateSample,
         is_complete: bool,
     ) {
+        // A party that thaws reads its socket buffer at once, which looks like a fast link.
+        let may_be_burst = match &self.mode {
+            Mode::Probing { parties, .. } => !parties.contains_key(&party),
+            Mode::Forwarding(forwarder) => *forwarder != party || now < self.saturated_until,
+            Mode::Direct { .. } | Mode::Fallback(_) => false,
+        };
         self.rates.insert(party, rate);
         let is_slower_than =
             |mbit| rate.duration > compute_transmission_time(rate.size_bytes, mbit);
@@ -167,6 +173,7 @@ impl RouteSelector {
         if rate.duration >= MIN_SATURATION_DURATION && is_slower_than(SATURATION_MBIT) {
             self.saturated_until = now + SATURATION_HOLD_DURATION;
         } else if rate.size_bytes >= min_bytes
+            && !may_be_burst
             && !is_slower_than(self.fast_copy_mbit)
             && !matches!(self.mode, Mode::Direct { .. })
         {
@@ -270,16 +277,12 @@ impl RouteSelector {
                 .min(MAX_SILENCE_TIMEOUT)
                 .mul_f64(PAUSE_BYTES / rate.size_bytes as f64)
         };
-        let pause = self
-            .rates
-            .values()
-            .filter(|rate| rate.size_bytes > 0)
-            .map(estimate_pause)
-            .min();
-        let timeout = (self.silence_timeout + pause.unwrap_or(self.silence_timeout / 2))
-            .min(MAX_SILENCE_TIMEOUT);
-        let is_silent =
-            |party: &PartyId| (self.heard_at.get(party)).is_some_and(|&time| now - time > timeout);
+        let is_silent = |party: &PartyId| {
+            let rate = self.rates.get(party).filter(|rate| rate.size_bytes > 0);
+            let timeout = self.silence_timeout + rate.map_or(MIN_SILENCE_TIMEOUT, estimate_pause);
+            (self.heard_at.get(party))
+                .is_some_and(|&time| now - time > timeout.min(MAX_SILENCE_TIMEOUT))
+        };
         let silent_parties: PartySet = parties.iter().filter(is_silent).collect();
         if !silent_parties.is_empty() {
             self.failed_forwarders = self.failed_forwarders | silent_parties;

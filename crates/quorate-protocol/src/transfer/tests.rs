@@ -382,3 +382,17 @@ fn a_cluster_in_which_every_link_is_slow_stores_the_bundles() {
     network.run_for(Duration::from_secs(12));
     assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 3);
 }
+
+#[test]
+fn the_burst_at_a_thawed_forwarder_is_not_taken_for_a_fast_link() {
+    for freeze_ms in [400, 2000] {
+        let mut network = Network::new(10);
+        network.start_transfers(30);
+        network.run_for(Duration::from_millis(2000));
+        network.nodes[1].downlink_free_us = network.now_us + 1000 * freeze_ms;
+        network.run_for(Duration::from_millis(8500));
+        assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 30);
+        let copy_count = network.count_sent_copies(BANK);
+        assert!(copy_count < 34.5, "{copy_count}");
+    }
+}
