@@ -81,6 +81,10 @@ function listQualifiers(result, options) {
     options.group_by && `Totals are grouped by ${options.group_by}.`,
     options.above && `Only totals above ${options.above}, ranked by the excess.`,
     result.stale_banks.length > 0 && `Stale inputs were carried forward for ${result.stale_banks.join(", ")}.`,
+    ...result.stale_banks.map((bank) => {
+      const ranks = (result.rows ?? []).filter((row) => row.missing_banks?.includes(bank)).map((row) => row.rank);
+      return ranks.length > 0 && `The input of ${bank} lacks the rows with the ranks ${ranks.join(", ")}.`;
+    }),
     result.absent_banks.length > 0 && `Totals exclude ${result.absent_banks.join(", ")}.`,
   ];
   return qualifiers.filter(Boolean);

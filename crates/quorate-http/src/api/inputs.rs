@@ -48,6 +48,7 @@ struct SavedInput {
     /// The number of data rows.
     row_count: usize,
     /// The IDs that `skip_unknown` skipped. No other member learns them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     skipped_ids: Vec<String>,
     /// The signed receipt, which `quorate audit verify` checks offline.
     #[schema(value_type = Object)]
@@ -62,6 +63,7 @@ struct CheckedInput {
     /// The number of data rows.
     row_count: usize,
     /// The IDs that `skip_unknown` would skip.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     skipped_ids: Vec<String>,
     /// The sum of all rows.
     total: String,
