@@ -135,6 +135,6 @@ fn the_header_matches_its_snapshot() {
     let header = create_bundle().2.encode_header();
     assert_eq!(
         Digest::from_bytes(&header).to_string(),
-        "6f38db27b21641cb77e134ca0fcf9e609f768565590d96ff1d17928102b83c32"
+        "cc48e2a9fbeb02767e81d9e92d35bd99923f0d2ad3ed061d648fdc10444c02a1"
     );
 }

@@ -218,7 +218,7 @@ fn dealing_and_bundle_match_their_snapshots() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[b4a13fb40e05682b, e33f022f54ce227c]"
+        "[b4a13fb40e05682b, cc1d3fd6bb8306fb]"
     );
 }
 

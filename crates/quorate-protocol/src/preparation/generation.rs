@@ -311,12 +311,9 @@ impl Generation {
         run: impl FnOnce(&BundleCodec) -> Result<Computed, BundleError> + Send + 'static,
     ) {
         let codec = self.codec.clone();
-        (context.outbox).spawn_task(self.priority.to_rank().0, move || {
-            let output = TaskOutput {
-                generation: codec.binding,
-                outcome: run(&codec),
-            };
-            output
+        (context.outbox).spawn_task(self.priority.to_rank().0, move || TaskOutput {
+            generation: codec.binding,
+            outcome: run(&codec),
         });
     }
 }

@@ -46,7 +46,7 @@ pub fn choose_coding(
     // A preparation has to end before its job is due, and shares the links with the uploads of
     // all jobs that have one.
     let (is_traffic_limited, hop_divisor) = match *job.assignment.program {
-        _ if job.is_background => (true, engine.link_load.preparation_count),
+        _ if job.is_background => (!is_degraded, engine.link_load.preparation_count),
         Program::Report(_) => (!is_degraded, 1),
         _ => (false, 1),
     };
