@@ -156,7 +156,12 @@ impl Committee {
     ) -> CommitteeChange {
         let (now, party, party_count) = (context.now, self.party, self.joined_at.len());
         let mut change = CommitteeChange::default();
-        if now < self.listen_until {
+        // Once a quorum is known to lack the result, waiting only delays the copy of its snapshot.
+        let unfinished_peers =
+            (job.reports).find_peers(context.peers, |peer| peer.get_result().is_none());
+        if now < self.listen_until
+            && unfinished_peers.len() + 1 < context.parameters.get_quorum_size()
+        {
             return change;
         }
         if job.is_locating_fault {
