@@ -99,7 +99,7 @@ impl Engine {
 
     /// Applies the output of a task.
     pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
-        match output.0 {
+        match *output.0 {
             Output::Job(plan, attempt, output) => self.update_job(context, plan, |job, context| {
                 job.handle_output(context, attempt, output);
             }),

@@ -10,11 +10,11 @@ use quorate_circuit::machine::Buffer;
 use quorate_circuit::stage::VariableId;
 use serde::{Deserialize, Serialize};
 
-use super::RandomnessSource;
 use super::attempt::Attempt;
 use super::certificate::Certificate;
 use super::progress::Position;
-use crate::evaluation::{Checkpoint, MaskShares, MaskedVariable};
+use super::{Assignment, RandomnessSource};
+use crate::evaluation::{Checkpoint, MaskShares};
 use crate::ids::{Digest, append_encoding, encode_value};
 use crate::preparation::PreparationId;
 use crate::roster::Roster;
@@ -82,7 +82,7 @@ impl Snapshot {
         })
     }
 
-    /// Returns whether a snapshot with dealt masks is written. A large one is skipped unless its
+    /// Returns whether the snapshot is written. One with large masks is skipped unless its
     /// stage made a third of it, so that the writes of a job are proportional to its work. All
     /// parties skip the same ones.
     fn is_persisted(&self) -> bool {
@@ -96,7 +96,7 @@ impl Snapshot {
             masks.map(|(_, share)| share.len()).sum::<usize>()
         };
         let is_small = sum_sizes(0) <= SMALL_STATE_BYTES.max(3 * sum_sizes(last_stage_index));
-        self.position.is_result || (is_small && !self.needs_dealers)
+        !self.needs_dealers && (self.position.is_result || is_small)
     }
 
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
@@ -119,11 +119,7 @@ pub struct CertifiedSnapshot {
     pub snapshot: Arc<Snapshot>,
     /// The proof.
     pub certificate: Certificate,
-    /// The encoding of both, which peers get. It is empty if it is made on demand.
-    encoded: Bytes,
-    /// The size of the part of `encoded` before the prepared variables.
-    head_size_bytes: usize,
-    /// What is written to disk, if anything: `encoded`, followed by any dealt masks.
+    /// What is written to disk, if anything: the encoding of both, followed by any dealt masks.
     pub disk_form: Option<Bytes>,
 }
 
@@ -135,39 +131,47 @@ impl CertifiedSnapshot {
         certificate: Certificate,
         randomness: &RandomnessSource,
     ) -> Option<Self> {
-        let (encoded, head_size_bytes) = match snapshot.needs_dealers {
-            true => Default::default(),
-            false => encode_snapshot(&snapshot, &certificate, false),
-        };
-        let masks = snapshot.masks.clone();
-        let public = Self {
+        let is_dealt = matches!(randomness, RandomnessSource::Dealt(..));
+        if let RandomnessSource::Dealt(keys, _) = randomness {
+            let (claim, masks) = (certificate.claim, &snapshot.masks);
+            let sizes = masks.0.iter().map(|(&label, share)| (label, share.len()));
+            let expected =
+                MaskShares::list_masks(&snapshot.checkpoint, snapshot.position.attempt.0);
+            if !sizes.eq(expected) {
+                return None;
+            }
+            let share = masks.compute_state_share(claim.field, claim.digest)?;
+            if !certificate.has_consistent_states(keys.parameters, Some((keys.party, share))) {
+                return None;
+            }
+        }
+        let disk_form = snapshot.is_persisted().then(|| {
+            let public = encode_snapshot(&snapshot, &certificate, false);
+            match is_dealt {
+                true => Bytes::from_owner(Buffer::from(append_encoding(&public, &snapshot.masks))),
+                false => public,
+            }
+        });
+        Some(Self {
             snapshot,
             certificate,
-            disk_form: Some(encoded.clone()).filter(|data: &Bytes| !data.is_empty()),
-            encoded,
-            head_size_bytes,
-        };
-        public.with_masks(randomness, masks)
+            disk_form,
+        })
     }
 
     /// Returns the encoding for a peer, without the prepared variables if it `has_preparation`.
     pub fn encode_for_peer(&self, has_preparation: bool) -> Bytes {
-        if self.encoded.is_empty() {
-            encode_snapshot(&self.snapshot, &self.certificate, has_preparation).0
-        } else if has_preparation {
-            self.encoded.slice(..self.head_size_bytes)
-        } else {
-            self.encoded.clone()
-        }
+        encode_snapshot(&self.snapshot, &self.certificate, has_preparation)
     }
 
-    /// Decodes a snapshot of `plan` from a peer. Returns `None` unless it matches a valid
-    /// certificate. `prepared_state` supplies the prepared variables if `data` omits them.
+    /// Decodes a snapshot. Returns `None` unless it matches a valid certificate. `prepared_state`
+    /// supplies the prepared variables if `data` omits them. Dealt masks follow if it `is_stored`.
     pub fn decode_verified(
-        mut data: Bytes,
-        plan: Digest,
+        data: &[u8],
+        assignment: &Assignment,
         roster: &Roster,
         prepared_state: Option<&Checkpoint>,
+        is_stored: bool,
     ) -> Option<Self> {
         let ((preparation, needs_dealers), content) = match data.split_first()? {
             (&PLAIN_FORMAT_VERSION, content) => ((None, false), content),
@@ -179,90 +183,36 @@ impl CertifiedSnapshot {
             _,
         ) = postcard::take_from_bytes(content).ok()?;
         (snapshot.preparation, snapshot.needs_dealers) = (preparation, needs_dealers);
-        let head_size_bytes = data.len() - rest.len();
-        if rest.is_empty() {
-            let variables = ids
-                .iter()
-                .map(|id| prepared_state?.variables.get(id).cloned());
-            data = append_variables(data, &variables.collect::<Option<Vec<_>>>()?);
-        }
-        let mut rest = &data[head_size_bytes..];
-        if !ids.is_empty() {
-            let variables: Vec<_>;
-            (variables, rest) = postcard::take_from_bytes(rest).ok()?;
-            snapshot
-                .checkpoint
-                .variables
-                .extend(ids.into_iter().zip(variables));
-        }
-        let is_valid = certificate.claim.digest == snapshot.get_digest(plan)
-            && certificate.is_valid(plan, snapshot.position.attempt, roster);
-        is_valid.then(|| Self {
+        let (variables, rest): (Vec<_>, _) = if ids.is_empty() || rest.is_empty() {
+            let find_variable = |id| prepared_state?.variables.get(id).cloned();
+            (ids.iter().map(find_variable).collect::<Option<_>>()?, rest)
+        } else {
+            postcard::take_from_bytes(rest).ok()?
+        };
+        (snapshot.checkpoint.variables).extend(ids.into_iter().zip(variables));
+        let is_valid = certificate.claim.digest == snapshot.get_digest(assignment.plan)
+            && certificate.is_valid(assignment.plan, snapshot.position.attempt, roster);
+        let public = is_valid.then(|| Self {
             snapshot: Arc::new(snapshot),
             certificate,
-            encoded: data.slice(..data.len() - rest.len()),
-            head_size_bytes,
-            disk_form: Some(data.clone()),
-        })
-    }
-
-    /// Adds the masks that follow `encoded` on this party's disk.
-    pub fn with_stored_masks(self, randomness: &RandomnessSource) -> Option<Self> {
-        let masks = match randomness {
+            disk_form: None,
+        })?;
+        let masks = match assignment.randomness {
             RandomnessSource::Prss(_) => MaskShares::default(),
-            RandomnessSource::Dealt(..) => {
-                postcard::from_bytes(&self.disk_form.as_ref()?[self.encoded.len()..]).ok()?
-            }
+            RandomnessSource::Dealt(..) if is_stored => postcard::from_bytes(rest).ok()?,
+            RandomnessSource::Dealt(..) => return Some(public),
         };
-        self.with_masks(randomness, masks)
+        public.with_masks(&assignment.randomness, masks)
     }
 
     /// Adds this party's dealt `masks`, if they are complete and agree with the certificate.
     pub fn with_masks(mut self, randomness: &RandomnessSource, masks: MaskShares) -> Option<Self> {
-        let RandomnessSource::Dealt(keys, _) = randomness else {
-            return Some(self);
-        };
-        let (claim, snapshot) = (self.certificate.claim, &self.snapshot);
-        let sizes = masks.0.iter().map(|(&label, share)| (label, share.len()));
-        if !sizes.eq(MaskShares::list_masks(
-            &snapshot.checkpoint,
-            snapshot.position.attempt.0,
-        )) {
-            return None;
-        }
-        let own = (
-            keys.party,
-            masks.compute_state_share(claim.field, claim.digest)?,
-        );
-        if !self
-            .certificate
-            .has_consistent_states(keys.parameters, Some(own))
-        {
-            return None;
-        }
-        self.snapshot = Arc::new(Snapshot {
-            masks,
-            ..(**snapshot).clone()
-        });
-        self.disk_form = self.snapshot.is_persisted().then(|| {
-            Bytes::from_owner(Buffer::from(append_encoding(
-                &self.encoded,
-                &self.snapshot.masks,
-            )))
-        });
-        if let Some(disk_form) = &self.disk_form {
-            self.encoded = disk_form.slice(..self.encoded.len());
-        }
-        Some(self)
+        Arc::make_mut(&mut self.snapshot).masks = masks;
+        Self::new(self.snapshot, self.certificate, randomness)
     }
 }
 
-/// Returns the encoding, and the size of its part before the prepared variables.
-fn encode_snapshot(
-    snapshot: &Snapshot,
-    certificate: &Certificate,
-    is_head_only: bool,
-) -> (Bytes, usize) {
+fn encode_snapshot(snapshot: &Snapshot, certificate: &Certificate, is_head_only: bool) -> Bytes {
     let mut head = snapshot.clone();
     let prepared = head.checkpoint.take_prepared_variables();
     let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
@@ -271,14 +221,8 @@ fn encode_snapshot(
         id => encode_value(&(PREPARED_FORMAT_VERSION, id, head.needs_dealers)),
     };
     let head = append_encoding(&prefix, &(certificate, head, ids));
-    let head_size_bytes = head.len();
-    let variables = if is_head_only { &[] } else { &variables[..] };
-    (append_variables(head.into(), variables), head_size_bytes)
-}
-
-fn append_variables(head: Bytes, variables: &[Arc<MaskedVariable>]) -> Bytes {
-    match variables {
-        [] => head,
-        _ => append_encoding(&head, &variables).into(),
+    match is_head_only || variables.is_empty() {
+        true => head.into(),
+        false => append_encoding(&head, &variables).into(),
     }
 }

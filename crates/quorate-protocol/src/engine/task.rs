@@ -1,11 +1,13 @@
 //! The outputs of the engine's compute tasks.
 
+use bytes::Bytes;
+
 use super::EngineEvent;
 use super::attempt::Attempt;
 use super::certificate::CheckVote;
 use super::dealt::{PoolOutput, RecoveryOutput};
 use super::error::AttemptError;
-use super::message::Piece;
+use super::message::{Body, Piece};
 use super::resources::ExecutionId;
 use super::round::Evaluated;
 use super::snapshot::CertifiedSnapshot;
@@ -14,7 +16,7 @@ use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
 
 /// The output of an engine task.
-pub struct TaskOutput(pub(super) Output);
+pub struct TaskOutput(pub(super) Box<Output>);
 
 pub enum Output {
     /// For the job with this plan, which started the task in this attempt.
@@ -33,6 +35,8 @@ pub enum JobOutput {
     Vote(u32, Withheld<CheckVote>),
     /// A snapshot with its certificate, or `None` if the data of the source was invalid.
     Snapshot(SnapshotSource, Option<Box<CertifiedSnapshot>>),
+    /// The answer to a lagging peer, with the layer of its snapshot if it has one.
+    Answer(PartyId, Option<u32>, Body, Bytes),
     Recovery(RecoveryOutput),
     Release {
         view: usize,
@@ -51,5 +55,7 @@ pub enum SnapshotSource {
 
 /// Runs `run` off the event loop. The lowest `rank` runs first.
 pub fn spawn_task(context: &mut Context, rank: u64, run: impl FnOnce() -> Output + Send + 'static) {
-    context.outbox.spawn_task(rank, move || TaskOutput(run()));
+    context
+        .outbox
+        .spawn_task(rank, move || TaskOutput(Box::new(run())));
 }

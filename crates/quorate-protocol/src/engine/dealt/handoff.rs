@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorate_math::Field;
 
 use super::epoch::Epochs;
-use super::masks::{MaskCollector, RecoveryOutput};
+use super::masks::{MaskChunk, MaskCollector, RecoveryOutput};
 use super::pool::SegmentPool;
 use crate::context::Context;
 use crate::engine::job::JobState;
@@ -154,11 +154,19 @@ impl Handoff {
                 pending.phase = MaskPhase::Verifying;
                 sources.start_completion(context, job, pending.certified.clone());
             }
-            MaskPhase::Recovering => {
-                sources.request_chunks(context, job, find_holders(context, job, position))
-            }
+            MaskPhase::Recovering => self.collector.request_chunks(
+                context,
+                job,
+                sources,
+                find_holders(context, job, position),
+            ),
             _ => {}
         }
+    }
+
+    /// Records that `chunk` needs no further request.
+    pub fn record_arrival(&mut self, chunk: MaskChunk) {
+        self.collector.record_arrival(chunk);
     }
 
     /// Applies the output of a task. Returns the target and its source once its masks are verified.
@@ -169,7 +177,10 @@ impl Handoff {
         output: RecoveryOutput,
     ) -> Option<(PartyId, Box<CertifiedSnapshot>)> {
         match output {
-            RecoveryOutput::Share(request, share) => self.collector.add_share(request, share),
+            RecoveryOutput::Share(request, share) => {
+                context.engine.statistics.recovered_share_bytes += share.len() as u64;
+                self.collector.add_share(request, share);
+            }
             RecoveryOutput::Completed(position, certified) => {
                 self.get_phase(position)?;
                 let pending = self.pending.as_mut()?;

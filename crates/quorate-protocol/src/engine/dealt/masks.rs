@@ -129,21 +129,6 @@ impl MaskSources {
         self.awaited_stages.iter().copied()
     }
 
-    /// Requests as many missing chunks from `holders` as the budget allows.
-    pub fn request_chunks(self, context: &mut JobContext, job: &JobState, holders: PartySet) {
-        for (chunk, size_bytes) in self.missing_chunks {
-            let (requests, item) = (
-                &mut context.engine.mask_recovery,
-                (job.assignment.plan, chunk),
-            );
-            if let Some(helpers) = requests.start_request(&context.base, item, size_bytes, holders)
-            {
-                let body = RecoveryBody::RequestMask(MaskRequest { chunk, helpers });
-                (job.get_channel()).send_control(context, helpers, Body::Recovery(body));
-            }
-        }
-    }
-
     /// Adds the masks to the `public` part of their snapshot, and verifies them.
     pub fn start_completion(
         self,
@@ -163,12 +148,42 @@ impl MaskSources {
 #[derive(Default)]
 pub struct MaskCollector {
     recovered: BTreeMap<MaskChunk, Bytes>,
+    /// The chunks whose pieces have all arrived.
+    received: BTreeSet<MaskChunk>,
     helpers: PartySet,
     /// Set after a mismatch with a certificate, which this party's own masks may have caused.
     recovers_all_masks: bool,
 }
 
 impl MaskCollector {
+    /// Requests as many missing chunks from `holders` as the budget allows.
+    pub fn request_chunks(
+        &self,
+        context: &mut JobContext,
+        job: &JobState,
+        sources: MaskSources,
+        holders: PartySet,
+    ) {
+        for (chunk, size_bytes) in sources.missing_chunks {
+            if self.received.contains(&chunk) {
+                continue;
+            }
+            let (requests, item) = (
+                &mut context.engine.mask_recovery,
+                (job.assignment.plan, chunk),
+            );
+            if let Some(helpers) = requests.start_request(&context.base, item, size_bytes, holders)
+            {
+                let body = RecoveryBody::RequestMask(MaskRequest { chunk, helpers });
+                (job.get_channel()).send_control(context, helpers, Body::Recovery(body));
+            }
+        }
+    }
+
+    pub fn record_arrival(&mut self, chunk: MaskChunk) {
+        self.received.insert(chunk);
+    }
+
     pub fn add_share(&mut self, request: MaskRequest, share: Bytes) {
         self.recovered.insert(request.chunk, share);
         self.helpers = self.helpers | request.helpers;
@@ -264,22 +279,25 @@ impl MaskServer {
                     ShareRecovery::new(context.parameters, &(plan, chunk), field, receiver, helpers)
                 && helpers.contains(context.party)
             {
-                let piece = recovery.compute_piece(keys, &share[chunk.get_range(share.len())]);
+                let (keys, share) = (keys.clone(), share.slice(chunk.get_range(share.len())));
                 let body = Body::Recovery(RecoveryBody::MaskPiece(request));
-                (job.get_channel()).send_catch_up(context, receiver, None, body, piece);
+                job.get_channel().spawn_task(context, move || {
+                    JobOutput::Answer(receiver, None, body, recovery.compute_piece(&keys, &share))
+                });
             }
         }
     }
 }
 
-/// Records the answer of the helper `sender` to `request`, and combines the pieces of all helpers.
+/// Records the answer of the helper `sender` to `request`, and returns the chunk if a task now
+/// combines the pieces of all helpers.
 pub fn add_mask_piece(
     context: &mut JobContext,
     job: &JobState,
     (keys, field): (&Arc<PairwiseKeys>, Option<Field>),
     (sender, request): (PartyId, MaskRequest),
     piece: Bytes,
-) -> Option<RecoveryOutput> {
+) -> Option<MaskChunk> {
     let (now, item, helpers) = (
         context.now,
         (job.assignment.plan, request.chunk),
@@ -287,7 +305,10 @@ pub fn add_mask_piece(
     );
     let pieces = (context.engine.mask_recovery).add_piece(now, sender, &item, helpers, piece)?;
     let recovery = ShareRecovery::new(context.parameters, &item, field?, context.party, helpers)?;
-    let share = Bytes::from_owner(recovery.combine_pieces(keys, &pieces));
-    context.engine.statistics.recovered_share_bytes += share.len() as u64;
-    Some(RecoveryOutput::Share(request, share))
+    let keys = keys.clone();
+    job.get_channel().spawn_task(context, move || {
+        let share = Bytes::from_owner(recovery.combine_pieces(&keys, &pieces));
+        JobOutput::Recovery(RecoveryOutput::Share(request, share))
+    });
+    Some(request.chunk)
 }

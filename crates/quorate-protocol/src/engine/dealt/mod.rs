@@ -162,8 +162,8 @@ impl RandomnessMode for DealtMode {
             }
             ModeEvent::RecoveryMessage(peer, RecoveryBody::MaskPiece(request), piece) => {
                 let sharing = (pool.get_keys(), handoff.get_pending_field());
-                let output = masks::add_mask_piece(context, job, sharing, (peer, request), piece)?;
-                return self.handle_event(context, job, ModeEvent::RecoveryOutput(output));
+                let chunk = masks::add_mask_piece(context, job, sharing, (peer, request), piece)?;
+                handoff.record_arrival(chunk);
             }
             ModeEvent::RecoveryOutput(output) => {
                 let (peer, certified) = handoff.handle_output(context, job, output)?;

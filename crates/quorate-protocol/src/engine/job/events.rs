@@ -102,6 +102,9 @@ impl Job {
                 self.finish_snapshot_request(context, source, certified.as_deref());
                 self.notify_mode(context, ModeEvent::Snapshot(source, attempt, certified));
             }
+            JobOutput::Answer(peer, layer, body, payload) => {
+                (self.state.get_channel()).send_catch_up(context, peer, layer, body, payload)
+            }
             JobOutput::Release { view, token, event } => match event {
                 Ok(event) => context.push_event(event),
                 Err(error) => {
@@ -304,12 +307,14 @@ impl Job {
         let run = self.state.phase.get_run();
         let prepared = run.and_then(|run| run.source.get_omittable_state().cloned());
         self.state.get_channel().spawn_task(context, move || {
-            let plan = assignment.plan;
-            let mut certified =
-                CertifiedSnapshot::decode_verified(data, plan, &roster, prepared.as_ref());
-            if matches!(source, SnapshotSource::Disk(_)) {
-                certified = certified.and_then(|own| own.with_stored_masks(&assignment.randomness));
-            }
+            let is_stored = matches!(source, SnapshotSource::Disk(_));
+            let certified = CertifiedSnapshot::decode_verified(
+                &data,
+                &assignment,
+                &roster,
+                prepared.as_ref(),
+                is_stored,
+            );
             // Version 0.1 stored snapshots of other stages, from which no attempt can continue.
             let certified = certified.filter(|CertifiedSnapshot { snapshot, .. }| {
                 snapshot.position.is_result

@@ -1,3 +1,4 @@
 //! Tests of the engine and its components.
 
+mod components;
 mod tentative_plan;

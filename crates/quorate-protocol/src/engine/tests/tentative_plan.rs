@@ -41,7 +41,7 @@ const PREPARATION: Digest = Digest([3; 32]);
 const TICK_COUNT: usize = 200;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Mode {
+pub(super) enum Mode {
     Prss,
     Dealt,
 }
@@ -70,7 +70,7 @@ fn get_report_parameters() -> ReportParameters {
     }
 }
 
-fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
+pub(super) fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
     Assignment {
         plan: PLAN,
         due_at: Timestamp::default(),

@@ -95,8 +95,11 @@ impl Commit {
             }
         }
         for (peer, has_preparation) in std::mem::take(&mut self.waiting_peers) {
-            let data = certified.encode_for_peer(has_preparation);
-            (job.channel).send_catch_up(context, peer, Some(position.layer), Body::Snapshot, data);
+            let certified = certified.clone();
+            job.channel.spawn_task(context, move || {
+                let data = certified.encode_for_peer(has_preparation);
+                JobOutput::Answer(peer, Some(position.layer), Body::Snapshot, data)
+            });
         }
         if position.is_result && is_stored && !is_withheld && now >= self.next_release_at {
             for (view, token) in std::mem::take(&mut self.waiting_releases) {
