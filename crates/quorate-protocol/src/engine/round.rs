@@ -14,6 +14,7 @@ use super::progress::Position;
 use super::snapshot::Snapshot;
 use super::withheld::Withheld;
 use super::{Assignment, EngineEvent};
+use crate::dealing::SegmentId;
 use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
 use crate::ids::Digest;
 
@@ -93,6 +94,8 @@ pub struct RoundTask {
     pub bit_shares: BitShares,
     /// The form of the layer after `values`.
     pub coding: Coding,
+    /// The dealt segment of `stage`. After a rollback, parties can have different ones.
+    pub segment: Option<SegmentId>,
     /// The snapshot before `stage`.
     pub base: Arc<Snapshot>,
     pub stage: Arc<Stage>,
@@ -110,7 +113,9 @@ impl RoundTask {
         let first_layer = self.base.position.layer;
         let end_layer = first_layer + self.stage.get_round_count() as u32;
         let mut header = self.header.unwrap_or_else(|| {
-            self.build_header(first_layer, self.base.get_digest(self.assignment.plan))
+            let digest = self.base.get_digest(self.assignment.plan);
+            let hash_segment = |id| Digest::from_value("quorate v2 dealt stage", &(digest, id));
+            self.build_header(first_layer, self.segment.map_or(digest, hash_segment))
         });
         for (value_header, value) in std::mem::take(&mut self.values) {
             if value_header != header {

@@ -11,6 +11,7 @@ use super::coding::choose_coding;
 use super::layers::Layers;
 use super::preparation::AttemptSource;
 use super::state::JobView;
+use crate::dealing::SegmentId;
 use crate::engine::EngineEvent;
 use crate::engine::error::AttemptError;
 use crate::engine::message::LayerHeader;
@@ -31,6 +32,7 @@ pub struct Executor {
     round: usize,
     /// Randomness that covers only this stage.
     randomness: Option<Arc<JobRandomness>>,
+    segment: Option<SegmentId>,
     phase: Phase,
 }
 
@@ -60,6 +62,7 @@ impl Executor {
             compiled: None,
             round: 0,
             randomness: None,
+            segment: None,
             phase: Phase::Idle,
         }
     }
@@ -119,7 +122,8 @@ impl Executor {
         self.randomness.is_some()
     }
 
-    pub fn set_randomness(&mut self, randomness: JobRandomness) {
+    pub fn set_randomness(&mut self, segment: SegmentId, randomness: JobRandomness) {
+        self.segment = Some(segment);
         self.randomness = Some(Arc::new(randomness));
     }
 
@@ -320,6 +324,7 @@ impl Executor {
                 None => Coding::Direct,
             },
             values,
+            segment: self.segment,
             base: self.base.clone(),
             stage,
             header,
