@@ -112,6 +112,12 @@ impl InputRecord {
                 _ => Ok(()),
             };
         };
+        // An input to a user's program is approved for that program alone.
+        if !policy.programs.is_empty() && !matches!(program, Program::Custom(_)) {
+            return Err(PolicyViolation::Program(
+                job.get_specification().program.digest.to_string(),
+            ));
+        }
         let has_groups = change.is_some_and(|change| change.has_groups);
         policy.check_job(roster, job, program, has_groups)?;
         change.map_or(Ok(()), |change| policy.check_list_change(change))
@@ -147,9 +153,76 @@ impl Plan {
 
 #[cfg(test)]
 mod tests {
-    use quorate_types::ids::encode_value;
+    use quorate_circuit::report::ReportParameters;
+    use quorate_math::SharingParameters;
+    use quorate_types::ids::{MemberId, encode_value};
+    use quorate_types::signed::Signed;
+    use rand::SeedableRng;
 
     use super::*;
+    use crate::content_id::ContentId;
+    use crate::plan::BundleId;
+    use crate::specification::{Definition, Origin, Specification};
+
+    #[test]
+    fn a_report_can_use_only_an_input_to_a_report_with_the_same_floor() {
+        let generator = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (roster, identities) =
+            Roster::generate_local(SharingParameters::new(3, 1).unwrap(), generator);
+        let (blob, report) = (ContentId::from_bytes(b""), ReportParameters::new(3, 1));
+        let specification = Specification {
+            id: "hourly".parse().unwrap(),
+            program: blob,
+            counterparties: None,
+            recipients: Vec::new(),
+            suppliers: roster.get_parties(),
+            deadline: Duration::ZERO,
+            min_bank_count: 3,
+            currency: None,
+            as_of: None,
+            series: None,
+            waits_for_deadline: false,
+            origin: Origin::Creation,
+        };
+        let definition = Definition {
+            specification,
+            created_at: Timestamp(0),
+        };
+        let job = JobInstance {
+            definition: Signed::new(&identities[3], MemberId(3), definition),
+            occurrence: Some(2),
+        };
+        let program = Program::Report(report.clone());
+        let check_terms = |terms| {
+            let record = InputRecord {
+                bundle: BundleId {
+                    header: blob,
+                    parts: Vec::new(),
+                },
+                amounts_tag: blob.digest,
+                committed_at: Timestamp(0),
+                occurrence: Some(1),
+                terms: Some(Signed::new(&identities[0], MemberId(0), terms).into()),
+            };
+            record.check_use(&roster, &job, &program, None)
+        };
+        let policy = Policy::new_for_local_cluster();
+        let mut terms = InputTerms::new(&job, &program, blob.digest, &policy);
+        assert_eq!(check_terms(terms.clone()), Ok(()));
+        terms.policy.programs.push(Digest([1; 32]).to_string());
+        assert!(matches!(
+            check_terms(terms),
+            Err(PolicyViolation::Program(_))
+        ));
+        let floored = Program::Report(ReportParameters {
+            is_floored: true,
+            ..report
+        });
+        assert_eq!(
+            check_terms(InputTerms::new(&job, &floored, blob.digest, &policy)),
+            Err(PolicyViolation::NotFloored)
+        );
+    }
 
     #[test]
     fn stored_terms_keep_their_encoding() {
