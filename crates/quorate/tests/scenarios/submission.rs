@@ -411,3 +411,78 @@ async fn repeated_amounts_use_no_revision_and_store_no_blob() {
     cluster.submit_inputs(&job, 1..4, 0).await;
     assert_eq!(cluster.wait_for_total(&job).await, 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn retries_during_full_disks_do_not_lock_a_bank_out() {
+    let cluster = Cluster::start_default().await;
+    let mut parameters = build_parameters("daily");
+    parameters.deadline = 60 * JOB_DEADLINE;
+    let job = cluster.create_job(&parameters).await.unwrap();
+    let set_disks_full = |is_full| {
+        (cluster.lock_world().nodes[..2].iter_mut()).for_each(|node| node.is_disk_full = is_full)
+    };
+    set_disks_full(true);
+    for amount in 0..70 {
+        let refusal = get_refusal(cluster.submit_input(&job, 3, amount).await);
+        assert!(matches!(refusal, Refusal::Storage(_)), "{refusal}");
+    }
+    set_disks_full(false);
+    cluster.submit_inputs(&job, 0..4, 69).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 4 * 69);
+}
+
+#[tokio::test(start_paused = true)]
+async fn progress_extends_the_deadline_of_a_slow_upload() {
+    const ROW_COUNT: usize = 20_000;
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let cluster = Cluster::start_default().await;
+    let rows = String::from_iter((0..ROW_COUNT).map(|index| format!("C{index},name\n")));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, format!("counterparty_id,name\n{rows}")).unwrap();
+    let list = quorate_files::CounterpartyList::read_file(file.path()).unwrap();
+    let parameters = quorate_client::JobParameters::new_report(
+        "daily".parse().unwrap(),
+        list,
+        &Default::default(),
+    );
+    let job = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    // The ranges from the client reach its party at about three per second.
+    let delay_ranges = async {
+        let mut delayed = std::collections::VecDeque::new();
+        tokio::time::sleep(LATENCY / 2).await;
+        for step in 0u32.. {
+            tokio::time::sleep(LATENCY).await;
+            let packets = &mut cluster.lock_world().packets;
+            for packet in std::mem::take(packets) {
+                match &packet {
+                    Packet::Request(.., request) if request.is_upload() => {
+                        delayed.push_back(packet)
+                    }
+                    _ => packets.push_back(packet),
+                }
+            }
+            if step.is_multiple_of(15) {
+                packets.extend(delayed.pop_front());
+            }
+        }
+    };
+    let submit_twice = async {
+        let client = &cluster.banks[0];
+        let deadline = client.compute_deadline(TIMEOUT);
+        let outcome = client
+            .submit_input(&job, vec![1; ROW_COUNT], false, deadline)
+            .await;
+        assert_eq!(outcome.unwrap_err().get_exit_status(), 3);
+        sleep_seconds(10).await;
+        let client = client.clone().with_progress_timeout(TIMEOUT);
+        let deadline = client.compute_deadline(TIMEOUT);
+        let receipt = client
+            .submit_input(&job, vec![2; ROW_COUNT], false, deadline)
+            .await;
+        assert!(receipt.unwrap().record.committed_at > deadline + TIMEOUT);
+    };
+    tokio::select! {
+        () = delay_ranges => {}
+        () = submit_twice => {}
+    }
+}
