@@ -62,5 +62,3 @@ pub const PROPOSER_TIMEOUT: HopTimeout = HopTimeout(100, 2);
 pub const CORRECTION_TIMEOUT: HopTimeout = HopTimeout(800, 6);
 /// Until a job without an unblocked quorum starts the next epoch.
 pub const BLOCKED_EPOCH_TIMEOUT: HopTimeout = HopTimeout(150, 2);
-/// Without a correction or a claimable set of dealers for this long, the spare dealers of a segment deal.
-pub const SPARE_DEALER_DELAY: HopTimeout = HopTimeout(300, 3);

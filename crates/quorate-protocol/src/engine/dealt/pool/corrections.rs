@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::dealers::is_first_dealer;
 use super::entry::Entry;
 use super::{PoolBody, PoolOutput, SegmentPool};
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
@@ -98,10 +97,7 @@ impl SegmentPool {
         let due = self.entries.iter_mut().find_map(|(&id, entry)| {
             let is_open = entry.dealers.is_none()
                 && ((self.consumer.is_admitted && self.window.contains(&id))
-                    || (self.consumer.lacks_base && entry.has_received()))
-                && (!entry.served.is_empty()
-                    || entry.selection.needs_spare_dealer
-                    || is_first_dealer(context, self.consumer.attempt, id));
+                    || (self.consumer.lacks_base && entry.has_received()));
             if !is_open && entry.dealers.is_none() && entry.served.is_empty() {
                 return None;
             }

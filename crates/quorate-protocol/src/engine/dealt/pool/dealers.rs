@@ -3,24 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorate_math::SharingParameters;
-
 use super::{Claim, Decision, PoolBody, SegmentPool};
 use crate::dealing::SegmentId;
-use crate::engine::attempt::{Attempt, AttemptNumbering};
+use crate::engine::attempt::AttemptNumbering;
 use crate::engine::resources::JobContext;
 use crate::ids::{PartyId, PartySet};
-use crate::peers::timeouts::{PROPOSER_TIMEOUT, SPARE_DEALER_DELAY, SPARE_HOLDER_TIMEOUT};
+use crate::peers::timeouts::{PROPOSER_TIMEOUT, SPARE_HOLDER_TIMEOUT};
 use crate::retry::ProposerDelay;
 use crate::time::Timestamp;
 
 /// Keeps the rate of announcements that a party receives constant in large clusters.
 const ANNOUNCEMENT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(1);
 const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
-/// All parties deal a smaller segment at once, so that it waits for none of them.
-const MIN_RESTRICTED_SEGMENT_BYTES: usize = 1 << 20;
-/// One in this many of the parties beyond a quorum deals a larger segment at once.
-const SPARE_DEALER_DIVISOR: usize = 5;
 
 /// What a party knows and has said about the dealings of one segment.
 #[derive(Default)]
@@ -31,8 +25,6 @@ pub(super) struct Selection {
     /// Since when some 2t+1 dealers have had a quorum of holders.
     viable_since: Option<Timestamp>,
     is_proposed: bool,
-    /// Whether the first dealers have stopped short of a claim, so that this party deals too.
-    pub needs_spare_dealer: bool,
     /// Since when this party has needed the segment, or when it last asked for corrections.
     pub waiting_since: Option<Timestamp>,
     pub request_count: u32,
@@ -48,41 +40,6 @@ impl Selection {
         (self.waiting_since, self.request_count) = (None, 0);
         self.is_proposed = false;
     }
-}
-
-/// Returns whether this party deals the segment `id` before any dealer is late. A claim uses only
-/// 2t+1 dealings, so further ones are wasted traffic.
-pub(super) fn is_first_dealer(context: &JobContext, attempt: Attempt, id: SegmentId) -> bool {
-    if attempt != Attempt::default() || id.demand.get_size_bytes() < MIN_RESTRICTED_SEGMENT_BYTES {
-        return true;
-    }
-    let healthy = context.engine.health.get_healthy_parties(
-        context.now,
-        context.party,
-        context.responsive_peers,
-    );
-    let candidates = healthy - context.engine.faults.select_excluded_parties(healthy);
-    let seed = id.job.to_prefix().rotate_left(8 * id.stage_index);
-    select_first_dealers(context.parameters, candidates, seed).contains(context.party)
-}
-
-/// Returns a quorum of `candidates` and a few spare ones, or all parties if there are too few.
-fn select_first_dealers(
-    parameters: SharingParameters,
-    candidates: PartySet,
-    seed: u64,
-) -> PartySet {
-    let quorum_size = parameters.get_quorum_size();
-    let dealer_count =
-        quorum_size + (parameters.party_count - quorum_size).div_ceil(SPARE_DEALER_DIVISOR);
-    if candidates.len() < dealer_count {
-        return PartySet::with_all(parameters.party_count);
-    }
-    let offset = (seed % candidates.len() as u64) as usize;
-    (candidates.iter().chain(candidates.iter()))
-        .skip(offset)
-        .take(dealer_count)
-        .collect()
 }
 
 /// Returns the `candidates` without `faulty_parties`. A wrong dealing shows only in the shares of
@@ -142,25 +99,6 @@ impl SegmentPool {
                 && entry.selection.holdings.insert(sender, held) != Some(held)
             {
                 self.active_at = now;
-            }
-        }
-    }
-
-    /// Makes this party deal the segments whose first dealers have changed or are late.
-    pub(super) fn add_spare_dealers(&mut self, context: &JobContext) {
-        let timeout = context.engine.health.get_timeout(SPARE_DEALER_DELAY);
-        for (index, &id) in self.window.iter().enumerate() {
-            if let Some(entry) = self.entries.get_mut(&id)
-                && self.consumer.is_admitted
-                && entry.dealers.is_none()
-                && entry.served.is_empty()
-            {
-                let is_late = index < self.claimed_count
-                    && entry.has_received()
-                    && entry.selection.viable_since.is_none()
-                    && context.now - entry.received_at.max(self.active_at) >= timeout;
-                entry.selection.needs_spare_dealer |= is_late;
-                self.is_changed |= is_late || is_first_dealer(context, self.consumer.attempt, id);
             }
         }
     }
@@ -250,22 +188,6 @@ impl SegmentPool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn first_dealers_are_few_more_than_a_quorum_unless_candidates_are_scarce() {
-        let parameters = SharingParameters::new(100, 33).unwrap();
-        let candidates = PartySet::with_all(90);
-        let [first, second] =
-            [0, 80].map(|seed| select_first_dealers(parameters, candidates, seed));
-        assert_eq!(
-            (first.len(), second.len(), first | second),
-            (74, 74, candidates)
-        );
-        assert_eq!(
-            select_first_dealers(parameters, PartySet::with_all(73), 0).len(),
-            100
-        );
-    }
 
     #[test]
     fn dealer_that_reached_few_parties_is_left_out() {

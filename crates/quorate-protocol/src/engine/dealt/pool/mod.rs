@@ -233,7 +233,6 @@ impl SegmentPool {
     /// Runs the timers. [`Self::advance_state`] must follow.
     pub fn handle_tick(&mut self, context: &mut JobContext) {
         self.select_dealers(context);
-        self.add_spare_dealers(context);
         self.request_corrections(context);
     }
 
