@@ -22,6 +22,8 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// adds this pause between writes, which bounds the rate of vote messages that a party receives.
 const BATCH_INTERVAL_PER_PARTY: Duration = Duration::from_micros(800);
 const MAX_UNPACED_PARTY_COUNT: usize = 16;
+/// After an idle time this many writes need no pause, so a lone register is not delayed.
+const BURST_WRITE_COUNT: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Writer {
@@ -32,6 +34,8 @@ pub(super) struct Writer {
     retry_at: Timestamp,
     /// Until this time, votes are only recorded, so that they are evaluated and written as a batch.
     next_batch_at: Timestamp,
+    /// When [`BURST_WRITE_COUNT`] writes are again possible without a pause.
+    burst_restored_at: Timestamp,
     durable_vector: IncarnationVector,
     /// `Action::MarkDiskIntact` is due once a completed sync is durable.
     pub is_disk_damaged: bool,
@@ -126,7 +130,10 @@ impl Registers {
             return;
         }
         let paced_count = (context.peers.len() + 1).saturating_sub(MAX_UNPACED_PARTY_COUNT);
-        writer.next_batch_at = context.now + BATCH_INTERVAL_PER_PARTY * paced_count as u32;
+        let interval = BATCH_INTERVAL_PER_PARTY * paced_count as u32;
+        writer.burst_restored_at = writer.burst_restored_at.max(context.now) + interval;
+        let deficit = writer.burst_restored_at - context.now;
+        writer.next_batch_at = context.now + deficit.saturating_sub(interval * BURST_WRITE_COUNT);
         writer.is_write_needed = false;
         let names = std::mem::take(&mut writer.dirty_records);
         let records = names.iter().map(|name| self.encode_record(name)).collect();

@@ -170,6 +170,19 @@ fn votes_of_a_hundred_parties_omit_the_incarnation_vector() {
 }
 
 #[test]
+fn a_large_cluster_batches_the_votes_of_a_stream_of_proposals() {
+    const PROPOSAL_COUNT: u32 = 400;
+    let mut cluster = Cluster::start_cluster(46, 15);
+    for index in 0..PROPOSAL_COUNT {
+        cluster.propose_value([index as usize % 46], index, INPUT);
+        cluster.run_for(2);
+    }
+    cluster.wait_until(|registers| registers.iter_group(b"job").count() == PROPOSAL_COUNT as usize);
+    let write_count = cluster.nodes[0].write_count;
+    assert!(write_count < PROPOSAL_COUNT as usize / 5, "{write_count}");
+}
+
+#[test]
 fn large_batches_are_split_into_bounded_messages() {
     let mut cluster = Cluster::start_cluster(4, 1);
     let value = Bytes::from(vec![7; 20_000]);
