@@ -1,0 +1,44 @@
+# The hourly load at 100 parties
+
+## Problem
+
+On 100 machines of 2 cores, 3,000 submissions at once gave no result. With the tournament and uploads through the bank's own party,
+one bank still had none of its 30 submissions saved after 70 s (development build). In 50 s its party received 890 MB and stored 8 MB.
+Its event loop stalled for up to 1.5 s, so its clients dialed all parties, which added to the load.
+
+## Causes
+
+| cause, per party at n=100 (counted) | change | afterwards |
+| --- | --- | --- |
+| An offer named 100 blobs. A claim of 48 offers had 168 KB, and went to each peer at least twice: 33 MB per job. Every announcement repeated the offer. | An offer names the header. The dealer tells each party its own blob. Announcements are batched. | 1.7 KB per claim |
+| 100 key agreements per opened bundle | The keys are derived once. | 1 per part |
+| 67 receipt checks per input, on the event loop | 17 parties check a relayed input, and none checks one that it already votes for. | at most 11.4 |
+| up to 198 vote messages per register | one batch per 67 ms, after a burst of 6 | 1,500 per second in all |
+| Clients bypassed their party after 0.6 s: 300,000 connections, and every share twice. | Timeouts grow with n. | 15 s |
+| Senders could have 3.2 GB in flight to a party that reserves 256 MiB and drops the rest. | a window of 128/n MiB | 128 MiB |
+| A share that was 0.4 s late was repaired at 34 times its size. | Repair waits while uploads arrive. | |
+
+The changes were measured together, one run each, so no time can be given to one alone. One job fell from 367 to 243 MB received,
+which only the first row can explain. On the machine that was sampled, all 30 submissions were saved in 35 s. [Scaling](../docs/scaling.md#100-separate-machines) has the waits.
+
+In the run with the power loss most banks needed 28 to 40 s, but eight needed 50 to 110 s. Jobs were due by then, and probably took their parties' CPU time.
+
+## A bank at 10 Mbit/s among 16
+
+A link counted as slow by the rate of one copy, which says little when ten are sent at once. It is now the rate of all copies.
+With that and the transport's reservation of the link, the submission of `slow-bank --parties 16` fell from 17.1 s (one run,
+development build) to at most 3.7 s (two runs, release build). The floor for all copies is 2.8 s.
+
+## Fewer dealers: built and reverted
+
+All n parties deal a segment, and a claim uses 2t+1 dealings. Extracting from 90 of 100 dealers would save 40% of the dealt bytes, but each claim would
+depend on 90 dealers, and the stock would be dealt again once 11 fail. It was not built.
+
+Commit `29505db` instead let 74 parties deal, and the others after a timeout, for 26% on paper. A party then dealt 180 MB per job in the run
+with the power loss, against 170 MB in the earlier run without faults. The runs are not comparable, but they show no gain. One of three `chaos` runs
+at 16 parties with it stalled for 75 s after dealers failed. The cause was not found, and the commit was reverted.
+
+## Still open
+
+- `hourly --parties 31` failed on one shared machine at a load average of 280: many of its 930 clients got no answer from any party in 60 s.
+- The epoch change was not made cheaper, so P3 still has no margin for short jobs above 13 parties.
