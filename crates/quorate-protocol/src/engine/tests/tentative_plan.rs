@@ -213,7 +213,9 @@ impl Cluster {
                     assignment.program_context.phase = Phase::Preparation;
                     engine.start_preparation(context, assignment, preparation.clone());
                 }
+                engine.set_continuity(preparation.continuity);
                 engine.start_job(context, assignment);
+                engine.record_binding(context, PLAN, preparation.continuity);
                 engine.set_preparation(
                     context,
                     PLAN,
