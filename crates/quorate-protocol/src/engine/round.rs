@@ -41,7 +41,7 @@ pub enum LayerShares {
     Masked(OwnShares),
     /// The stage starts from a preparation, which all plans of the job share.
     Prepared(Withheld<OwnShares>),
-    /// Some value has no mask, so the state before the stage must also have passed its check.
+    /// The shares can reveal a secret unless the state before the stage has passed its check.
     Revealing(Withheld<OwnShares>),
 }
 
@@ -139,7 +139,12 @@ impl RoundTask {
             evaluator.compute_shares().into(),
             &self.coding,
         );
-        let shares = if self.stage.has_reveal((header.layer - first_layer) as usize) {
+        let has_reveal = self.stage.has_reveal((header.layer - first_layer) as usize);
+        // A client's explicit shares may lie on no polynomial of degree t. The parties then open
+        // different sums in layer 0, and their products would differ by multiples of secret shares.
+        let follows_explicit_inputs =
+            self.parameters.is_dealt && first_layer == 1 && self.base.preparation.is_some();
+        let shares = if has_reveal || follows_explicit_inputs {
             LayerShares::Revealing(Withheld::new(shares))
         } else if first_layer == 0 && self.base.preparation.is_some() {
             LayerShares::Prepared(Withheld::new(shares))

@@ -1,11 +1,17 @@
-//! How the cluster's status shows a party that has sent corrupted shares.
+//! A party that has wrong shares, and how the cluster's status shows it.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_circuit::report::TopKAlgorithm;
 use quorate_protocol::engine;
 use quorate_protocol::message::Message;
 use quorate_types::ids::{PartyId, PartySet};
 
-use crate::cluster::{Cluster, sleep_seconds};
-use crate::world::Packet;
+use crate::cluster::{Cluster, build_parameters, sleep_seconds};
+use crate::repair::{PARTY_COUNT, start_cluster};
+use crate::world::{LATENCY, Packet};
 
 #[tokio::test(start_paused = true)]
 async fn a_party_is_named_as_faulty_only_after_t_plus_one_reports() {
@@ -25,5 +31,76 @@ async fn a_party_is_named_as_faulty_only_after_t_plus_one_reports() {
             .unwrap();
         let flags = Vec::from_iter(status.parties.iter().map(|party| party.is_faulty));
         assert_eq!(flags, [false, false, false, is_named]);
+    }
+}
+
+/// Changes the explicit input shares of the last party, as a client can before it signs them.
+fn alter_last_corrections(cluster: &Cluster) {
+    cluster.stop_parties(0..PARTY_COUNT);
+    let mut world = cluster.lock_world();
+    let (last, others) = world.nodes.split_last_mut().unwrap();
+    for (name, data) in &mut last.blobs {
+        if !others[0].blobs.contains_key(name) {
+            *data = [&[0; 4], &data[4..]].concat().into();
+        }
+    }
+    (0..PARTY_COUNT).for_each(|index| world.start_party(index));
+}
+
+/// The shares of two transcripts have the same masks, and differ by a multiple of a secret share.
+#[tokio::test(start_paused = true)]
+async fn a_party_with_an_inconsistent_input_share_sends_no_product() {
+    for algorithm in [TopKAlgorithm::Shuffle, TopKAlgorithm::Tournament] {
+        let cluster = start_cluster(true).await;
+        let mut parameters = build_parameters("daily");
+        parameters.deadline = Duration::from_secs(3600);
+        if let Program::Report(report) = &mut parameters.program {
+            (report.top_count, report.algorithm) = (1, algorithm);
+            report.shuffle_stage_count = Some(1);
+        }
+        let job = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_inputs(&job, 1..PARTY_COUNT, 1).await;
+        sleep_seconds(1).await;
+        alter_last_corrections(&cluster);
+        sleep_seconds(10).await;
+
+        let mut transcripts: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        let mut first_claims: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        let observe_packets = async {
+            for _ in 0..600 {
+                tokio::time::sleep(LATENCY / 2).await;
+                for packet in &cluster.lock_world().packets {
+                    let Packet::Message(.., Message::Engine(message)) = packet else {
+                        continue;
+                    };
+                    let engine::Message::Job { attempt, body, .. } = message else {
+                        continue;
+                    };
+                    if let engine::Body::Piece(header, _) = body {
+                        let key = (attempt.0, header.layer);
+                        transcripts
+                            .entry(key)
+                            .or_default()
+                            .insert(header.transcript);
+                    } else if let engine::Body::Check(claim, _) = body
+                        && claim.layer == 1
+                    {
+                        first_claims
+                            .entry(attempt.0)
+                            .or_default()
+                            .insert(claim.digest);
+                    }
+                }
+            }
+        };
+        tokio::join!(observe_packets, cluster.submit_inputs(&job, [0], 1));
+        assert!(
+            first_claims.values().any(|digests| digests.len() > 1),
+            "{algorithm:?}: all parties opened the same sum"
+        );
+        assert!(transcripts.keys().any(|&(_, layer)| layer > 1));
+        for (key, layer_transcripts) in transcripts {
+            assert_eq!(layer_transcripts.len(), 1, "{algorithm:?} at {key:?}");
+        }
     }
 }

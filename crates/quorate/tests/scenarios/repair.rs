@@ -14,10 +14,10 @@ use rand_chacha::ChaCha20Rng;
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::world::World;
 
-const PARTY_COUNT: usize = 6;
+pub const PARTY_COUNT: usize = 6;
 
 /// With t=2, the parties that store a correction of an input are fewer than a quorum.
-async fn start_cluster(is_dealt: bool) -> Cluster {
+pub async fn start_cluster(is_dealt: bool) -> Cluster {
     let mut parameters = SharingParameters::new(PARTY_COUNT, 2).unwrap();
     if is_dealt {
         parameters = parameters.with_dealt_randomness().unwrap();
