@@ -74,6 +74,7 @@ pub(crate) fn build_set(
         let report = SetReport {
             name: definition.name,
             parameters,
+            input_row_count: defaults.counterparty_count,
             recipients: members.iter().map(|member| member.0.into()).collect(),
             filter: definition.filter.into_iter().collect(),
             group_column: definition.group_by,

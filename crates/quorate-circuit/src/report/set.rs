@@ -34,6 +34,8 @@ pub struct SetReport {
     pub name: String,
     /// The parameters without their mapping. `counterparty_count` is the number of mapped rows.
     pub parameters: ReportParameters,
+    /// The set's `counterparty_count`, which is the number of input rows of the table.
+    pub input_row_count: usize,
     /// The roster indices of those recipients of the job that get this report.
     pub recipients: Vec<usize>,
     /// The columns and values that select the rows. If empty, no row is dropped.
@@ -86,6 +88,12 @@ impl ReportSet {
             if !names.insert(name) {
                 return refuse(format!("two reports are named {name:?}"));
             }
+            if report.input_row_count != self.counterparty_count {
+                return refuse(format!(
+                    "input_row_count of report {name:?} is {}, expected {}",
+                    report.input_row_count, self.counterparty_count
+                ));
+            }
             report.parameters.validate_limits()?;
         }
         Ok(())
@@ -98,8 +106,8 @@ impl SetReport {
     pub fn attach_mapping(&self, mapping: ReportMapping) -> Result<ReportParameters, ProgramError> {
         let rows = &mapping.rows;
         let get_targets = || rows.iter_pairs().map(|(_, target)| target);
-        let is_declared = (!self.filter.is_empty()
-            || get_targets().count() == rows.get_input_row_count())
+        let is_declared = rows.get_input_row_count() == self.input_row_count
+            && (!self.filter.is_empty() || get_targets().count() == rows.get_input_row_count())
             && (self.group_column.is_some() || get_targets().eq(0..rows.get_output_row_count()))
             && self.limit_column.is_some() == mapping.limits_hundredths.is_some();
         if !is_declared {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use quorate_circuit::report::{
-    ReportMapping, ReportParameters, ReportRow, ReportView, RowMap, SetReport, TopKAlgorithm,
+    ReportMapping, ReportParameters, ReportRow, ReportSet, ReportView, RowMap, SetReport,
+    TopKAlgorithm,
 };
 use quorate_circuit::{Program, ProgramContext};
 use quorate_math::SharingParameters;
@@ -157,9 +158,10 @@ fn a_group_that_could_overflow_is_refused() {
 
 #[test]
 fn a_table_may_do_only_what_its_report_declares() {
-    let report = SetReport {
+    let mut report = SetReport {
         name: "plain".into(),
         parameters: ReportParameters::new(2, 1),
+        input_row_count: 0,
         recipients: Vec::new(),
         filter: Vec::new(),
         group_column: None,
@@ -179,7 +181,18 @@ fn a_table_may_do_only_what_its_report_declares() {
             rows: RowMap::new(targets, 2),
             limits_hundredths,
         };
-        assert_eq!(report.attach_mapping(mapping).is_ok(), is_valid);
+        report.input_row_count = mapping.rows.get_input_row_count();
+        assert_eq!(report.attach_mapping(mapping.clone()).is_ok(), is_valid);
+        report.input_row_count += 1;
+        assert!(report.attach_mapping(mapping).is_err());
+    }
+    for surplus_count in [0, 1] {
+        let set = ReportSet {
+            counterparty_count: report.input_row_count + surplus_count,
+            is_floored: false,
+            reports: vec![Arc::new(report.clone())],
+        };
+        assert_eq!(set.validate_limits().is_ok(), surplus_count == 0);
     }
 }
 

@@ -1,15 +1,23 @@
 //! Creating, listing and cancelling jobs.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_api::content_id::ContentId;
 use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::SpecificationError;
 use quorate_circuit::Program;
-use quorate_circuit::report::TopKAlgorithm;
+use quorate_circuit::report::{
+    ReportMapping, ReportParameters, ReportSet, RowMap, SetReport, TopKAlgorithm,
+};
 use quorate_client::{ClientError, JobState};
+use quorate_types::ids::encode_value;
 use quorate_types::signed::Signed;
 
 use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep_seconds};
+use crate::repair::{PARTY_COUNT, start_cluster};
 
 #[tokio::test(start_paused = true)]
 async fn creation_is_idempotent_and_refuses_other_parameters() {
@@ -222,4 +230,65 @@ async fn only_the_creator_cancels_and_only_before_the_job_is_due() {
         Vec::from_iter(jobs.iter().map(|job| job.state)),
         [JobState::Failed, JobState::Finished]
     );
+}
+
+/// The banks approve a set without its tables, so this subset would bypass `allow_subsets`.
+#[tokio::test(start_paused = true)]
+async fn a_report_fails_if_its_table_covers_only_a_prefix_of_the_inputs() {
+    for is_dealt in [true, false] {
+        let cluster = start_cluster(is_dealt).await;
+        let template = cluster.create_job(&build_parameters("valid")).await;
+        let table = Bytes::from(encode_value(&(
+            ReportMapping {
+                bank_count: PARTY_COUNT,
+                rows: RowMap::new([Some(0), Some(1)], 2),
+                limits_hundredths: None,
+            },
+            Vec::<(String, String)>::new(),
+        )));
+        let table_id = ContentId::from_bytes(&table);
+        let report = SetReport {
+            name: "prefix".into(),
+            parameters: ReportParameters::new(2, 2),
+            input_row_count: 3,
+            recipients: vec![PARTY_COUNT],
+            filter: Vec::new(),
+            group_column: None,
+            limit_column: None,
+            table_digest: table_id.digest.0,
+            table_size_bytes: table_id.size_bytes,
+        };
+        let program = Bytes::from(encode_value(&Program::ReportSet(ReportSet {
+            counterparty_count: 3,
+            is_floored: false,
+            reports: vec![Arc::new(report)],
+        })));
+        let mut definition = template.unwrap().instance.definition.value.clone();
+        definition.specification.id = "set".parse().unwrap();
+        definition.specification.program = ContentId::from_bytes(&program);
+        let (id, desk) = (definition.specification.id.clone(), &cluster.desk);
+        let signed = Signed::new(
+            &cluster.identities[PARTY_COUNT],
+            desk.get_member(),
+            definition,
+        );
+        for request in [
+            RequestBody::StoreContent(vec![program, table]),
+            RequestBody::CreateJob(Box::new(signed)),
+        ] {
+            cluster.send_request(PARTY_COUNT, request).await;
+        }
+        sleep_seconds(2).await;
+        let job = desk.get_job(&id, cluster.get_deadline()).await.unwrap();
+        cluster.submit_inputs(&job, 0..PARTY_COUNT, 1).await;
+        sleep_seconds(10).await;
+        let status = desk.get_status(&id, cluster.get_deadline()).await.unwrap();
+        assert_eq!(status.state, JobState::Failed);
+        assert!(
+            status
+                .failure
+                .unwrap()
+                .contains("not those that it declares")
+        );
+    }
 }
