@@ -37,9 +37,14 @@ impl AmountsFingerprint {
     }
 
     /// Returns the generator of an input's masks. Even a repeated `seed` gives other masks for
-    /// another bank, job or amounts.
-    pub(crate) fn create_generator(&self, seed: &[u8; 32]) -> ChaCha20Rng {
+    /// another roster, bank, job or amounts.
+    pub(crate) fn create_generator(
+        &self,
+        roster_fingerprint: Digest,
+        seed: &[u8; 32],
+    ) -> ChaCha20Rng {
         let mut hasher = blake3::Hasher::new_derive_key("quorate v2 input masks");
+        hasher.update(&roster_fingerprint.0);
         ChaCha20Rng::from_seed(hasher.update(&*self.0).update(seed).finalize().into())
     }
 
@@ -51,5 +56,21 @@ impl AmountsFingerprint {
 impl fmt::Debug for AmountsFingerprint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("AmountsFingerprint(<redacted>)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A job's digest does not cover the roster, and another roster seals the seeds to other parties.
+    #[test]
+    fn a_cached_seed_gives_other_masks_in_another_roster() {
+        let identity = Identity::generate_keys(&mut ChaCha20Rng::from_seed([0; 32]));
+        let fingerprint = AmountsFingerprint::new(&identity, Digest::default(), &[1, 2]);
+        let [first, repeated, other] =
+            [1, 1, 2].map(|byte| fingerprint.create_generator(Digest([byte; 32]), &[7; 32]));
+        assert_eq!(first, repeated);
+        assert_ne!(first, other);
     }
 }

@@ -326,7 +326,7 @@ fn build_upload(
 ) -> Result<(BundleData, BundleId, AmountsFingerprint), ClientError> {
     let digest = job.instance.compute_digest();
     let fingerprint = AmountsFingerprint::new(identity, digest, values);
-    let mut random = fingerprint.create_generator(seed);
+    let mut random = fingerprint.create_generator(roster.get_fingerprint(), seed);
     let cleartext = match &*job.program {
         Program::Report(parameters) => parameters.encode_input(values)?,
         Program::ReportSet(set) => set.get_input_parameters().encode_input(values)?,
