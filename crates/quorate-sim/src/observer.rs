@@ -358,10 +358,11 @@ impl Simulation {
                 .collect();
             let value =
                 reconstruct_vector(field, quorum_size - 1, &shares).expect("there are 2t+1 shares");
-            // The epochs of one plan share a preparation, whose mask covers the plan's totals.
+            // The epochs of one retry share a preparation, whose mask covers the plan's totals.
             let label = match key {
-                (plan, _, Some(preparation)) => {
-                    format!("plan {plan:?} with preparation {preparation:?}")
+                (plan, attempt, Some(preparation)) => {
+                    let retry = attempt / engine::EPOCHS_PER_RETRY;
+                    format!("retry {retry} of plan {plan:?} with preparation {preparation:?}")
                 }
                 (plan, attempt, None) => format!("attempt {attempt} of plan {plan:?}"),
             };

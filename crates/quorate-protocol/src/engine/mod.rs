@@ -42,7 +42,7 @@ use self::announcer::Announcer;
 pub use self::api::{
     Assignment, EngineEvent, EngineStatistics, OpenJob, RandomnessSource, RunState, RunStatus,
 };
-pub use self::attempt::Attempt;
+pub use self::attempt::{Attempt, EPOCHS_PER_RETRY};
 pub use self::config::EngineConfig;
 use self::dealt::OpenJobs;
 pub use self::dealt::PoolBody;

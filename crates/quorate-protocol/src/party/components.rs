@@ -211,8 +211,9 @@ impl Components {
 
     pub fn check_invariants(&self) -> Result<(), String> {
         self.resources.engine.check_invariants();
-        self.resources.directory.check_invariants()?;
-        self.runs.check_invariants(&self.resources.directory)
+        // A second decision is expected after rollbacks, so it is reported last and hides nothing.
+        self.runs.check_invariants(&self.resources.directory)?;
+        self.resources.directory.check_invariants()
     }
 
     fn handle_engine_event(&mut self, context: &mut Context, event: EngineEvent) {
