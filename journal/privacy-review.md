@@ -165,3 +165,66 @@ Three experiments ran on shares. The first two are in `prepared_report.rs`, the 
 - Equal blocks show identical masks, not correlated ones. The rank tests still include no prepared stage.
 - The arithmetic of the adder, the packed gathers and the AVX2 kernel is left to their tests.
 - Routing, catch-up timing, client frames, the file parser and the allocator were skimmed or not read.
+
+## Fourth review: 92075ae to 67adb59
+
+This review is model-labelled too, by a model that wrote none of the changes. Finding 16 is open, and violates the rule that
+what parties see is independent of the amounts for any submitted bytes.
+
+### Method
+
+Each new opening, label and policy rule was traced in the code, with a client and a creator that choose their bytes freely.
+
+| change | why it is sound |
+| --- | --- |
+| published sum | the dealers of a claim are distinct, and one of them or their key is outside any coalition; no share of layer 0 leaves before the plan is bound; the labels cover the plan and the preparation |
+| continuity value | no rule reads a disk; claims, segments and the pads of mask recovery all name it |
+| tournament | the index field covers the padding rows, so the keys of both lists are distinct; each list has its own draws, which are made in the stage that fixes the totals |
+| uploads | a forwarded correction is encrypted under an ephemeral key; masks depend on the amounts; the cache holds only seeds and lists |
+| share recovery | the pads are named by header, part, chunk, receiver and helpers |
+| faulty parties | a report is a function of the errors in shares that were sent anyway |
+| report sets | each report has its own job and plan digest; rows below their limits are erased by a product, so parties do not learn their number |
+| amendments, restatements | the job's digest covers the amended definition; parties check the signed policy of each input before the plan starts |
+
+### Findings
+
+| | finding | effect | change |
+| --- | --- | --- | --- |
+| 15 | With dealt randomness, a client's shares may have a degree above t, and a report's stage 1 did not wait for the check of stage 0. | With one altered share, parties sent layer 1 for two transcripts under the same masks. That is finding 5 without faulty memory. No amount was actually reconstructed. | Stage 1 waits for that check. The added time was not measured. |
+| 16 | The same holds for a radix select, a user's program and a bit input, whose first stage already multiplies. `92075ae` has it too. | The same. Found by reading. | The threat model says so. A fix needs a first stage that only checks the inputs, and so new labels for stored jobs. |
+| 17 | A set's table could have fewer input rows than the set. | The parties released a report over a prefix of the list, which the banks approved as having no subset. | A report declares its input rows, which must be the set's. |
+| 18 | An amendment could replace a user's program by a report. | An input that was approved for one digest was summed and released. Found by reading. | `67adb59` refuses it. |
+| 19 | A cached upload seed gave the same masks in two rosters with one job definition. | One coalition could get all seeds of an input, from its two positions. Found by reading. | The masks depend on the roster. |
+| 20 | Restatements are not counted, and a new counterparty is zero in a carried input. | With a window, a creator and one bank can read all totals. A new row can omit a bank despite `min_bank_count`. | The threat model says so. |
+
+### Pitfalls of ring inputs
+
+| pitfall | test |
+| --- | --- |
+| a summand lacks a bit | `every_summand_of_the_mask_is_uniform_on_all_61_bits` |
+| a dealer's two forms differ | `every_bit_of_a_summand_is_tied_to_its_integer` |
+| parity proves no permutation | `four_flipped_bits_that_preserve_every_parity_of_a_matrix_fail_the_check` |
+| two generations or plans share a label | `second_plan_gets_its_own_randomness`, and the observer in every seed with a rollback |
+| comparisons of arbitrary elements | `arbitrary_elements_from_a_client_reveal_only_a_total_order`, `the_revealed_order_is_uniform_for_ties_and_for_arbitrary_elements` |
+| a group overflows | `a_group_that_could_overflow_is_refused` |
+| a preparation is lost | the tests of replaced inputs, absent banks, rolling restarts and key rotations in the simulator's `preparation.rs` |
+
+### Changes to fault tests
+
+| change | is it as strict? |
+| --- | --- |
+| The first opened value is labelled by plan and preparation. | No: a retry could reuse a mask unnoticed. The label now has the retry. |
+| Second decisions are tolerated after a rollback of a quorum. | That error hid the invariants of the runs. It is now checked last. |
+| After such a rollback, a transcript is labelled by its randomness. | Yes: those runs are new. They do not check PRSS jobs without a preparation. |
+| The link gate replaces slow links. | Yes: it asserts that the job has not ended, and the fault hits before it can. |
+| The standbys start after the members have failed. | Not on real processes: only the simulator now recruits a running standby. The original depended on the machine's load. |
+| The first job of each size in `chaos` lacks a bank. | The rule is unchanged, but the reference is now always a job that its deadline made due. That is about 3 hops more for a job that its last input makes due. The simulator still compares each job with itself. |
+| Disk errors stay within the slack; at most three serial reports. | Yes: both limit only new workloads. |
+| `durable_input` excuses a failure only while a faulty party cannot be located. | Stricter, as are `single_result` and `correct_output`. |
+| Another seed for too few survivors; other nonces in the register snapshot. | Yes: the test still asserts both filter counts, and only the nonces differ. |
+| The slack below quorum; `1 / 3` for `0.1 + 0.2`. | Yes: both follow intended changes, and have more cases. |
+
+### Not covered
+
+- The arithmetic of the adders and of the extraction is left to their tests. The guards of the pitfalls were not removed again.
+- The client's half of amendments, the transfer's sender, the HTTP server, the Python package and the file parser.
