@@ -21,7 +21,7 @@ Its event loop stalled for up to 1.5 s, so its clients dialed all parties, which
 The changes were measured together, one run each, so no time can be given to one alone. One job fell from 367 to 243 MB received,
 which only the first row can explain. On the machine that was sampled, all 30 submissions were saved in 35 s. [Scaling](../docs/scaling.md#100-separate-machines) has the waits.
 
-In the run with the power loss most banks needed 28 to 40 s, but eight needed 50 to 110 s. Jobs were due by then, and probably took their parties' CPU time.
+In the run with the power loss most banks needed 28 to 40 s, but nine needed 50 to 110 s. Jobs were due by then, and probably took their parties' CPU time.
 
 ## A bank at 10 Mbit/s among 16
 
