@@ -166,7 +166,7 @@ Three experiments ran on shares. The first two are in `prepared_report.rs`, the 
 - The arithmetic of the adder, the packed gathers and the AVX2 kernel is left to their tests.
 - Routing, catch-up timing, client frames, the file parser and the allocator were skimmed or not read.
 
-## Fourth review: 92075ae to 67adb59
+## Fourth review: 92075ae to 5f41163
 
 This review is model-labelled too, by a model that wrote none of the changes. Finding 16 is open, and violates the rule that
 what parties see is independent of the amounts for any submitted bytes.
@@ -227,4 +227,5 @@ Each new opening, label and policy rule was traced in the code, with a client an
 ### Not covered
 
 - The arithmetic of the adders and of the extraction is left to their tests. The guards of the pitfalls were not removed again.
+- The fixes of findings 15, 17 and 19, which the reviewing model wrote.
 - The client's half of amendments, the transfer's sender, the HTTP server, the Python package and the file parser.
