@@ -50,6 +50,8 @@ struct Peer {
     clock_offset: ClockOffset,
     /// Since when every path to the peer has led through other parties.
     indirect_since: Option<Timestamp>,
+    /// When the last such period ended.
+    indirect_until: Timestamp,
     round_trip_ms: Option<u16>,
     /// The party that forwards messages to the peer.
     relay: Option<PartyId>,
@@ -239,13 +241,15 @@ impl Router {
         was_silent
     }
 
-    /// Records that the connection to `peer` closed, which is faster than a timeout.
+    /// Records that the connection to `peer` closed, which is faster than a timeout. The report of
+    /// an already silent `peer` stays valid, because another party has forwarded it.
     pub fn record_disconnect(&mut self, peer: PartyId) {
+        let was_heard = self.get_heard_parties(self.last_event_at).contains(peer);
         let peer = &mut self.peers[peer.to_index()];
         peer.last_message_at = None;
-        peer.report = peer
-            .report
-            .map(|(report, _)| (report, Timestamp::default()));
+        if was_heard && let Some((_, received_at)) = &mut peer.report {
+            *received_at = Timestamp::default();
+        }
     }
 
     /// Applies the reports of a heartbeat.
@@ -353,6 +357,9 @@ impl Router {
             let relay = (next_hop.filter(|&hop| hop != party))
                 .map(|hop| self.find_fastest_relay(now, party).unwrap_or(hop));
             let peer = &mut self.peers[party.to_index()];
+            if relay.is_none() && peer.indirect_since.is_some() {
+                peer.indirect_until = now;
+            }
             peer.indirect_since = relay.map(|_| peer.indirect_since.unwrap_or(now));
             if next_hop == Some(party) {
                 peer.last_direct_at = now;
@@ -360,7 +367,8 @@ impl Router {
             let may_be_delayed = now - peer.last_direct_at < CONGESTED_RELAY_DELAY
                 && (is_congested || peer.report.is_some_and(|(report, _)| report.is_congested));
             let has_waited = (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY);
-            let was_reached = peer.relay.is_some() || now - peer.last_direct_at < RELAY_DELAY;
+            let was_reached = peer.relay.is_some()
+                || now - peer.last_direct_at.max(peer.indirect_until) < RELAY_DELAY;
             let relay = relay.filter(|_| match needs_relays {
                 true => has_waited || was_reached,
                 false => has_waited && !may_be_delayed,

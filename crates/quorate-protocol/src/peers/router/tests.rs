@@ -191,6 +191,27 @@ fn healed_partition_does_not_delay_a_relay_that_the_quorum_needs() {
 }
 
 #[test]
+fn disconnect_invalidates_only_a_directly_received_report() {
+    let (mut routers, now) = run_routers(|sender, receiver| sender.abs_diff(receiver) != 3);
+    routers[0].record_disconnect(PartyId(2));
+    routers[0].record_disconnect(PartyId(3));
+    routers[0].update_routes(now);
+    assert!(!routers[0].get_responsive_peers().contains(PartyId(2)));
+    assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(1)));
+}
+
+#[test]
+fn relay_that_the_quorum_needs_resumes_without_delay_after_a_report_expires() {
+    let (mut routers, now) = run_routers(|sender, receiver| sender.abs_diff(receiver) == 1);
+    let report = routers[0].peers[2].report.take();
+    routers[0].update_routes(now);
+    assert_eq!(routers[0].get_relay(PartyId(2)), None);
+    routers[0].peers[2].report = report;
+    routers[0].update_routes(now + TICK_INTERVAL);
+    assert_eq!(routers[0].get_relay(PartyId(2)), Some(PartyId(1)));
+}
+
+#[test]
 fn relay_is_replaced_only_by_a_much_faster_one() {
     let (mut routers, now) = run_routers(|sender, receiver| (sender, receiver) != (0, 3));
     routers[0].set_round_trip_times(&[Some(Duration::from_millis(100)); 4]);
