@@ -80,8 +80,10 @@ impl Job {
         if state.outcome.get_failure().is_some() {
             return !state.commit.has_pending_write();
         }
-        let is_prepared = state.assignment.is_preparation() && !state.is_running();
-        (is_prepared || state.commit.is_settled()) && !self.is_acquiring_snapshot(context)
+        // A stored result can become committed after this party has started the next epoch.
+        !state.is_running()
+            && (state.assignment.is_preparation() || state.commit.is_settled())
+            && !self.is_acquiring_snapshot(context)
     }
 
     /// Returns whether the job needs `layer` now or next. Faster members send the next layer before
