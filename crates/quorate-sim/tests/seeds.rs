@@ -67,6 +67,20 @@ fn a_program_that_is_corrupted_in_memory_does_not_fail_its_job() {
     run_seed(FIRST_DEALT_SEED + 5693);
 }
 
+/// In each seed, a party's stored result becomes committed after it has started the next epoch.
+#[test]
+fn a_running_job_with_a_committed_result_stays_scheduled() {
+    [1_000_009_538, 1_500_002_956, 1_500_005_686, 1_500_009_378]
+        .into_par_iter()
+        .for_each(|seed| drop(run_seed(seed)));
+}
+
+/// The seed has memory for one of two jobs. Only two parties have the preparation of the second.
+#[test]
+fn a_job_without_a_prepared_quorum_does_not_block_the_first_prepared_job() {
+    run_seed(6981);
+}
+
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {

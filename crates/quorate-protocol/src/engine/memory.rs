@@ -31,6 +31,8 @@ pub struct Admission {
     pub job_count: usize,
     pub admitted_bytes: usize,
     requested_bytes: usize,
+    /// How many of `job_count` were admitted regardless of their rank.
+    reserved_job_count: usize,
 }
 
 /// What a job needs to compute its current stage.
@@ -55,6 +57,15 @@ impl MemoryBudget {
         self.admission = Admission::default();
     }
 
+    /// Admits a job regardless of its rank and size. Must precede [`Self::admit_job`] in a pass.
+    pub fn reserve_memory(&mut self, demand: MemoryDemand) {
+        let admission = &mut self.admission;
+        admission.job_count += 1;
+        admission.reserved_job_count += 1;
+        admission.requested_bytes += demand.size_bytes;
+        admission.admitted_bytes = admission.requested_bytes;
+    }
+
     /// Returns whether the next job in rank order fits. The first job is admitted at every party, so
     /// it always has a quorum. A running job is preempted only at one and a half times the budget,
     /// which avoids repeating work when the order changes slightly.
@@ -68,7 +79,8 @@ impl MemoryBudget {
         }
         let admission = &mut self.admission;
         admission.requested_bytes += demand.size_bytes;
-        let is_admitted = admission.job_count == 0 || admission.requested_bytes <= limit_bytes;
+        let is_admitted = admission.job_count == admission.reserved_job_count
+            || admission.requested_bytes <= limit_bytes;
         if is_admitted {
             admission.job_count += 1;
             admission.admitted_bytes = admission.requested_bytes;
@@ -151,6 +163,22 @@ mod tests {
     fn first_job_is_always_admitted_and_no_job_overtakes_a_rejected_one() {
         assert_eq!(admit_jobs([500, 1, 1], false, false), [true, false, false]);
         assert_eq!(admit_jobs([40, 70, 1], false, false), [true, false, false]);
+    }
+
+    #[test]
+    fn reserved_job_counts_toward_the_budget_but_does_not_displace_the_first_job() {
+        let mut budget = MemoryBudget {
+            budget_bytes: 100,
+            ..MemoryBudget::default()
+        };
+        let [reserved, first, second] = [90, 20, 1].map(|size_bytes| MemoryDemand {
+            size_bytes,
+            is_background: false,
+            is_evaluating: false,
+        });
+        budget.reserve_memory(reserved);
+        assert!(budget.admit_job(first));
+        assert!(!budget.admit_job(second));
     }
 
     #[test]

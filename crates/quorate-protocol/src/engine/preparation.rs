@@ -61,6 +61,13 @@ impl Engine {
         }
     }
 
+    /// Admits `plan` regardless of its rank, from the next tick on. It must be the first in the order
+    /// of the preparations, which is the only job that all parties prepare. A job with an earlier rank
+    /// may lack a quorum until `plan` has freed its preparation.
+    pub fn set_reserved_plan(&mut self, plan: Option<Digest>) {
+        self.scheduler.set_reserved_plan(plan);
+    }
+
     /// Returns [`super::EngineConfig::memory_budget_bytes`].
     pub fn get_memory_budget_bytes(&self) -> usize {
         self.resources.config.memory_budget_bytes

@@ -19,6 +19,8 @@ pub struct Scheduler {
     jobs: BTreeMap<Digest, Job>,
     /// The jobs that are not idle.
     active_plans: BTreeSet<Digest>,
+    /// See [`super::Engine::set_reserved_plan`].
+    reserved_plan: Option<Digest>,
 }
 
 impl Scheduler {
@@ -38,6 +40,10 @@ impl Scheduler {
 
     pub fn get_job_mut(&mut self, plan: Digest) -> Option<&mut Job> {
         self.jobs.get_mut(&plan)
+    }
+
+    pub fn set_reserved_plan(&mut self, plan: Option<Digest>) {
+        self.reserved_plan = plan;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -109,15 +115,27 @@ impl Scheduler {
         assert_eq!(preparation_count, resources.link_load.preparation_count);
     }
 
-    /// Admits jobs in rank order while they fit the memory budget.
+    /// Admits `reserved_plan` and its preparation, and then jobs in rank order while they fit.
     fn update_admission(&mut self, context: &mut JobContext) {
         context.engine.memory.restart_admission();
-        for plan in self.list_active_plans() {
+        let is_reserved = |Job { state, .. }: &Job| {
+            self.reserved_plan == Some(state.dependent.unwrap_or(state.assignment.plan))
+        };
+        let mut plans = self.list_active_plans();
+        plans.sort_by_key(|plan| !is_reserved(&self.jobs[plan]));
+        for plan in plans {
             let Some(job) = self.jobs.get_mut(&plan) else {
                 continue;
             };
             let demand = job.get_memory_demand(context);
-            let is_admitted = demand.is_some_and(|demand| context.engine.memory.admit_job(demand));
+            let is_admitted = match demand {
+                Some(demand) if is_reserved(job) => {
+                    context.engine.memory.reserve_memory(demand);
+                    true
+                }
+                Some(demand) => context.engine.memory.admit_job(demand),
+                None => false,
+            };
             if is_admitted != job.state.is_admitted {
                 job.set_admitted(context, is_admitted);
                 job.advance_state(context);

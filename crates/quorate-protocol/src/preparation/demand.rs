@@ -100,6 +100,11 @@ pub struct Demand<'a> {
 }
 
 impl Demand<'_> {
+    /// Returns the key by which all parties order their preparations.
+    pub fn get_sort_key(&self) -> (Priority, Digest) {
+        (self.priority, self.job)
+    }
+
     /// Returns whether the job can continue with the preparation `id` of its latest claim.
     pub(super) fn accepts_claim(&self, claim: &Claim, id: PreparationId) -> bool {
         match self.state.preparation {

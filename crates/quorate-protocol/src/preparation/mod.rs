@@ -188,7 +188,7 @@ impl Preparations {
         self.next_advance_at = context.now + ADVANCE_INTERVAL;
         self.paused_until =
             context.now + (scale_timeout(BATCH_INTERVAL, context.peers.len() + 1) - BATCH_INTERVAL);
-        demands.sort_by_key(|demand| (demand.priority, demand.job));
+        demands.sort_by_key(Demand::get_sort_key);
         let has_due_job = (demands.first()).is_some_and(|demand| demand.priority.is_due());
         let mut previous_jobs = std::mem::take(&mut self.jobs);
         let mut pass = Pass {

@@ -75,6 +75,9 @@ impl Runs {
             let now = context.get_wall_time();
             demands.extend(build_demand(job, plan, now, key_epoch, state));
         }
+        let first_demand = demands.iter().min_by_key(|demand| demand.get_sort_key());
+        let first_plan = first_demand.and_then(|demand| self.get_started_plan(&ids[&demand.job]));
+        (resources.engine).set_reserved_plan(first_plan.map(|plan| plan.digest));
         let view = ClusterView {
             continuity: resources.directory.get_registers().get_continuity(),
             preferred_dealers: resources.engine.get_preferred_dealers(context),
