@@ -301,7 +301,8 @@ impl KeySetup {
                 material.zeroize();
             }
         }
-        Ok(PrssKeys::new(parameters, self.party.to_index(), &keys)?)
+        let keys = PrssKeys::new(parameters, self.party.to_index(), &keys)?;
+        Ok(keys.with_setup_digest(Digest::from_bytes(value).0))
     }
 
     fn list_subsets(&self, holder: PartyId) -> Vec<Subset> {

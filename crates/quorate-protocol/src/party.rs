@@ -276,6 +276,11 @@ impl Party {
         (self.components.resources.engine).get_used_preparation(plan, attempt)
     }
 
+    /// Returns the public digest of the PRSS keys with which this party computes `plan`.
+    pub fn get_key_digest(&self, plan: Digest) -> Option<Digest> {
+        self.components.resources.engine.get_key_digest(plan)
+    }
+
     /// Returns whether the bank's uploads or its list need a slow link. Other bulk data should then wait.
     pub fn is_link_reserved(&self, now: Timestamp) -> bool {
         self.components.service.get_uploads().is_link_reserved(now)

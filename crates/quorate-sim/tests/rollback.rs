@@ -9,7 +9,7 @@ use quorate_math::SharingParameters;
 use quorate_sim::checker::Property;
 use quorate_sim::history::{EventKind, FaultKind, History};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, JobScript, PlantedBug, Rollback, RunError};
+use quorate_sim::{ClusterConfig, JobScript, PlantedBug, Rollback, RunError, Simulation};
 
 use self::common::{TestResult, select_parties, start_cluster};
 
@@ -63,6 +63,28 @@ fn second_plan_gets_its_own_randomness() -> TestResult {
         let history = run_job_twice(build_config(is_dealt), survivor_count)?;
         assert_eq!(count_consuming_plans(&history), 2);
     }
+    Ok(())
+}
+
+#[test]
+fn shares_under_different_keys_of_one_epoch_are_not_combined() -> TestResult {
+    let mut simulation = Simulation::new(build_config(false), 1);
+    let parties = select_parties(0..4);
+    simulation.take_backup(parties);
+    simulation.apply_rollback(&Rollback {
+        delay: DEADLINE,
+        survivors: select_parties([3]),
+        partition_duration: DEADLINE,
+    });
+    let shape = ReportShape {
+        counterparty_count: 20,
+        top_count: 5,
+    };
+    simulation.start_job(JobScript::new("job", shape, parties.iter()));
+    simulation.run_for(2 * DEADLINE);
+    let result_count = simulation.count_results();
+    simulation.check_secrecy()?;
+    assert_eq!(result_count, 1);
     Ok(())
 }
 

@@ -41,6 +41,7 @@ pub enum PrssError {
 pub struct PrssKeys {
     parameters: SharingParameters,
     party: usize,
+    setup_digest: [u8; 32],
     random: Arc<KeySet>,
     zero: OnceLock<Arc<KeySet>>,
 }
@@ -64,9 +65,21 @@ impl PrssKeys {
         Ok(Self {
             parameters,
             party,
+            setup_digest: [0; 32],
             random,
             zero: OnceLock::new(),
         })
+    }
+
+    /// Sets the public digest of the setup that produced the seeds. It affects no share.
+    pub fn with_setup_digest(mut self, setup_digest: [u8; 32]) -> Self {
+        self.setup_digest = setup_digest;
+        self
+    }
+
+    /// Returns the value of [`Self::with_setup_digest`], which is zero by default.
+    pub fn get_setup_digest(&self) -> [u8; 32] {
+        self.setup_digest
     }
 
     fn derive_zero_keys(&self) -> Arc<KeySet> {

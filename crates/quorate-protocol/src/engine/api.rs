@@ -49,6 +49,15 @@ impl Assignment {
         self.decided_plan.is_some()
     }
 
+    /// With PRSS, returns the digest of the key epoch's contributions. After a rollback, parties can
+    /// have different ones for the epoch that the plan names.
+    pub(super) fn get_key_digest(&self) -> Option<Digest> {
+        match &self.randomness {
+            RandomnessSource::Prss(keys) => Some(Digest(keys.get_setup_digest())),
+            RandomnessSource::Dealt(..) => None,
+        }
+    }
+
     /// Returns whether the attempt of `base` needs a preparation and has none yet.
     pub(super) fn lacks_dealers(&self, base: &Snapshot) -> bool {
         self.needs_dealers && base.preparation.is_none()

@@ -221,6 +221,12 @@ impl Engine {
         });
     }
 
+    /// Returns the public digest of the PRSS keys of `plan`.
+    pub fn get_key_digest(&self, plan: Digest) -> Option<Digest> {
+        let job = self.scheduler.get_job(plan)?;
+        job.state.assignment.get_key_digest()
+    }
+
     /// Returns this party's view of a job that has been started.
     pub fn get_status(&self, context: &Context, plan: Digest) -> Option<RunStatus> {
         let has_quorum = context.responsive_peers.len() + 1 >= self.get_quorum_size();

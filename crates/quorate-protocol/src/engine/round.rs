@@ -115,7 +115,11 @@ impl RoundTask {
         let mut header = self.header.unwrap_or_else(|| {
             let digest = self.base.get_digest(self.assignment.plan);
             let hash_segment = |id| Digest::from_value("quorate v2 dealt stage", &(digest, id));
-            self.build_header(first_layer, self.segment.map_or(digest, hash_segment))
+            let digest = match self.assignment.get_key_digest() {
+                Some(keys) => Digest::from_value("quorate v2 PRSS stage", &(digest, keys)),
+                None => self.segment.map_or(digest, hash_segment),
+            };
+            self.build_header(first_layer, digest)
         });
         for (value_header, value) in std::mem::take(&mut self.values) {
             if value_header != header {
@@ -199,6 +203,7 @@ impl RoundTask {
             checkpoint,
             preparation: self.base.preparation,
             needs_dealers,
+            key_digest: self.assignment.get_key_digest(),
         });
         Ok(Evaluated::Snapshot(evaluator, snapshot, next_stage))
     }

@@ -19,10 +19,12 @@ use crate::ids::{Digest, append_encoding, encode_value};
 use crate::preparation::PreparationId;
 use crate::roster::Roster;
 
-/// The first byte of an encoded snapshot without a preparation, on disk and on the wire.
+/// The first byte of an encoded snapshot without a preparation or a key digest, on disk and on the wire.
 const PLAIN_FORMAT_VERSION: u8 = 1;
-/// That of a snapshot with one. [`Snapshot::preparation`] and [`Snapshot::needs_dealers`] follow.
+/// That of one with a preparation. [`Snapshot::preparation`] and [`Snapshot::needs_dealers`] follow.
 const PREPARED_FORMAT_VERSION: u8 = 2;
+/// That of one with a [`Snapshot::key_digest`]. The same fields follow; the reader supplies its own digest.
+const KEYED_FORMAT_VERSION: u8 = 3;
 
 /// Dealt masks up to this size are always written to disk.
 const SMALL_STATE_BYTES: usize = 1 << 20;
@@ -44,6 +46,9 @@ pub struct Snapshot {
     /// Whether a later stage reads the dealers' bundles. Like them, the snapshot is then not written.
     #[serde(skip)]
     pub needs_dealers: bool,
+    /// Identifies the PRSS keys of the masks. Snapshots of version 0.1 have none.
+    #[serde(skip)]
+    pub key_digest: Option<Digest>,
 }
 
 impl Snapshot {
@@ -59,6 +64,7 @@ impl Snapshot {
             masks: MaskShares::default(),
             preparation: None,
             needs_dealers: false,
+            key_digest: None,
         }
     }
 
@@ -102,12 +108,14 @@ impl Snapshot {
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
     pub fn get_digest(&self, plan: Digest) -> Digest {
         let content = (plan, self.position, self.checkpoint.get_digest());
-        match self.preparation {
+        let digest = match self.preparation {
             None => Digest::from_value("quorate v1 snapshot", &content),
             Some(id) => {
                 Digest::from_value("quorate v2 snapshot", &(content, id, self.needs_dealers))
             }
-        }
+        };
+        let hash_keys = |keys| Digest::from_value("quorate v3 snapshot", &(digest, keys));
+        self.key_digest.map_or(digest, hash_keys)
     }
 }
 
@@ -173,9 +181,12 @@ impl CertifiedSnapshot {
         prepared_state: Option<&Checkpoint>,
         is_stored: bool,
     ) -> Option<Self> {
-        let ((preparation, needs_dealers), content) = match data.split_first()? {
-            (&PLAIN_FORMAT_VERSION, content) => ((None, false), content),
-            (&PREPARED_FORMAT_VERSION, content) => postcard::take_from_bytes(content).ok()?,
+        let (&version, content) = data.split_first()?;
+        let ((preparation, needs_dealers), content) = match version {
+            PLAIN_FORMAT_VERSION => ((None, false), content),
+            PREPARED_FORMAT_VERSION | KEYED_FORMAT_VERSION => {
+                postcard::take_from_bytes(content).ok()?
+            }
             _ => return None,
         };
         let ((certificate, mut snapshot, ids), rest): (
@@ -183,6 +194,9 @@ impl CertifiedSnapshot {
             _,
         ) = postcard::take_from_bytes(content).ok()?;
         (snapshot.preparation, snapshot.needs_dealers) = (preparation, needs_dealers);
+        if version == KEYED_FORMAT_VERSION {
+            snapshot.key_digest = Some(assignment.get_key_digest()?);
+        }
         let (variables, rest): (Vec<_>, _) = if ids.is_empty() || rest.is_empty() {
             let find_variable = |id| prepared_state?.variables.get(id).cloned();
             (ids.iter().map(find_variable).collect::<Option<_>>()?, rest)
@@ -216,9 +230,10 @@ fn encode_snapshot(snapshot: &Snapshot, certificate: &Certificate, is_head_only:
     let mut head = snapshot.clone();
     let prepared = head.checkpoint.take_prepared_variables();
     let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
-    let prefix = match head.preparation {
-        None => vec![PLAIN_FORMAT_VERSION],
-        id => encode_value(&(PREPARED_FORMAT_VERSION, id, head.needs_dealers)),
+    let prefix = match (head.preparation, head.key_digest) {
+        (None, None) => vec![PLAIN_FORMAT_VERSION],
+        (id, None) => encode_value(&(PREPARED_FORMAT_VERSION, id, head.needs_dealers)),
+        (id, Some(_)) => encode_value(&(KEYED_FORMAT_VERSION, id, head.needs_dealers)),
     };
     let head = append_encoding(&prefix, &(certificate, head, ids));
     match is_head_only || variables.is_empty() {

@@ -11,7 +11,7 @@ use crate::action::{Action, Outbox};
 use crate::context::Context;
 use crate::dealing::PairwiseKeys;
 use crate::decided_plan::DecidedPlan;
-use crate::engine::certificate::{Certificate, CheckClaim};
+use crate::engine::certificate::{Certificate, CheckClaim, CheckVote};
 use crate::engine::dealt::Decision;
 use crate::engine::error::AttemptError;
 use crate::engine::job::Job;
@@ -223,4 +223,46 @@ fn handoff_targets_a_result_once_t_plus_one_parties_hold_it() {
         });
         assert_eq!(targets, [None, certified]);
     });
+}
+
+#[test]
+fn snapshot_is_rejected_under_other_keys_unless_it_has_no_key_digest() {
+    let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let parameters = SharingParameters::new(4, 1).unwrap();
+    let (roster, identities) = Roster::generate_local(parameters, random);
+    let assignments = [1, 2].map(|byte| {
+        let dealer = PrssDealer::generate_seeds(parameters, random).unwrap();
+        let keys = dealer.build_party_keys(0).unwrap();
+        let keys = keys.with_setup_digest([byte; 32]);
+        build_assignment(Mode::Prss, RandomnessSource::Prss(keys.into()))
+    });
+    let (plan, own_digest) = (assignments[0].plan, assignments[0].get_key_digest());
+    for (key_digest, expected) in [(own_digest, [true, false]), (None, [true, true])] {
+        let mut snapshot = Snapshot::with_no_layers(POSITION.attempt);
+        (snapshot.position, snapshot.key_digest) = (POSITION, key_digest);
+        snapshot.checkpoint.revealed.push(Bytes::new());
+        let claim = CheckClaim {
+            layer: POSITION.layer,
+            digest: snapshot.get_digest(plan),
+            field: Field::Binary,
+        };
+        let zero_share = postcard::from_bytes(&[0; 32]).unwrap();
+        let votes = (0..3).zip(&identities).map(|(index, identity)| {
+            let vote =
+                CheckVote::sign_share(identity, plan, POSITION.attempt, claim, zero_share, None);
+            (
+                PartyId(index),
+                vote.release_value(&DecidedPlan::from_test_digest(plan)),
+            )
+        });
+        let votes = votes.collect();
+        let certificate = Certificate { claim, votes };
+        let data = CertifiedSnapshot::new(snapshot.into(), certificate, &assignments[0].randomness)
+            .unwrap()
+            .encode_for_peer(false);
+        let is_accepted = |assignment| {
+            CertifiedSnapshot::decode_verified(&data, assignment, &roster, None, false).is_some()
+        };
+        assert_eq!(assignments.each_ref().map(is_accepted), expected);
+    }
 }
