@@ -34,6 +34,8 @@ pub struct Observer {
     pub has_lost_decisions: bool,
     pub searcher: Option<CleartextSearcher>,
     masked_values: BTreeSet<(String, [u8; 16])>,
+    /// The transcripts under which a party has sent its own shares.
+    share_transcripts: BTreeSet<Digest>,
     /// Each dealt segment with each plan and attempt that has consumed it.
     consumed_segments: BTreeSet<(SegmentId, Digest, u32)>,
     /// Each preparation with each plan that has used it.
@@ -121,12 +123,28 @@ impl Simulation {
         if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
             self.observe_first_layer((*plan, *attempt, preparation), header.field, sender, prefix);
         }
+        let party = self.machines[sender.to_index()].party.as_ref();
+        let keys = party.and_then(|party| party.get_key_digest(*plan));
+        let segment = party.and_then(|party| party.get_consumed_segment(*plan));
+        let has_own_shares = matches!(kind, PieceKind::Shares | PieceKind::SymbolShares(_));
+        if has_own_shares {
+            self.observer.share_transcripts.insert(header.transcript);
+        }
+        if has_own_shares && keys.is_some() {
+            // Shares with equal transcripts are combined, so they must have equal keys.
+            let label = format!("transcript {:?} under its PRSS keys", header.transcript);
+            let value = Digest::from_value("quorate simulator keys", &(&label, keys));
+            self.observe_masked_value(label, &value.0);
+        }
         if self.observer.has_lost_decisions {
+            // A party interpolates and forwards the shares of others without its own randomness.
+            if !has_own_shares && self.observer.share_transcripts.contains(&header.transcript) {
+                return;
+            }
             // The randomness still determines the transcript.
-            let party = self.machines[sender.to_index()].party.as_ref();
-            let segment = party.and_then(|party| party.get_consumed_segment(*plan));
             if segment.is_some() || (preparation.is_some() && !self.config.parameters.is_dealt) {
-                let label = format!("{:?}", (plan, attempt, header.layer, preparation, segment));
+                let randomness = (preparation, segment, keys);
+                let label = format!("{:?}", (plan, attempt, header.layer, randomness));
                 let value = Digest::from_value(
                     "quorate simulator transcript",
                     &(&label, header.transcript),

@@ -9,7 +9,7 @@ use quorate_math::SharingParameters;
 use quorate_sim::checker::Property;
 use quorate_sim::history::{EventKind, FaultKind, History};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, JobScript, PlantedBug, Rollback, RunError, Simulation};
+use quorate_sim::{ClusterConfig, JobScript, PlantedBug, Rollback, RunError, Scenario, Simulation};
 
 use self::common::{TestResult, select_parties, start_cluster};
 
@@ -101,4 +101,10 @@ fn reuse_is_reported_if_the_continuity_value_repeats() {
         violation.property == Property::UniqueMask
             && violation.description.contains("is consumed by")
     }));
+}
+
+/// In the seed, restored parties with a new preparation forward a survivor's value of the old one.
+#[test]
+fn a_forwarded_value_is_not_attributed_to_the_preparation_of_its_sender() -> TestResult {
+    Scenario::from_seed(5821).run_simulation().map(drop)
 }
