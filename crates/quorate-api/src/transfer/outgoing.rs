@@ -91,6 +91,13 @@ impl Outgoing {
         self.finished_at.is_some()
     }
 
+    /// Returns whether the transfer lacks receipts, and a receiver without an outcome lacks bytes.
+    pub(super) fn needs_link(&self) -> bool {
+        let lacks_bytes =
+            |party| self.get_confirmed_bytes(party) < self.get_payload(party).len() as u64;
+        !self.is_finished() && self.get_pending_receivers().iter().any(lacks_bytes)
+    }
+
     /// Returns whether any one copy serves every party.
     pub(super) fn is_shared(&self) -> bool {
         self.payloads.len() == 1

@@ -116,7 +116,10 @@ impl Sender {
     /// Returns whether the transfers fill a slow link.
     pub fn is_link_saturated(&self, now: Timestamp) -> bool {
         match self.strategy {
-            Strategy::Direct => self.saturated_at.is_some_and(|time| now >= time),
+            Strategy::Direct => {
+                self.saturated_at.is_some_and(|time| now >= time)
+                    && self.transfers.iter().any(Outgoing::needs_link)
+            }
             _ => self.selector.is_link_saturated(now),
         }
     }
