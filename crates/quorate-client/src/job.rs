@@ -1,7 +1,7 @@
 //! Reads a job's definition, program and counterparty list from the cluster.
 
 use std::fs::TryLockError;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +26,8 @@ use crate::status::format_time;
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// Fewer bytes in one interval are no progress.
 const MIN_PROGRESS_BYTES: u64 = 8 << 10;
+/// Content up to this size is requested from the client's `fallback_source` without that delay.
+const MAX_DUPLICATED_BYTES: u64 = 256 << 10;
 /// Another process's download is awaited for as long as it takes at this rate.
 const SLOWEST_BYTES_PER_MILLISECOND: u64 = 100;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -301,6 +303,10 @@ impl<E: Environment> Client<E> {
         Ok(data)
     }
 
+    fn lock_fallback_source(&self) -> MutexGuard<'_, Option<PartyId>> {
+        (self.fallback_source.lock()).unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub(crate) async fn download_content(
         &self,
         job: &JobId,
@@ -311,7 +317,11 @@ impl<E: Environment> Client<E> {
         let request = RequestBody::GetContent(job.clone(), content.digest);
         let mut exchange = Exchange::new(self, "downloading the job's content", request, deadline);
         let others = self.roster.get_parties().without_party(first_party);
-        let mut parties = std::iter::once(first_party).chain(others.iter());
+        let fallback = (*self.lock_fallback_source())
+            .filter(|&party| party != first_party && content.size_bytes <= MAX_DUPLICATED_BYTES);
+        exchange.send_request(fallback.into_iter().collect());
+        let mut parties = (std::iter::once(first_party).chain(others.iter()))
+            .filter(|&party| Some(party) != fallback);
         let mut party_count = 1;
         let mut previous_bytes = self.environment.get_received_bytes();
         loop {
@@ -332,9 +342,10 @@ impl<E: Environment> Client<E> {
             }
             let hedge_at = self.compute_deadline(HEDGE_DELAY);
             match exchange.receive_answer_before(hedge_at).await? {
-                Some((_, ResponseBody::Content(data))) => {
+                Some((source, ResponseBody::Content(data))) => {
                     let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
                     if let Some(data) = self.environment.run_blocking(verify).await {
+                        *self.lock_fallback_source() = (source != first_party).then_some(source);
                         return Ok(data);
                     }
                 }
