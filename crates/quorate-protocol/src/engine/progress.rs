@@ -74,6 +74,8 @@ pub enum Readiness {
     Loading,
     /// The parties that could supply them are unresponsive.
     Blocked,
+    /// It lacks a dealer's bundle, which another epoch would not supply.
+    Unprepared,
 }
 
 impl Progress {

@@ -1,5 +1,6 @@
 //! Named fault scenarios with dealt randomness, on 7 parties with t=2 unless stated.
 
+mod bundles;
 #[path = "../common/mod.rs"]
 mod common;
 mod dealers;
@@ -13,7 +14,7 @@ use quorate_math::SharingParameters;
 use quorate_protocol::engine::EngineStatistics;
 use quorate_sim::history::{DealingFault, EventKind, History};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_sim::{ClusterConfig, FIRST_DEALT_SEED, JobScript, Scenario, Simulation};
 use quorate_types::ids::PartySet;
 use rayon::prelude::*;
 
@@ -127,4 +128,16 @@ fn sixteen_parties_finish_a_job_without_an_epoch_change() -> TestResult {
     expect_results(&mut simulation)?;
     assert_eq!(count_epoch_changes(&simulation), 0);
     Ok(())
+}
+
+/// In the seed, a party returns with an upload of its bank that gets no further receipts.
+#[test]
+fn a_delivered_upload_without_receipts_does_not_block_repair() -> TestResult {
+    (Scenario::from_seed(FIRST_DEALT_SEED + 2548).run_simulation()).map(drop)
+}
+
+/// In the seed, the client reads four reports, and its nearest party has a slow disk.
+#[test]
+fn a_slow_disk_delays_only_the_first_download_of_a_report_set() -> TestResult {
+    (Scenario::from_seed(FIRST_DEALT_SEED + 9583).run_simulation()).map(drop)
 }

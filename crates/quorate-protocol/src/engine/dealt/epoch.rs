@@ -103,6 +103,7 @@ impl Epochs {
         match self.current.is_blocked {
             _ if job.commit.is_reading() => Readiness::Loading,
             true => Readiness::Blocked,
+            false if job.lacks_bundles() => Readiness::Unprepared,
             false => Readiness::Ready,
         }
     }
@@ -164,7 +165,9 @@ impl Epochs {
             party.readiness == Readiness::Blocked
                 && (party.attempt == job.attempt || party.get_result().is_some())
         });
-        let members = (job.reports).find_parties(context, own, |party| party.is_member);
+        let members = (job.reports).find_parties(context, own, |party| {
+            party.is_member && party.readiness != Readiness::Unprepared
+        });
         if blocked_parties.is_empty() || context.is_quorum(members - blocked_parties) {
             self.current.blocked_since = None;
             return false;
@@ -196,10 +199,16 @@ impl Epochs {
             && let Some(continuity) = pool.get_continuity()
         {
             // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.
-            let starts_from_inputs =
+            // A snapshot that any party has stored needs none, and may be committed.
+            let has_own_preparation =
                 (job.grant.iter()).any(|grant| grant.preparation.attempt == attempt.0);
+            let is_stored = |base: Position| {
+                let has_copy =
+                    |party: &Progress| [party.stored, party.retained].contains(&Some(base));
+                !job.reports.find_parties(context, own, has_copy).is_empty()
+            };
             let position = list_viable_positions(context, job)
-                .filter(|base| !starts_from_inputs && !base.is_result)
+                .filter(|&base| !base.is_result && (!has_own_preparation || is_stored(base)))
                 .filter(|base| job.numbering.is_same_retry(base.attempt, attempt))
                 .max();
             self.current.base = BaseState::Proposed;

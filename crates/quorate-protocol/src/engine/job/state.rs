@@ -210,6 +210,15 @@ impl JobState {
         base.is_some_and(|base| self.assignment.lacks_dealers(base))
     }
 
+    /// Returns whether the admitted job waits for bundles of its granted preparation.
+    pub fn lacks_bundles(&self) -> bool {
+        let is_waiting =
+            |run: &Run| run.executor.is_loading() && run.executor.get_base().needs_dealers;
+        self.is_admitted
+            && self.phase.get_run().is_some_and(is_waiting)
+            && (self.grant.iter()).any(|grant| grant.preparation.inputs.is_none())
+    }
+
     /// Returns whether taking the snapshot at `position` is faster than computing it.
     pub fn is_snapshot_needed(&self, position: Position) -> bool {
         match self.phase.get_run() {
