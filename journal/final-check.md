@@ -320,3 +320,58 @@ the checker now avoids. One 17-row job without a preparation was compared with a
 Not covered: P5 beyond the refusal of banks, power loss, corruption, wrong clocks, HTTP, Python, programs, series,
 cancellation, groups, key rotation, retention, more than 16 parties or 65,537 rows, bursts of 30 jobs, and separate machines.
 Whether a layer used substitutes or a shortened snapshot was not recorded. Most no-fault times are single samples under varying load.
+
+## Fourth check: the upgrade from 0.1.0, the promises and the procedures
+
+This check is model-labelled, by a model that wrote none of the product. Its scripts are not in the repository. They record every
+command-line call to dev-profile builds on 20-150 ms links, and compute each report in integer cents. The commits are
+`2d1185c`, `5f41163`, `83b7172` and `d5b63a0`. **No result was wrong, and no saved input was lost.**
+
+### Promises
+
+| | |
+| --- | --- |
+| jobs | 1 to 4 at a time, of 1,000 rows at 11 parties, 600 at 16 and 300 at 31 |
+| faults from before `job create` | at n-(2t+1) parties: kill, freeze, cut, one-way cut, 1 Mbit/s, 500 ms, and no file descriptors for reads; at t: lost volumes, restored backups, and clock steps of -1 to +30 days |
+| clients | They share their party's link. Two submissions with timeouts of 0.3 to 2.2 s and one that is killed precede a replacement. |
+| faults after due | n-(2t+1) parties fail; one too many is killed; all are killed and 2t+1 return |
+| tested | P1: exact rows, one plan and one result per ID. P2: the result has each bank's last acknowledged amounts, and 2t+1 restarted parties serve it again. P3: from due, against the run's no-fault median. P4: `paused`, no output, the end within 30 s. Banks are refused the result, no status is outdated, damaged parties recover, and wrong clocks are named. |
+
+| commit | parties | results | no fault, s | worst P3 ratio | end after an outage, s | load average |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2d1185c` | 11, 16, 31 | 76, 57, 18 | 2.1, 6.2, 6.7 | 2.69, 0.75, 1.00 | 5.4, 9.5, 8.2 | 48 to 462 |
+| `5f41163` | 11, 16, 31 | 76, 57, 22 | 1.6, 2.2, 2.8 | 2.13, 1.77, 1.32 | 4.9, 9.1, 6.7 | 27 to 110 |
+| `83b7172` | 11, 16, 31 | 27, 18, 6 | 1.6, 2.1, 2.4 | 1.57, 1.72, 1.31 | 4.7, 6.0, 6.5 | 16 to 57 |
+| `d5b63a0` | 11, 16, 31 | 27, 18, 6 | 1.6, 2.0, 2.4 | 2.04, 1.78, 1.28 | 4.9, 5.8, 6.5 | 14 to 44 |
+
+The first row's ratios mostly reflect the load. Two further jobs of its 31-party run never became due (finding 1).
+The last two rows have a subset of the faults.
+
+A series of four reports, with a subset, groups and limits, was amended before each occurrence. With three stale banks and a bare
+quorum, all 64 reports were exact: at 11 and 16 parties on `5f41163`, and at 11 on the two later commits.
+
+### Upgrade and procedures
+
+On each commit, clusters of 11 and 16 parties were upgraded from `92075ae`, at once or one half after the other. Each had two series, and a finished,
+a cancelled, a half-submitted, a nearly complete and a running job. Old results were unchanged, old inputs were carried forward and repaired
+after two lost disks, and 87 or 122 old and new receipts and certificates verified. The running job lost its committed layers, and finished correctly.
+
+The trial deployment, a rolling restart, a lost host, a new address, 11 damaged disks, a new roster, an amendment, a restatement,
+cancellation and audit worked on each commit. The procedure for a new address omitted the moved party and the clients, and was corrected.
+On the last three commits, the nine scripts that reproduce faults of 0.1.0 pass, and 18 files that test the readers are read correctly or refused.
+
+### Findings
+
+1. **With dealt randomness, a bank's own party delays its submission on a slow link. Not fixed.** At 31 parties and 1 Mbit/s, two
+   submissions of 300 rows take 29 to 33 s on `d5b63a0`, and 3.7 s with that party stopped. The party fills the link even if no other bank submits,
+   probably with dealing. On `2d1185c`, three banks exceeded `--timeout 60s` after interrupted replacements. At 16 parties three submissions
+   took 8 to 19 s there, and timed out on 0.1.0. With several slow banks, 11 parties took up to 31 s from creation to result, against 4 s. The time from due is unaffected.
+2. **0.1.0 opens upgraded data.** It reports ready, but lists no newer series and serves no newer result. After 80 s of that and
+   another upgrade, nothing was lost. The changelog says not to do it.
+3. **Only the newer end names both wire versions.** The changelog quotes the message of 0.1.0.
+
+**Mistakes of the driver.** The first runs reported wrong rows, because two generators shared file names, and successes below quorum, because
+t restarts were not recorded. The same records pass against the files that were submitted, with those restarts added. Later runs had both fixes.
+
+Not covered: P5 and the reuse of masks, which clients cannot observe; resumption from the committed layer; power loss; corruption; full disks;
+clients' clocks; systemd; HTTP; Python; programs; bursts of 30 jobs; more than 31 parties; and separate machines.
