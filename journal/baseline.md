@@ -5,7 +5,7 @@ The tag `baseline` is commit `8d8b36f`. It is the first commit on which a fresh 
 
 The figures below were taken nine minutes earlier, at `7a11421`, on an otherwise idle 32-core EPYC virtual
 machine, three runs each with different seeds. The commits between the two leave the engine alone, and speed up
-the machine's gathers. [Performance](../docs/performance.md) times the tag itself,
+the machine's gathers. [A later entry](top-of-the-hour.md) times the tag itself,
 alternately with the current code.
 
 | scenario | job time | sent after due | CPU after due | peak memory |
