@@ -81,6 +81,12 @@ fn a_job_without_a_prepared_quorum_does_not_block_the_first_prepared_job() {
     run_seed(6981);
 }
 
+/// In the seed, a job beyond the preparations' budget needs a new generation.
+#[test]
+fn an_admitted_job_keeps_its_bundles_through_an_epoch_change() {
+    run_seed(FIRST_DEALT_SEED + 4662);
+}
+
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {

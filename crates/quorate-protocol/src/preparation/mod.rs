@@ -73,6 +73,8 @@ struct JobState {
     proposed: Option<GenerationId>,
     /// The preparations whose check has failed.
     rejected: Vec<PreparationId>,
+    /// Whether the engine has admitted the job. A new attempt suspends that, but needs the bundles.
+    was_admitted: bool,
 }
 
 /// The preparations of one party.
@@ -208,8 +210,13 @@ impl Preparations {
             };
             total_bytes += demand.program.size_bytes;
             // An admitted job without its bundles would keep the jobs that have theirs from running.
-            if total_bytes <= limit_bytes || self.jobs.is_empty() || demand.state.is_admitted {
+            let was_admitted = demand.state.is_admitted
+                || previous_jobs
+                    .get(&demand.job)
+                    .is_some_and(|job| job.was_admitted);
+            if total_bytes <= limit_bytes || self.jobs.is_empty() || was_admitted {
                 let mut job = previous_jobs.remove(&demand.job).unwrap_or_default();
+                job.was_admitted = was_admitted;
                 self.advance_job(&mut pass, demand, &mut job);
                 self.jobs.insert(demand.job, job);
             }
