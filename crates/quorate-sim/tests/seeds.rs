@@ -87,6 +87,12 @@ fn an_admitted_job_keeps_its_bundles_through_an_epoch_change() {
     run_seed(FIRST_DEALT_SEED + 4662);
 }
 
+/// In the seed, one party keeps a snapshot whose position the restored parties reach again.
+#[test]
+fn an_epoch_continues_from_only_one_of_two_snapshots_at_a_position() {
+    run_seed(FIRST_DEALT_SEED + 8697);
+}
+
 #[test]
 fn a_seed_replays_the_same_history() {
     for seed in (0..4).chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 4) {

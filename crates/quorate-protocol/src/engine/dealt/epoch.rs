@@ -16,6 +16,7 @@ use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
+use crate::ids::Digest;
 use crate::peers::timeouts::{BLOCKED_EPOCH_TIMEOUT, PROPOSER_TIMEOUT};
 use crate::retry::ProposerDelay;
 use crate::time::Timestamp;
@@ -30,6 +31,9 @@ const MAX_STALL_DOUBLING_COUNT: u32 = 6;
 pub struct Epochs {
     /// `None` stands for the inputs.
     bases: BTreeMap<Attempt, Option<Position>>,
+    base_digests: BTreeMap<Attempt, Digest>,
+    /// The digests of the snapshots that this party has held.
+    own_digests: BTreeMap<Position, Digest>,
     current: Epoch,
 }
 
@@ -64,8 +68,25 @@ impl Epochs {
         }
     }
 
-    pub fn record_base(&mut self, attempt: Attempt, base: Option<Position>) {
-        self.bases.insert(attempt, base);
+    pub fn record_decision(&mut self, decision: &Decision) {
+        match *decision {
+            Decision::Base { attempt, position } => {
+                self.bases.insert(attempt, position);
+            }
+            Decision::NamedBase {
+                attempt,
+                position,
+                digest,
+            } => {
+                self.bases.insert(attempt, Some(position));
+                self.base_digests.insert(attempt, digest);
+            }
+            Decision::Claim { .. } => {}
+        }
+    }
+
+    pub fn record_own_snapshot(&mut self, own: &CertifiedSnapshot) {
+        (self.own_digests).insert(own.snapshot.position, own.certificate.claim.digest);
     }
 
     /// Returns the base of `attempt` once it is decided. An inner `None` stands for the inputs.
@@ -90,7 +111,9 @@ impl Epochs {
         certified: Box<CertifiedSnapshot>,
     ) -> Option<Transition> {
         let position = certified.snapshot.position;
-        let is_base = self.get_base(job.attempt).flatten() == Some(position);
+        let is_base = self.get_base(job.attempt).flatten() == Some(position)
+            && (self.base_digests.get(&job.attempt))
+                .is_none_or(|&digest| digest == certified.certificate.claim.digest);
         (position.is_result || position.attempt >= job.attempt || is_base)
             .then_some(Transition::Adopt(source, certified))
     }
@@ -211,8 +234,17 @@ impl Epochs {
                 .filter(|&base| !base.is_result && (!has_own_preparation || is_stored(base)))
                 .filter(|base| job.numbering.is_same_retry(base.attempt, attempt))
                 .max();
+            let decision = match position.map(|base| (base, self.own_digests.get(&base))) {
+                None => Decision::Base { attempt, position },
+                Some((position, Some(&digest))) => Decision::NamedBase {
+                    attempt,
+                    position,
+                    digest,
+                },
+                // Every quorum has one of the t+1 holders, which proposes it.
+                Some((_, None)) => return,
+            };
             self.current.base = BaseState::Proposed;
-            let decision = Decision::Base { attempt, position };
             context.push_event(decision.to_proposal(pool.job, continuity));
         }
     }

@@ -207,6 +207,9 @@ impl Handoff {
             return None;
         }
         let loaded = job.commit.take_loaded_snapshots();
+        for own in (loaded.iter()).chain(job.commit.get_cache().map(|cache| &**cache)) {
+            epochs.record_own_snapshot(own);
+        }
         let base = epochs.get_base(job.attempt).filter(|_| epochs.lacks_base());
         self.target = self.select_target(context, job, base.flatten());
         if base == Some(None) {

@@ -152,9 +152,7 @@ impl RandomnessMode for DealtMode {
                 handoff.invalidate_target();
                 // A base is for the decided plan only.
                 job.assignment.decided_plan?;
-                if let Decision::Base { attempt, position } = decision {
-                    self.epochs.record_base(attempt, position);
-                }
+                self.epochs.record_decision(&decision);
                 return Some(Transition::Follow(decision.get_attempt()));
             }
             ModeEvent::RecoveryMessage(peer, RecoveryBody::RequestMask(request), _) => {

@@ -34,7 +34,7 @@ pub struct Claim {
 /// proposer's continuity value follows its encoding, except in decisions of release 0.1.0.
 #[derive(Serialize, Deserialize)]
 pub enum Decision {
-    /// The snapshot that an attempt starts from, or `None` for the inputs.
+    /// The attempt starts from the inputs, or in release 0.1.0 from the snapshot at `position`.
     Base {
         attempt: Attempt,
         position: Option<Position>,
@@ -43,6 +43,12 @@ pub enum Decision {
         stage_index: u32,
         generation: u32,
         claim: Claim,
+    },
+    /// A base with the digest of its snapshot. After a rollback, two snapshots can have one position.
+    NamedBase {
+        attempt: Attempt,
+        position: Position,
+        digest: Digest,
     },
 }
 
@@ -57,7 +63,7 @@ impl Decision {
 
     pub fn get_attempt(&self) -> Attempt {
         match self {
-            Self::Base { attempt, .. } => *attempt,
+            Self::Base { attempt, .. } | Self::NamedBase { attempt, .. } => *attempt,
             Self::Claim { claim, .. } => claim.attempt,
         }
     }
@@ -65,7 +71,9 @@ impl Decision {
     /// Returns the event that proposes this value for its register of `job`.
     pub fn to_proposal(&self, job: Digest, continuity: ContinuityValue) -> EngineEvent {
         let index = match *self {
-            Self::Base { attempt, .. } => attempt.0 * REGISTER_STRIDE,
+            Self::Base { attempt, .. } | Self::NamedBase { attempt, .. } => {
+                attempt.0 * REGISTER_STRIDE
+            }
             Self::Claim {
                 stage_index,
                 generation,
