@@ -65,3 +65,13 @@ Random seeds still miss the last mutation: it needs a quorum in which every part
 was wiped. The named scenario `wiped_parties_do_not_help_to_forget_a_job` builds that quorum and fails
 under the mutation. The low counts also say that 100 seeds are a smoke test, and that a protocol change
 needs thousands.
+
+## 10,000 seeds per mode at `b018ccb`
+
+Four sweeps of 40,000 seeds had 53, 25, 17 and 14 failures, with fixes between them. The last broke no safety promise. These still fail:
+
+| promise | seeds | symptom |
+| --- | --- | --- |
+| P3 | 2518, 4286, 5376, 5769, 6562, 9070, 500001149, 500002893, 500003074, 500004371, 500005030, 500005429 | Jobs of 0.1 to 0.3 s take 0.5 to 1.1 s. |
+| P4 | 1000000766 | A dealt job never opens its first layer, with one party cut off in one direction and another restored. The cause is unknown. |
+| P4 | 1000005514 | A dealt job ends 34 s after the quorum returns. |

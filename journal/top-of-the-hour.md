@@ -102,3 +102,9 @@ The tag [`baseline`](baseline.md) and commit `fd0c78a` ran alternately, with see
 | `burst-faults`: the same without faults, s | 10.9, 9.87, 10.5 | 3.52, 3.60, 3.30 | 0.34 |
 | `burst-faults`: CPU after due, s | 0.76, 0.72, 0.75 | 0.12, 0.13, 0.11 | 0.16 |
 | `burst-faults`: peak memory, MB | 1,652, 1,502, 1,492 | 904, 856, 895 | 0.60 |
+
+## A second set of 300 jobs
+
+`hourly --rounds 10 --lead-time 12s` at `b018ccb`, while the virtual CPUs waited 39 s in all for the host. The longest waits were
+7.28, 6.46, 6.34, 6.46, 6.20, 6.25, 6.82, 6.60, 6.68 and 6.30 s: p50 6.09 s and p99 7.19 s, which misses 7 s. Only the first round,
+on a newly started machine, exceeded it. The job time's p99 was 3.80 s. A party received 39.9 MB per job and peaked at 1,216 MB.
