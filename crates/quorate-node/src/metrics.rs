@@ -9,9 +9,9 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use quorate_protocol::ids::PartySet;
 use quorate_protocol::party::{PartyStatistics, SeriesOutcomes};
 use quorate_transport::Traffic;
+use quorate_types::ids::PartySet;
 
 use crate::storage::StorageStatistics;
 
@@ -238,7 +238,7 @@ mod tests {
     fn faulty_party_is_named_in_a_label() {
         let snapshot = Snapshot {
             party: PartyStatistics {
-                faulty_parties: PartySet::from_iter([quorate_protocol::ids::PartyId(1)]),
+                faulty_parties: PartySet::from_iter([quorate_types::ids::PartyId(1)]),
                 ..PartyStatistics::default()
             },
             outcomes: Vec::new(),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use quorate_api::request::Response;
-pub use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
+pub(crate) use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
 
 use crate::ids::{ClientId, PartyId, PartySet};
 use crate::storage::{BlobName, RecordKey, WriteId};
@@ -99,17 +99,22 @@ pub struct Outbox {
 
 impl Outbox {
     /// Queues `action`.
-    pub fn push_action(&mut self, action: Action) {
+    pub(crate) fn push_action(&mut self, action: Action) {
         self.actions.push_back(action);
     }
 
     /// Takes the oldest action.
-    pub fn poll_action(&mut self) -> Option<Action> {
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
 
     /// Queues `message` for `receivers`.
-    pub fn send_message(&mut self, receivers: PartySet, message: Message, delivery: Delivery) {
+    pub(crate) fn send_message(
+        &mut self,
+        receivers: PartySet,
+        message: Message,
+        delivery: Delivery,
+    ) {
         if !receivers.is_empty() {
             self.push_action(Action::Send {
                 receivers,
@@ -120,33 +125,33 @@ impl Outbox {
     }
 
     /// Queues a control message for one party.
-    pub fn send_control(&mut self, receiver: PartyId, message: Message) {
+    pub(crate) fn send_control(&mut self, receiver: PartyId, message: Message) {
         self.send_message(PartySet::from_iter([receiver]), message, Delivery::Control);
     }
 
     /// Returns whether a control message for exactly `parties` is queued.
-    pub fn has_control_message_for(&self, parties: PartySet) -> bool {
+    pub(crate) fn has_control_message_for(&self, parties: PartySet) -> bool {
         self.actions.iter().any(|action| {
             matches!(action, Action::Send { receivers, delivery: Delivery::Control, .. } if *receivers == parties)
         })
     }
 
     /// Queues a record write and returns its ID.
-    pub fn write_records(&mut self, records: Vec<(RecordKey, Option<Bytes>)>) -> WriteId {
+    pub(crate) fn write_records(&mut self, records: Vec<(RecordKey, Option<Bytes>)>) -> WriteId {
         let id = self.allocate_write_id();
         self.push_action(Action::WriteRecords { id, records });
         id
     }
 
     /// Queues a blob write and returns its ID.
-    pub fn write_blob(&mut self, name: BlobName, data: Bytes) -> WriteId {
+    pub(crate) fn write_blob(&mut self, name: BlobName, data: Bytes) -> WriteId {
         let id = self.allocate_write_id();
         self.push_action(Action::WriteBlob { id, name, data });
         id
     }
 
     /// Queues a computation.
-    pub fn spawn_task<T: Into<TaskOutput>>(
+    pub(crate) fn spawn_task<T: Into<TaskOutput>>(
         &mut self,
         priority: u64,
         run: impl FnOnce() -> T + Send + 'static,

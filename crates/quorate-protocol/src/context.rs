@@ -6,7 +6,7 @@ use crate::peers::{PeerView, WallClock};
 use crate::time::Timestamp;
 
 /// The environment of one event.
-pub struct Context<'a> {
+pub(crate) struct Context<'a> {
     /// The monotonic time, for timers.
     pub now: Timestamp,
     /// The source of [`Self::get_wall_time`].
@@ -26,12 +26,12 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     /// Returns the time to compare with those of jobs, and to store or report.
-    pub fn get_wall_time(&self) -> Timestamp {
+    pub(crate) fn get_wall_time(&self) -> Timestamp {
         self.wall_clock.offset.to_wall_time(self.now)
     }
 
     /// Returns the wall time once other clocks have supported it, and until then the Unix epoch.
-    pub fn get_confirmed_time(&self) -> Timestamp {
+    pub(crate) fn get_confirmed_time(&self) -> Timestamp {
         match self.wall_clock.is_unconfirmed {
             true => Timestamp::default(),
             false => self.get_wall_time(),

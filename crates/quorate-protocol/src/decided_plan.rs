@@ -23,12 +23,12 @@ impl DecidedPlan {
 
     /// Returns a value for a test that has no registers.
     #[cfg(test)]
-    pub fn from_test_digest(digest: Digest) -> Self {
+    pub(crate) fn from_test_digest(digest: Digest) -> Self {
         Self(digest)
     }
 
     /// Returns the digest of the plan.
-    pub fn get_digest(&self) -> Digest {
+    pub(crate) fn get_digest(&self) -> Digest {
         self.0
     }
 }
@@ -43,7 +43,7 @@ pub(crate) struct HashedPlan {
 
 impl HashedPlan {
     /// Returns the plan of the report with `index`, from that of its set.
-    pub fn derive_report(&self, index: Option<u8>) -> Self {
+    pub(crate) fn derive_report(&self, index: Option<u8>) -> Self {
         let digest = derive_report_digest(self.digest, index);
         Self {
             digest,
@@ -53,7 +53,7 @@ impl HashedPlan {
     }
 
     /// Returns the plan if `closing` and every slot end with a value of this `certainty`.
-    pub fn from_registers(
+    pub(crate) fn from_registers(
         job: &JobInstance,
         closing: &Candidate<Closing>,
         slots: &[Slot],

@@ -153,7 +153,7 @@ impl KeySetup {
     }
 
     /// Stops working toward a proposal.
-    pub fn cancel_request(&mut self) {
+    pub(crate) fn cancel_request(&mut self) {
         self.collection = None;
     }
 
@@ -217,7 +217,7 @@ impl KeySetup {
     }
 
     /// Drops the keys of an epoch that no job uses any more.
-    pub fn remove_epoch(&mut self, epoch: u64) {
+    pub(crate) fn remove_epoch(&mut self, epoch: u64) {
         self.keys.remove(&epoch);
     }
 

@@ -1,5 +1,7 @@
 //! The party state machine, with no sockets, clock or disk.
 
+#![warn(unreachable_pub)]
+
 pub mod action;
 pub mod content;
 mod context;
@@ -22,5 +24,5 @@ mod service;
 pub mod storage;
 pub mod transfer;
 
-pub use quorate_api::{bundle, sealed_seeds};
-pub use quorate_types::{entropy, identity, ids, roster, sealing, signed, time};
+use quorate_api::{bundle, sealed_seeds};
+use quorate_types::{entropy, identity, ids, roster, sealing, signed, time};

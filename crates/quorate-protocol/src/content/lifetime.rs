@@ -9,7 +9,7 @@ use crate::time::Timestamp;
 
 impl Content {
     /// Makes the party hold the blob. If it is missing at `repair_at`, it is fetched.
-    pub fn add_reference(&mut self, id: ContentId, repair_at: Timestamp) {
+    pub(crate) fn add_reference(&mut self, id: ContentId, repair_at: Timestamp) {
         let entry = self.entries.entry(id.digest).or_default();
         entry.size_bytes = id.size_bytes;
         entry.reference_count += 1;
@@ -25,7 +25,7 @@ impl Content {
     }
 
     /// Reverts one [`Self::add_reference`], and pins the blob until now.
-    pub fn remove_reference(&mut self, context: &mut Context, digest: Digest) {
+    pub(crate) fn remove_reference(&mut self, context: &mut Context, digest: Digest) {
         let Some(entry) = self.entries.get_mut(&digest) else {
             return;
         };
@@ -39,22 +39,22 @@ impl Content {
     }
 
     /// Returns whether the blob has a reference.
-    pub fn is_referenced(&self, digest: Digest) -> bool {
+    pub(crate) fn is_referenced(&self, digest: Digest) -> bool {
         (self.entries.get(&digest)).is_some_and(|entry| entry.reference_count > 0)
     }
 
     /// Repairs a missing blob before those with a greater `rank` or with none.
-    pub fn prioritize_repair(&mut self, digest: Digest, rank: u64) {
+    pub(crate) fn prioritize_repair(&mut self, digest: Digest, rank: u64) {
         self.fetcher.raise_urgency(digest, Urgency::Repair(rank));
     }
 
     /// Keeps a blob that no peer has until [`Self::release_private_blob`].
-    pub fn retain_private_blob(&mut self, digest: Digest) {
+    pub(crate) fn retain_private_blob(&mut self, digest: Digest) {
         self.entries.entry(digest).or_default().is_private = true;
     }
 
     /// Reverts [`Self::retain_private_blob`], and pins the blob until `now`.
-    pub fn release_private_blob(&mut self, now: Timestamp, digest: Digest) {
+    pub(crate) fn release_private_blob(&mut self, now: Timestamp, digest: Digest) {
         self.pin_blob(digest, now);
         if let Some(entry) = self.entries.get_mut(&digest) {
             entry.is_private = false;
@@ -62,21 +62,21 @@ impl Content {
     }
 
     /// Keeps an unreferenced blob until the sweep horizon passes `pinned_until`.
-    pub fn pin_blob(&mut self, digest: Digest, pinned_until: Timestamp) {
+    pub(crate) fn pin_blob(&mut self, digest: Digest, pinned_until: Timestamp) {
         if let Some(entry) = self.entries.get_mut(&digest) {
             entry.pinned_until = entry.pinned_until.max(pinned_until);
         }
     }
 
     /// Leaves the lifetime of a referenced blob to its references.
-    pub fn unpin_blob(&mut self, digest: Digest) {
+    pub(crate) fn unpin_blob(&mut self, digest: Digest) {
         if let Some(entry) = self.entries.get_mut(&digest) {
             entry.pinned_until = Timestamp::default();
         }
     }
 
     /// Keeps every unreferenced blob until the sweep horizon passes `pinned_until`.
-    pub fn pin_unreferenced(&mut self, pinned_until: Timestamp) {
+    pub(crate) fn pin_unreferenced(&mut self, pinned_until: Timestamp) {
         for entry in self.entries.values_mut() {
             if entry.reference_count == 0 {
                 entry.pinned_until = entry.pinned_until.max(pinned_until);
@@ -85,7 +85,7 @@ impl Content {
     }
 
     /// Deletes the unreferenced blobs whose pin ends before `horizon`.
-    pub fn sweep_blobs(&mut self, context: &mut Context, horizon: Timestamp) {
+    pub(crate) fn sweep_blobs(&mut self, context: &mut Context, horizon: Timestamp) {
         self.entries.retain(|digest, entry| {
             let is_kept = entry.reference_count > 0
                 || entry.is_private

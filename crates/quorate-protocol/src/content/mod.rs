@@ -19,13 +19,14 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use quorate_api::content_id::ContentId;
+pub(crate) use quorate_api::content_id::ContentId;
 
 pub(crate) use self::cache::BlobCache;
 use self::fetcher::Fetcher;
+pub use self::message::Message;
 use self::message::PeerRequest;
+pub(crate) use self::message::Urgency;
 pub(crate) use self::message::cancel_chunks;
-pub use self::message::{Message, Urgency};
 pub(crate) use self::sources::LOSS_ROUND_COUNT;
 use crate::action::Action;
 use crate::context::Context;
@@ -106,7 +107,7 @@ pub struct Content {
 
 impl Content {
     /// Indexes the blobs of `stored`. They have no reference yet.
-    pub fn new(now: Timestamp, stored: &StoredState) -> Self {
+    pub(crate) fn new(now: Timestamp, stored: &StoredState) -> Self {
         let entries = stored.blobs.iter().filter_map(|name| match name {
             BlobName::Content(digest) => {
                 let entry = Entry {
@@ -138,28 +139,28 @@ impl Content {
     }
 
     /// Takes the oldest event.
-    pub fn poll_event(&mut self) -> Option<Event> {
+    pub(crate) fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 
     /// Returns whether the blob is on disk.
-    pub fn is_durable(&self, digest: Digest) -> bool {
+    pub(crate) fn is_durable(&self, digest: Digest) -> bool {
         (self.entries.get(&digest)).is_some_and(|entry| entry.is_durable())
     }
 
     /// Returns whether the blob is on disk or being written.
-    pub fn is_stored(&self, digest: Digest) -> bool {
+    pub(crate) fn is_stored(&self, digest: Digest) -> bool {
         (self.entries.get(&digest))
             .is_some_and(|entry| entry.is_durable() || entry.unwritten_data.is_some())
     }
 
     /// Returns the total size of the blobs whose writes have not ended.
-    pub fn get_unwritten_bytes(&self) -> usize {
+    pub(crate) fn get_unwritten_bytes(&self) -> usize {
         self.unwritten_bytes
     }
 
     /// Returns the number of referenced blobs that are neither durable nor lost.
-    pub fn get_missing_count(&self) -> usize {
+    pub(crate) fn get_missing_count(&self) -> usize {
         let written = self
             .writes
             .values()
@@ -171,29 +172,29 @@ impl Content {
 
     /// Returns whether this party has no file of a referenced blob, and every other party has
     /// repeatedly said the same. An error or an unresponsive party never counts as such an answer.
-    pub fn is_lost(&self, digest: Digest) -> bool {
+    pub(crate) fn is_lost(&self, digest: Digest) -> bool {
         self.fetcher.is_lost(digest) && self.is_absent(digest)
     }
 
     /// Returns whether the party has no copy of the blob, not even an unreadable one.
-    pub fn is_absent(&self, digest: Digest) -> bool {
+    pub(crate) fn is_absent(&self, digest: Digest) -> bool {
         (self.entries.get(&digest))
             .is_none_or(|entry| entry.file == FileState::Absent && entry.unwritten_data.is_none())
     }
 
     /// Returns the total size of the chunks that peers have delivered.
-    pub fn get_fetched_bytes(&self) -> u64 {
+    pub(crate) fn get_fetched_bytes(&self) -> u64 {
         self.fetcher.get_fetched_bytes()
     }
 
     /// Returns whether the blob is being requested from peers that may hold it.
-    pub fn is_fetching(&self, digest: Digest) -> bool {
+    pub(crate) fn is_fetching(&self, digest: Digest) -> bool {
         self.fetcher.is_fetching(digest)
     }
 
     /// Leaves the link to the bank's clients until `time`: the party requests and serves only the
     /// blobs that a job or a client waits for.
-    pub fn reserve_link_until(&mut self, time: Timestamp) {
+    pub(crate) fn reserve_link_until(&mut self, time: Timestamp) {
         self.link_reserved_until = time;
     }
 
@@ -214,7 +215,7 @@ impl Content {
     /// Writes `data`, whose hash the caller has verified to be `digest`, and keeps it until the
     /// sweep horizon passes `pinned_until`. Emits [`Event::Stored`]. An existing copy is
     /// overwritten, because it may have been corrupted since it was last read.
-    pub fn store_blob(
+    pub(crate) fn store_blob(
         &mut self,
         context: &mut Context,
         digest: Digest,
@@ -237,7 +238,7 @@ impl Content {
     }
 
     /// Emits [`Event::Loaded`] with a referenced blob, from the disk or from a peer.
-    pub fn load_blob(&mut self, context: &mut Context, digest: Digest, priority: u64) {
+    pub(crate) fn load_blob(&mut self, context: &mut Context, digest: Digest, priority: u64) {
         let entry = self.entries.get_mut(&digest);
         let Some(entry) = entry.filter(|entry| entry.reference_count > 0) else {
             return;
@@ -254,7 +255,7 @@ impl Content {
     }
 
     /// Emits [`Event::Loaded`] with a blob that no peer has, as soon as it is stored here.
-    pub fn load_private_blob(&mut self, context: &mut Context, digest: Digest) {
+    pub(crate) fn load_private_blob(&mut self, context: &mut Context, digest: Digest) {
         let entry = self.entries.entry(digest).or_default();
         entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
         if let Some(data) = &entry.unwritten_data {
@@ -267,7 +268,12 @@ impl Content {
     }
 
     /// Handles a message from `peer`.
-    pub fn handle_message(&mut self, context: &mut Context, peer: PartyId, message: Message) {
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        message: Message,
+    ) {
         match message {
             Message::Fetch(digest, chunks, urgency) => self.serve_blob(
                 context,
@@ -301,7 +307,7 @@ impl Content {
     }
 
     /// Keeps a fetched blob if its hash is right, and otherwise asks another peer.
-    pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
+    pub(crate) fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
         let TaskOutput { digest, data } = output;
         match data {
             Some(data) if self.volatile_fetches.remove(&digest) => {
@@ -319,7 +325,7 @@ impl Content {
     }
 
     /// Handles the outcome of a write; ignores writes of other modules.
-    pub fn handle_written(
+    pub(crate) fn handle_written(
         &mut self,
         context: &mut Context,
         write: WriteId,
@@ -344,7 +350,12 @@ impl Content {
     }
 
     /// Handles the result of a read. The party repeats a read that failed.
-    pub fn handle_read(&mut self, context: &mut Context, digest: Digest, result: ReadResult) {
+    pub(crate) fn handle_read(
+        &mut self,
+        context: &mut Context,
+        digest: Digest,
+        result: ReadResult,
+    ) {
         let Some(entry) = self.entries.get_mut(&digest) else {
             return;
         };
@@ -380,7 +391,7 @@ impl Content {
     }
 
     /// Retries fetches and scrubs.
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         self.cache.expire_blobs(context.now);
         self.fetcher
             .set_paused_urgency(self.get_paused_urgency(context.now));
@@ -399,7 +410,7 @@ impl Content {
     }
 
     /// Repeats the requests to `peer`, which may have been lost.
-    pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         self.fetcher.handle_peer_returned(context, peer);
     }
 

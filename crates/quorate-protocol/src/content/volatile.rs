@@ -9,13 +9,13 @@ use crate::ids::{Digest, PartySet};
 
 impl Content {
     /// Serves `data`, whose hash is `digest`, to peers until [`Self::drop_volatile_blob`].
-    pub fn hold_volatile_blob(&mut self, digest: Digest, data: Bytes) {
+    pub(crate) fn hold_volatile_blob(&mut self, digest: Digest, data: Bytes) {
         self.volatile_blobs.insert(digest, data);
     }
 
     /// Fetches a blob that is not held from `sources`, emits [`super::Event::Loaded`], and holds it.
     /// A repeated call replaces the sources, and can raise the urgency.
-    pub fn fetch_volatile_blob(
+    pub(crate) fn fetch_volatile_blob(
         &mut self,
         context: &mut Context,
         id: ContentId,
@@ -32,7 +32,7 @@ impl Content {
     }
 
     /// Frees a volatile blob, and cancels its fetch and the queued answers to peers.
-    pub fn drop_volatile_blob(&mut self, context: &mut Context, digest: Digest) {
+    pub(crate) fn drop_volatile_blob(&mut self, context: &mut Context, digest: Digest) {
         if self.volatile_fetches.remove(&digest) {
             self.fetcher.remove_blob(context, digest);
         }

@@ -105,7 +105,7 @@ impl ShareRecovery {
 }
 
 /// Which holders of a share a party prefers as helpers.
-pub struct HelperOrder {
+pub(crate) struct HelperOrder {
     helper_count: usize,
     /// When each party last failed a request.
     failed_at: Vec<Timestamp>,
@@ -113,7 +113,7 @@ pub struct HelperOrder {
 
 impl HelperOrder {
     /// Creates the order before any failure.
-    pub fn new(parameters: SharingParameters) -> Self {
+    pub(crate) fn new(parameters: SharingParameters) -> Self {
         Self {
             helper_count: parameters.threshold + 1,
             failed_at: vec![Timestamp::default(); parameters.party_count],
@@ -121,13 +121,13 @@ impl HelperOrder {
     }
 
     /// Returns t+1.
-    pub fn get_helper_count(&self) -> usize {
+    pub(crate) fn get_helper_count(&self) -> usize {
         self.helper_count
     }
 
     /// Returns t+1 responsive `holders`, if there are as many. Each receiver prefers the parties
     /// after it, which spreads the load.
-    pub fn choose_helpers(&self, context: &Context, holders: PartySet) -> Option<PartySet> {
+    pub(crate) fn choose_helpers(&self, context: &Context, holders: PartySet) -> Option<PartySet> {
         let mut holders: Vec<_> = (holders & context.responsive_peers).iter().collect();
         holders.sort_by_key(|&party| (self.failed_at[party.to_index()], party < context.party));
         Some(holders.get(..self.helper_count)?.iter().copied().collect())
@@ -135,7 +135,7 @@ impl HelperOrder {
 
     /// Makes later requests avoid `helpers`. The times differ, so that those of them that are still
     /// needed vary.
-    pub fn demote_helpers(&mut self, now: Timestamp, helpers: PartySet) {
+    pub(crate) fn demote_helpers(&mut self, now: Timestamp, helpers: PartySet) {
         for helper in helpers.iter() {
             let jitter =
                 Digest::from_value("quorate helper order", &(now, helper)).to_prefix() % 1000;
@@ -158,7 +158,7 @@ impl Request {
 }
 
 /// The recoveries that a party waits for, within one budget of requested bytes.
-pub struct RecoveryRequests<Item> {
+pub(crate) struct RecoveryRequests<Item> {
     helper_count: usize,
     window_bytes: usize,
     requests: BTreeMap<Item, Request>,
@@ -168,7 +168,7 @@ pub struct RecoveryRequests<Item> {
 
 impl<Item: Ord> RecoveryRequests<Item> {
     /// Creates the state with no requests. One request may exceed `window_bytes`.
-    pub fn new(parameters: SharingParameters, window_bytes: usize) -> Self {
+    pub(crate) fn new(parameters: SharingParameters, window_bytes: usize) -> Self {
         Self {
             helper_count: parameters.threshold + 1,
             window_bytes,
@@ -179,7 +179,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
     }
 
     /// Returns whether the window has room for a request.
-    pub fn has_capacity(&self) -> bool {
+    pub(crate) fn has_capacity(&self) -> bool {
         let sizes = self
             .requests
             .values()
@@ -188,13 +188,13 @@ impl<Item: Ord> RecoveryRequests<Item> {
     }
 
     /// Returns whether `item` is requested.
-    pub fn is_requested(&self, item: &Item) -> bool {
+    pub(crate) fn is_requested(&self, item: &Item) -> bool {
         self.requests.contains_key(item)
     }
 
     /// Registers a request and returns the helpers to ask, unless `item` is already requested, the
     /// window is full, or fewer than t+1 `holders` are responsive.
-    pub fn start_request(
+    pub(crate) fn start_request(
         &mut self,
         context: &Context,
         item: Item,
@@ -216,7 +216,7 @@ impl<Item: Ord> RecoveryRequests<Item> {
     }
 
     /// Adds the piece of `sender`, and returns all pieces if it was the last one.
-    pub fn add_piece(
+    pub(crate) fn add_piece(
         &mut self,
         now: Timestamp,
         sender: PartyId,
@@ -249,17 +249,17 @@ impl<Item: Ord> RecoveryRequests<Item> {
     }
 
     /// Makes later requests avoid `helpers`, one of which sent a wrong piece.
-    pub fn demote_helpers(&mut self, now: Timestamp, helpers: PartySet) {
+    pub(crate) fn demote_helpers(&mut self, now: Timestamp, helpers: PartySet) {
         self.helper_order.demote_helpers(now, helpers);
     }
 
     /// Forgets the requests for which `is_obsolete`.
-    pub fn cancel_requests(&mut self, is_obsolete: impl Fn(&Item) -> bool) {
+    pub(crate) fn cancel_requests(&mut self, is_obsolete: impl Fn(&Item) -> bool) {
         self.requests.retain(|item, _| !is_obsolete(item));
     }
 
     /// Drops the requests that have timed out or wait for an unresponsive helper.
-    pub fn expire_requests(&mut self, context: &Context) {
+    pub(crate) fn expire_requests(&mut self, context: &Context) {
         let mut has_timed_out = false;
         self.requests.retain(|_, request| {
             let silent_helpers = request.get_silent_helpers();

@@ -45,12 +45,12 @@ impl ShareParts<'_> {
     }
 
     /// Overwrites `output` with the shares from `offset_bytes` to the end.
-    pub fn write_to(&self, offset_bytes: usize, output: &mut [u8]) {
+    pub(crate) fn write_to(&self, offset_bytes: usize, output: &mut [u8]) {
         self.visit_parts(offset_bytes, output, <[u8]>::copy_from_slice);
     }
 
     /// Adds the shares to `output`, which has their size.
-    pub fn add_to(&self, field: Field, output: &mut [u8]) {
+    pub(crate) fn add_to(&self, field: Field, output: &mut [u8]) {
         self.visit_parts(0, output, |output, part| field.add_vector(output, part));
     }
 

@@ -40,7 +40,7 @@ pub struct Demand {
 
 impl Demand {
     /// Returns the size of all shares.
-    pub fn get_size_bytes(&self) -> usize {
+    pub(crate) fn get_size_bytes(&self) -> usize {
         self.get_section_sizes()
             .into_iter()
             .fold(0, usize::saturating_add)
@@ -53,7 +53,7 @@ impl Demand {
     }
 
     /// Returns the demand of `factor` times as many sharings.
-    pub fn scale_counts(self, factor: usize) -> Self {
+    pub(crate) fn scale_counts(self, factor: usize) -> Self {
         Self {
             element_bytes: self.element_bytes * factor,
             bit_bytes: self.bit_bytes * factor,
@@ -95,7 +95,7 @@ pub struct Segment {
 
 impl SegmentId {
     /// Returns the size of the correction from `dealer` to `receiver`, which may be zero.
-    pub fn get_correction_size_bytes(
+    pub(crate) fn get_correction_size_bytes(
         &self,
         parameters: SharingParameters,
         dealer: PartyId,

@@ -13,20 +13,20 @@ use quorate_api::request::SlotStatus;
 
 /// The decided or probable value of a register.
 #[derive(Clone, Debug)]
-pub struct Candidate<T> {
+pub(crate) struct Candidate<T> {
     pub value: T,
     pub is_decided: bool,
 }
 
 /// Which values a walk along the chain follows.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Certainty {
+pub(crate) enum Certainty {
     Decided,
     Probable,
 }
 
 /// Where a walk along the chain ends.
-pub struct ChainEnd<'a> {
+pub(crate) struct ChainEnd<'a> {
     /// The last input.
     pub record: Option<&'a InputRecord>,
     pub fresh_count: u32,
@@ -38,7 +38,7 @@ pub struct ChainEnd<'a> {
 
 impl ChainEnd<'_> {
     /// Returns whether a limit ends the chain, so that no register has to.
-    pub fn is_at_limit(&self) -> bool {
+    pub(crate) fn is_at_limit(&self) -> bool {
         self.fresh_count >= MAX_REVISION_COUNT || self.position >= MAX_SUBMISSION_COUNT
     }
 
@@ -49,7 +49,7 @@ impl ChainEnd<'_> {
 
 /// What the decided registers of a slot mean for a client's proposal.
 #[derive(Debug, PartialEq, Eq)]
-pub enum ProposalState<'a> {
+pub(crate) enum ProposalState<'a> {
     /// An earlier register is undecided at this party.
     Premature,
     /// The proposal's register is the first undecided one.
@@ -64,13 +64,13 @@ pub enum ProposalState<'a> {
 }
 
 #[derive(Clone, Default)]
-pub struct Slot {
+pub(crate) struct Slot {
     /// By position. Every retained job holds one per bank, so it has no spare capacity.
     values: Vec<Option<Candidate<SlotValue>>>,
 }
 
 impl Slot {
-    pub fn record_value(&mut self, position: u32, candidate: Candidate<SlotValue>) {
+    pub(crate) fn record_value(&mut self, position: u32, candidate: Candidate<SlotValue>) {
         if position < MAX_SUBMISSION_COUNT && self.get_value(position, Certainty::Decided).is_none()
         {
             let length = self.values.len().max(position as usize + 1);
@@ -85,7 +85,7 @@ impl Slot {
         (candidate.is_decided || certainty == Certainty::Probable).then_some(&candidate.value)
     }
 
-    pub fn find_end(&self, certainty: Certainty) -> ChainEnd<'_> {
+    pub(crate) fn find_end(&self, certainty: Certainty) -> ChainEnd<'_> {
         self.find_end_before(u32::MAX, certainty)
     }
 
@@ -114,7 +114,7 @@ impl Slot {
     }
 
     /// Returns the state of a client's proposal of `value` for `position`.
-    pub fn get_proposal_state(&self, position: u32, value: &SlotValue) -> ProposalState<'_> {
+    pub(crate) fn get_proposal_state(&self, position: u32, value: &SlotValue) -> ProposalState<'_> {
         let end = self.find_end_before(position.saturating_add(1), Certainty::Decided);
         let is_accepted = if end.position > position {
             self.get_value(position, Certainty::Decided) == Some(value)
@@ -133,7 +133,7 @@ impl Slot {
     }
 
     /// Returns the decided state, unless an input may be about to change it.
-    pub fn get_settled_status(&self) -> Option<SlotStatus> {
+    pub(crate) fn get_settled_status(&self) -> Option<SlotStatus> {
         let end = self.find_end(Certainty::Decided);
         let is_settled =
             end.is_closed || self.get_value(end.position, Certainty::Probable).is_none();

@@ -17,7 +17,7 @@ use super::{Directory, JobRegister, JobRegisters, ProposalKind};
 use crate::content::Content;
 
 /// The decided amendment registers of one occurrence.
-pub struct AmendmentChain {
+pub(crate) struct AmendmentChain {
     last: Option<AmendmentProposal>,
     /// The position of the first undecided register.
     pub position: u32,
@@ -41,7 +41,7 @@ pub(super) fn encode_tombstone(instance: &JobInstance, closing: Closing) -> Vec<
 
 impl Directory {
     /// Reads the chain of `instance`, which may have any definition of its series.
-    pub fn read_amendments(&self, instance: &JobInstance) -> AmendmentChain {
+    pub(crate) fn read_amendments(&self, instance: &JobInstance) -> AmendmentChain {
         let id = instance.get_id();
         let get_decision = |register| self.registers.get_decision(&id.to_register_key(register));
         let has_no_suffix = |value: &bytes::Bytes| {
@@ -66,7 +66,7 @@ impl Directory {
     }
 
     /// Returns the job `id` under the amendments that this party knows, and whether its definition is final.
-    pub fn find_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
+    pub(crate) fn find_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
         let jobs = self
             .jobs
             .range(id.with_occurrence(None)..=id.with_report(None));
@@ -86,7 +86,7 @@ impl Directory {
     }
 
     /// Returns the final definition of the predecessor of `id`, or the first one if there is no predecessor.
-    pub fn find_inherited_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
+    pub(crate) fn find_inherited_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
         let Some(predecessor) = id.get_predecessor() else {
             return self.get_definition(id);
         };
@@ -181,7 +181,7 @@ impl Directory {
     }
 
     /// Proposes to end the chain of the job `id`, because a client needs its definition to be final.
-    pub fn request_final_definition(&mut self, id: &JobId) {
+    pub(crate) fn request_final_definition(&mut self, id: &JobId) {
         if let Some(job) = self
             .jobs
             .get(id)

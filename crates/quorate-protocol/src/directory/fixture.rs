@@ -25,12 +25,12 @@ use rand::SeedableRng;
 
 use super::tests::build_plan;
 
-pub fn get_job_id() -> JobId {
+pub(crate) fn get_job_id() -> JobId {
     build_plan().job.get_id()
 }
 
 /// Returns a context at the opening time of the job.
-pub fn create_context(outbox: &mut Outbox) -> Context<'_> {
+pub(crate) fn create_context(outbox: &mut Outbox) -> Context<'_> {
     let peers = PartySet::with_all(3).without_party(PartyId(0));
     Context {
         now: build_plan().job.get_opening_time(),
@@ -43,7 +43,7 @@ pub fn create_context(outbox: &mut Outbox) -> Context<'_> {
     }
 }
 
-pub fn create_resources(context: &mut Context) -> Resources {
+pub(crate) fn create_resources(context: &mut Context) -> Resources {
     let parameters = SharingParameters::new(3, 1).unwrap();
     let generator = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let roster = Arc::new(Roster::generate_local(parameters, generator).0);
@@ -74,7 +74,7 @@ pub fn create_resources(context: &mut Context) -> Resources {
     }
 }
 
-pub fn decide_register(
+pub(crate) fn decide_register(
     context: &Context,
     resources: &mut Resources,
     register: JobRegister,
@@ -85,7 +85,7 @@ pub fn decide_register(
 }
 
 /// Decides a plan without inputs.
-pub fn decide_plan(context: &mut Context, resources: &mut Resources, closing: Closing) {
+pub(crate) fn decide_plan(context: &mut Context, resources: &mut Resources, closing: Closing) {
     decide_register(context, resources, JobRegister::Closing, &closing);
     for bank in 0..3 {
         let register = JobRegister::Slot { bank, position: 0 };

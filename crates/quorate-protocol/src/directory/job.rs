@@ -40,7 +40,7 @@ pub(super) struct Defaults {
     pub has_refusal: bool,
 }
 
-pub struct Job {
+pub(crate) struct Job {
     pub instance: JobInstance,
     pub digest: Digest,
     /// Whether an amendment may still replace the job. Until then, it takes no input and does not close.
@@ -118,24 +118,24 @@ impl Job {
     }
 
     /// Returns the ID, with the index of a report.
-    pub fn get_id(&self) -> JobId {
+    pub(crate) fn get_id(&self) -> JobId {
         self.instance
             .get_id()
             .with_report(self.report.as_ref().map(|(index, _)| *index))
     }
 
-    pub fn get_report(&self) -> Option<&Arc<SetReport>> {
+    pub(crate) fn get_report(&self) -> Option<&Arc<SetReport>> {
         Some(&self.report.as_ref()?.1)
     }
 
     /// Returns what is added to the times that rank this job. The reports of a set then have one
     /// order in the preparations, the dealing and the engine.
-    pub fn get_rank_offset(&self) -> Duration {
+    pub(crate) fn get_rank_offset(&self) -> Duration {
         Duration::from_micros(self.report.as_ref().map_or(0, |&(index, _)| index.into()))
     }
 
     /// Returns the program, if it is known and is a set.
-    pub fn get_report_set(&self) -> Option<&ReportSet> {
+    pub(crate) fn get_report_set(&self) -> Option<&ReportSet> {
         match &*self.program.as_ref()?.0 {
             Program::ReportSet(set) => Some(set),
             _ => None,
@@ -143,14 +143,14 @@ impl Job {
     }
 
     /// Returns the blob that the program is decoded from.
-    pub fn get_program_blob(&self) -> ContentId {
+    pub(crate) fn get_program_blob(&self) -> ContentId {
         (self.get_report()).map_or(self.instance.get_specification().program, |report| {
             get_table_id(report)
         })
     }
 
     /// Returns the view that `member` gets, if it is a recipient.
-    pub fn find_view(&self, member: MemberId) -> Option<usize> {
+    pub(crate) fn find_view(&self, member: MemberId) -> Option<usize> {
         let is_listed =
             (self.get_report()).is_none_or(|report| report.recipients.contains(&member.0.into()));
         self.instance
@@ -159,19 +159,19 @@ impl Job {
             .filter(|_| is_listed)
     }
 
-    pub fn is_amendable(&self) -> bool {
+    pub(crate) fn is_amendable(&self) -> bool {
         self.is_amendable
     }
 
-    pub fn is_collecting(&self) -> bool {
+    pub(crate) fn is_collecting(&self) -> bool {
         matches!(self.phase, JobPhase::Collecting)
     }
 
-    pub fn is_closing(&self) -> bool {
+    pub(crate) fn is_closing(&self) -> bool {
         matches!(self.phase, JobPhase::Closing(_))
     }
 
-    pub fn has_ended(&self) -> bool {
+    pub(crate) fn has_ended(&self) -> bool {
         matches!(self.phase, JobPhase::Ended(..))
     }
 
@@ -183,7 +183,7 @@ impl Job {
         }
     }
 
-    pub fn get_end_time(&self) -> Option<Timestamp> {
+    pub(crate) fn get_end_time(&self) -> Option<Timestamp> {
         match self.phase {
             JobPhase::Ended(_, time) => Some(time),
             _ => None,
@@ -195,20 +195,20 @@ impl Job {
     }
 
     /// Returns the decided claim of the latest attempt that has one.
-    pub fn get_claim(&self) -> Option<&Claim> {
+    pub(crate) fn get_claim(&self) -> Option<&Claim> {
         self.claim.as_ref()
     }
 
-    pub fn get_program(&self) -> Option<Arc<Program>> {
+    pub(crate) fn get_program(&self) -> Option<Arc<Program>> {
         Some(self.program.as_ref()?.0.clone())
     }
 
     /// Returns the program if it is known and a plan may need dealers.
-    pub fn get_prepared_program(&self) -> Option<&PreparedProgram> {
+    pub(crate) fn get_prepared_program(&self) -> Option<&PreparedProgram> {
         self.program.as_ref()?.1.as_ref()
     }
 
-    pub fn get_failure(&self) -> Option<&JobFailure> {
+    pub(crate) fn get_failure(&self) -> Option<&JobFailure> {
         self.failure.as_ref()
     }
 
@@ -217,17 +217,17 @@ impl Job {
     }
 
     /// Returns the probable or decided closing.
-    pub fn get_closing(&self) -> Option<Closing> {
+    pub(crate) fn get_closing(&self) -> Option<Closing> {
         Some(self.closing.as_ref()?.value)
     }
 
-    pub fn get_decided_closing(&self) -> Option<Closing> {
+    pub(crate) fn get_decided_closing(&self) -> Option<Closing> {
         let closing = self.closing.as_ref()?;
         closing.is_decided.then_some(closing.value)
     }
 
     /// Returns whether the job has stopped collecting inputs at time `now`.
-    pub fn should_close(&self, now: Timestamp) -> bool {
+    pub(crate) fn should_close(&self, now: Timestamp) -> bool {
         let has_input = |bank: PartyId| {
             let slot = self.slots.get(bank.to_index());
             slot.is_none_or(|slot| slot.find_end(Certainty::Probable).fresh_count > 0)
@@ -246,7 +246,7 @@ impl Job {
     }
 
     /// Returns the referenced blobs of input bundles.
-    pub fn iter_input_blobs(&self) -> impl Iterator<Item = Digest> {
+    pub(crate) fn iter_input_blobs(&self) -> impl Iterator<Item = Digest> {
         let specification = self.instance.get_specification();
         (self.referenced_blobs.iter().copied())
             .filter(|_| self.report.is_none())

@@ -1,6 +1,6 @@
 //! The registers that belong to a job.
 
-pub use quorate_api::job_id::{JobId, JobIdError};
+pub(crate) use quorate_api::job_id::JobId;
 
 use crate::register::RegisterKey;
 

@@ -20,7 +20,7 @@ use quorate_api::plan::JobFailure;
 
 const GROUP_PREFIX: &[u8] = b"k";
 
-pub struct KeyEpochs {
+pub(crate) struct KeyEpochs {
     /// `None` if jobs need no PRSS keys.
     setup: Option<KeySetup>,
     rotation_period: Option<Duration>,
@@ -28,7 +28,7 @@ pub struct KeyEpochs {
 }
 
 impl KeyEpochs {
-    pub fn new(setup: Option<KeySetup>, rotation_period: Option<Duration>) -> Self {
+    pub(crate) fn new(setup: Option<KeySetup>, rotation_period: Option<Duration>) -> Self {
         Self {
             setup,
             rotation_period,
@@ -42,7 +42,7 @@ impl KeyEpochs {
         }
     }
 
-    pub fn get_latest_epoch(&self) -> Option<u64> {
+    pub(crate) fn get_latest_epoch(&self) -> Option<u64> {
         self.setup.as_ref()?.get_latest_epoch()
     }
 

@@ -39,7 +39,7 @@ impl Directory {
     }
 
     /// Takes every step that the register values allow. Returns whether one decided the job's plan.
-    pub fn advance_job(
+    pub(crate) fn advance_job(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -86,7 +86,7 @@ impl Directory {
     }
 
     /// Removes a job whose registers were deleted.
-    pub fn remove_job(&mut self, context: &mut Context, content: &mut Content, id: JobId) {
+    pub(crate) fn remove_job(&mut self, context: &mut Context, content: &mut Content, id: JobId) {
         if let Some(job) = self.jobs.remove(&id) {
             tracing::info!(job = %id, "the job is removed");
             job.release_blobs(context, content);
@@ -98,7 +98,7 @@ impl Directory {
     }
 
     /// Proposes `value`, and treats it as probable unless the register has a probable value.
-    pub fn propose_value(
+    pub(crate) fn propose_value(
         &mut self,
         context: &Context,
         content: &mut Content,
@@ -236,7 +236,7 @@ impl Directory {
 
 /// The origin of a proposal.
 #[derive(Clone, Copy)]
-pub enum ProposalKind {
+pub(crate) enum ProposalKind {
     /// A client. One party's proposal suffices.
     Requested,
     /// This party, because the job closes. It takes effect when t+1 parties agree.

@@ -19,7 +19,7 @@ use crate::content::Content;
 use crate::context::Context;
 
 /// By bank, the map from the rows of its input to those of the job.
-pub type InputMaps = BTreeMap<usize, Arc<RowMap>>;
+pub(crate) type InputMaps = BTreeMap<usize, Arc<RowMap>>;
 
 /// The comparison of these lists, or `None` if one is malformed.
 pub struct ComparedLists([InputRows; 2], Option<ListChange>);
@@ -68,7 +68,7 @@ impl ListChanges {
         }
     }
 
-    pub fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+    pub(crate) fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
         for Comparison { rows, state, .. } in &mut self.0 {
             let (rows, ComparisonState::Loading(blobs)) = (*rows, &mut *state) else {
                 continue;
@@ -92,7 +92,7 @@ impl ListChanges {
         }
     }
 
-    pub fn remove_job(&mut self, id: &JobId) {
+    pub(crate) fn remove_job(&mut self, id: &JobId) {
         self.0
             .retain_mut(|entry| !(entry.jobs.remove(id) && entry.jobs.is_empty()));
     }
@@ -101,7 +101,7 @@ impl ListChanges {
 impl Directory {
     /// Checks the terms of every input of `plan`, and returns the maps of those that have another list.
     /// After `None`, the job `id` is advanced when the lists are compared.
-    pub fn admit_inputs(
+    pub(crate) fn admit_inputs(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -158,11 +158,11 @@ impl Directory {
     }
 
     /// Returns whether `digest` names the list of a carried input or a blob of an amendment of the job `id`.
-    pub fn is_retained_blob(&self, id: &JobId, digest: Digest) -> bool {
+    pub(crate) fn is_retained_blob(&self, id: &JobId, digest: Digest) -> bool {
         self.retained_blobs.contains_blob(id, digest)
     }
 
-    pub fn install_list_change(&mut self, ComparedLists(rows, change): ComparedLists) {
+    pub(crate) fn install_list_change(&mut self, ComparedLists(rows, change): ComparedLists) {
         if let Some(entry) = self
             .list_changes
             .0
@@ -175,7 +175,7 @@ impl Directory {
     }
 
     /// Fails the comparisons that wait for a list that no party holds.
-    pub fn detect_lost_lists(&mut self, content: &Content) {
+    pub(crate) fn detect_lost_lists(&mut self, content: &Content) {
         for entry in &mut self.list_changes.0 {
             if matches!(entry.state, ComparisonState::Loading(_))
                 && entry

@@ -28,19 +28,19 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::job::Job;
 use self::job_id::GROUP_PREFIX;
+pub(crate) use self::job_id::JobId;
 pub(crate) use self::job_id::{
     FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, JobRegister, JobRegisters,
 };
-pub use self::job_id::{JobId, JobIdError};
 pub(crate) use self::keys::KeyEpochs;
 pub(crate) use self::lifecycle::ProposalKind;
-pub use self::list_changes::ComparedLists;
+pub(crate) use self::list_changes::ComparedLists;
 pub(crate) use self::list_changes::InputMaps;
 use self::list_changes::ListChanges;
-pub use self::programs::DecodedProgram;
+pub(crate) use self::programs::DecodedProgram;
 use self::programs::ProgramLoads;
 use self::retained_blobs::RetainedBlobs;
-pub use self::retention::ExpiredGroups;
+pub(crate) use self::retention::ExpiredGroups;
 pub(crate) use self::retention::Retention;
 use crate::content::Content;
 use crate::context::Context;
@@ -50,20 +50,7 @@ use crate::preparation::PreparedProgram;
 use crate::register::{RegisterEvent, RegisterKey, Registers};
 use crate::roster::Roster;
 use crate::time::Timestamp;
-pub use quorate_api::limits;
-pub use quorate_api::plan::{BundleId, Closing, InputRecord, JobFailure, Participation, Plan};
-pub use quorate_api::refusal::Refusal;
-pub use quorate_api::request::{
-    InputProposal, JobState, JobView, LinkStatus, PartyStatus, RelayedRequest, Request,
-    RequestBody, Response, ResponseBody, ResultShare, SlotStatus,
-};
-pub use quorate_api::specification::{
-    Definition, JobInstance, Recipient, Series, Specification, SpecificationError, find_suppliers,
-};
-pub use quorate_api::statement::{
-    BundleStored, InputReceipt, InputSaved, PlanFinished, ProofError, ResultCertificate,
-    Signatures, verify_statement,
-};
+pub(crate) use quorate_api::request::Request;
 
 /// The settings of a directory. All parties of a cluster should use the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,7 +107,7 @@ pub(crate) struct Directory {
 
 impl Directory {
     /// Restores the keys in `registers`, and marks every job that they may imply as changed.
-    pub fn new(
+    pub(crate) fn new(
         now: Timestamp,
         roster: Arc<Roster>,
         registers: Registers,
@@ -145,16 +132,16 @@ impl Directory {
     }
 
     /// Returns the registers for their own events, and for the proposals of the engine.
-    pub fn get_registers_mut(&mut self) -> &mut Registers {
+    pub(crate) fn get_registers_mut(&mut self) -> &mut Registers {
         &mut self.registers
     }
 
-    pub fn handle_key_message(&mut self, peer: PartyId, message: key_setup::Message) {
+    pub(crate) fn handle_key_message(&mut self, peer: PartyId, message: key_setup::Message) {
         self.keys.handle_message(peer, message);
     }
 
     /// Handles key rotation, deadlines and refused defaults.
-    pub fn handle_tick(&mut self, context: &Context) {
+    pub(crate) fn handle_tick(&mut self, context: &Context) {
         if self.registers.is_synced() {
             self.keys.handle_tick(context);
         }
@@ -169,7 +156,7 @@ impl Directory {
         self.changed_jobs.extend(late_jobs.cloned());
     }
 
-    pub fn handle_blob(
+    pub(crate) fn handle_blob(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -185,7 +172,7 @@ impl Directory {
         self.list_changes.handle_blob(context, digest, data);
     }
 
-    pub fn install_program(&mut self, DecodedProgram(ids, program): DecodedProgram) {
+    pub(crate) fn install_program(&mut self, DecodedProgram(ids, program): DecodedProgram) {
         let prepared_program = (program.as_ref().ok())
             .and_then(|program| PreparedProgram::new(program, self.roster.get_parameters()));
         for (id, digest) in ids {
@@ -204,33 +191,38 @@ impl Directory {
     }
 
     /// Fails a job whose program no party holds: none can start its plan or serve a result of it.
-    pub fn record_lost_program(&mut self, id: JobId) {
+    pub(crate) fn record_lost_program(&mut self, id: JobId) {
         if let Some(job) = self.jobs.get_mut(&id) {
             job.reject_program("the program of the job is lost: no party still holds it".into());
             self.changed_jobs.insert(id);
         }
     }
 
-    pub fn record_outcome(&mut self, now: Timestamp, id: &JobId, failure: Option<JobFailure>) {
+    pub(crate) fn record_outcome(
+        &mut self,
+        now: Timestamp,
+        id: &JobId,
+        failure: Option<quorate_api::plan::JobFailure>,
+    ) {
         if let Some(job) = self.jobs.get_mut(id) {
             job.record_outcome(now, failure);
         }
     }
 
-    pub fn mark_changed(&mut self, ids: impl IntoIterator<Item = JobId>) {
+    pub(crate) fn mark_changed(&mut self, ids: impl IntoIterator<Item = JobId>) {
         self.changed_jobs.extend(ids);
     }
 
-    pub fn take_changed_jobs(&mut self) -> BTreeSet<JobId> {
+    pub(crate) fn take_changed_jobs(&mut self) -> BTreeSet<JobId> {
         std::mem::take(&mut self.changed_jobs)
     }
 
-    pub fn flush_key_outputs(&mut self, context: &mut Context) {
+    pub(crate) fn flush_key_outputs(&mut self, context: &mut Context) {
         self.keys.flush_outputs(context, &mut self.registers);
     }
 
     /// Applies the events of the registers until one needs a step of another component.
-    pub fn poll_command(
+    pub(crate) fn poll_command(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -272,7 +264,7 @@ impl Directory {
     }
 
     /// Returns the first violated invariant. The time is linear in the number of jobs.
-    pub fn check_invariants(&self) -> Result<(), String> {
+    pub(crate) fn check_invariants(&self) -> Result<(), String> {
         let open_jobs = self.jobs.iter().filter(|(_, job)| job.get_plan().is_none());
         if !open_jobs.map(|(id, _)| id).eq(&self.open_jobs) {
             return Err("open_jobs differs from the jobs without a decided plan".to_owned());

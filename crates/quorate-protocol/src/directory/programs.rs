@@ -25,16 +25,16 @@ pub struct DecodedProgram(
 pub(super) struct ProgramLoads(BTreeMap<Digest, Vec<JobId>>);
 
 impl ProgramLoads {
-    pub fn add_job(&mut self, program: Digest, id: JobId) {
+    pub(crate) fn add_job(&mut self, program: Digest, id: JobId) {
         self.0.entry(program).or_default().push(id);
     }
 
-    pub fn is_awaited(&self, program: Digest) -> bool {
+    pub(crate) fn is_awaited(&self, program: Digest) -> bool {
         self.0.contains_key(&program)
     }
 
     /// Decodes a program once for all waiting jobs that validate it against the same fields.
-    pub fn decode_programs(
+    pub(crate) fn decode_programs(
         &mut self,
         context: &mut Context,
         roster: &Arc<Roster>,

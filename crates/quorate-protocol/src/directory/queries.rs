@@ -23,51 +23,51 @@ use crate::time::Timestamp;
 const OPENING_TOLERANCE: Duration = Duration::from_secs(5);
 
 impl Directory {
-    pub fn get_roster(&self) -> &Roster {
+    pub(crate) fn get_roster(&self) -> &Roster {
         &self.roster
     }
 
-    pub fn get_registers(&self) -> &Registers {
+    pub(crate) fn get_registers(&self) -> &Registers {
         &self.registers
     }
 
-    pub fn get_keys(&self) -> &KeyEpochs {
+    pub(crate) fn get_keys(&self) -> &KeyEpochs {
         &self.keys
     }
 
-    pub fn get_job(&self, id: &JobId) -> Option<&Job> {
+    pub(crate) fn get_job(&self, id: &JobId) -> Option<&Job> {
         self.jobs.get(id)
     }
 
-    pub fn get_jobs(&self) -> &BTreeMap<JobId, Job> {
+    pub(crate) fn get_jobs(&self) -> &BTreeMap<JobId, Job> {
         &self.jobs
     }
 
     /// Returns the jobs without a decided plan.
-    pub fn iter_open_jobs(&self) -> impl Iterator<Item = (&JobId, &Job)> + Clone {
+    pub(crate) fn iter_open_jobs(&self) -> impl Iterator<Item = (&JobId, &Job)> + Clone {
         self.open_jobs.iter().map(|id| (id, &self.jobs[id]))
     }
 
     /// Returns the size of the blobs of the jobs that are still collecting inputs.
-    pub fn get_collected_bytes(&self) -> usize {
+    pub(crate) fn get_collected_bytes(&self) -> usize {
         let jobs = self.iter_open_jobs().filter(|(_, job)| job.is_collecting());
         jobs.map(|(_, job)| job.get_referenced_bytes()).sum()
     }
 
-    pub fn is_synced(&self) -> bool {
+    pub(crate) fn is_synced(&self) -> bool {
         self.registers.is_synced()
     }
 
     /// Returns whether the party has synchronized its registers and holds any PRSS keys it needs.
-    pub fn is_ready(&self) -> bool {
+    pub(crate) fn is_ready(&self) -> bool {
         self.registers.is_synced() && self.keys.find_plan_epoch().is_some()
     }
 
-    pub fn has_quorum(&self, context: &Context) -> bool {
+    pub(crate) fn has_quorum(&self, context: &Context) -> bool {
         context.responsive_peers.len() >= 2 * self.roster.get_parameters().threshold
     }
 
-    pub fn get_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
+    pub(crate) fn get_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
         let key = id
             .with_occurrence(None)
             .to_register_key(JobRegister::Definition);
@@ -79,14 +79,17 @@ impl Directory {
     }
 
     /// Returns the undeleted occurrences of the series with the name of `id`, oldest first.
-    pub fn iter_occurrences(&self, id: &JobId) -> impl DoubleEndedIterator<Item = (&JobId, &Job)> {
+    pub(crate) fn iter_occurrences(
+        &self,
+        id: &JobId,
+    ) -> impl DoubleEndedIterator<Item = (&JobId, &Job)> {
         (self.jobs)
             .range(id.with_occurrence(Some(1))..=id.with_occurrence(Some(u32::MAX)))
             .filter(|(id, _)| id.get_report().is_none())
     }
 
     /// Returns the job, or `None` if this party has not learned of it yet.
-    pub fn find_job(&self, id: &JobId) -> Result<Option<&Job>, Refusal> {
+    pub(crate) fn find_job(&self, id: &JobId) -> Result<Option<&Job>, Refusal> {
         if let Some(job) = self.jobs.get(id) {
             return Ok(Some(job));
         }
@@ -100,7 +103,11 @@ impl Directory {
     }
 
     /// Like [`Self::find_job`], for a request that needs a synchronized party and an opened job.
-    pub fn find_opened_job(&self, now: Timestamp, id: &JobId) -> Result<Option<&Job>, Refusal> {
+    pub(crate) fn find_opened_job(
+        &self,
+        now: Timestamp,
+        id: &JobId,
+    ) -> Result<Option<&Job>, Refusal> {
         let job = self.find_job(id)?;
         let instance = (self.get_definition(id))
             .and_then(|definition| JobInstance::resolve_id(definition, id, now));
@@ -115,7 +122,7 @@ impl Directory {
         Ok(job.filter(|job| self.registers.is_synced() && !job.is_amendable))
     }
 
-    pub fn check_not_deleted(&self, id: &JobId) -> Result<(), Refusal> {
+    pub(crate) fn check_not_deleted(&self, id: &JobId) -> Result<(), Refusal> {
         let series = id.with_occurrence(None);
         match self
             .get_tombstone(id)
@@ -127,7 +134,7 @@ impl Directory {
     }
 
     /// Returns the key epoch that the job closes with. A rotation does not cost it its preparation.
-    pub fn choose_key_epoch(&self, id: &JobId) -> Option<u64> {
+    pub(crate) fn choose_key_epoch(&self, id: &JobId) -> Option<u64> {
         let jobs = std::iter::once(self.jobs.get(id)?).chain(self.iter_reports(id));
         let claimed = jobs
             .filter_map(Job::get_claim)
@@ -138,7 +145,7 @@ impl Directory {
     }
 
     /// Returns the PRSS keys of `epoch`, or `None` if this party has not learned them yet.
-    pub fn find_keys(&self, epoch: u64) -> Result<Option<Arc<PrssKeys>>, JobFailure> {
+    pub(crate) fn find_keys(&self, epoch: u64) -> Result<Option<Arc<PrssKeys>>, JobFailure> {
         self.keys.find_keys(&self.registers, epoch)
     }
 
@@ -152,7 +159,11 @@ impl Directory {
 
     /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input to an
     /// occurrence that was not cancelled, or else absence. Returns `None` until that is decided.
-    pub fn find_carried_value(&self, instance: &JobInstance, bank: usize) -> Option<SlotValue> {
+    pub(crate) fn find_carried_value(
+        &self,
+        instance: &JobInstance,
+        bank: usize,
+    ) -> Option<SlotValue> {
         if let Some(restatement) = instance.get_specification().get_restatement() {
             if restatement.bank.to_index() == bank
                 || self.check_not_deleted(&restatement.source).is_err()

@@ -12,7 +12,10 @@ use crate::time::Timestamp;
 
 impl Directory {
     /// Yields the undeleted reports of the set `id`.
-    pub fn iter_reports<'a>(&'a self, id: &JobId) -> impl Iterator<Item = &'a Job> + use<'a> {
+    pub(crate) fn iter_reports<'a>(
+        &'a self,
+        id: &JobId,
+    ) -> impl Iterator<Item = &'a Job> + use<'a> {
         let end = id.get_report().map_or(u8::MAX, |_| 0);
         (self
             .jobs
@@ -21,7 +24,7 @@ impl Directory {
     }
 
     /// Returns the job whose slots hold the inputs of `job`: its set, or itself.
-    pub fn get_input_owner<'a>(&'a self, job: &'a Job) -> &'a Job {
+    pub(crate) fn get_input_owner<'a>(&'a self, job: &'a Job) -> &'a Job {
         (job.get_report()
             .and_then(|_| self.jobs.get(&job.instance.get_id())))
         .unwrap_or(job)
@@ -50,7 +53,7 @@ impl Directory {
     }
 
     /// Passes a change of a set on to its reports, and ends a set with its last report.
-    pub fn advance_set(&mut self, now: Timestamp, id: &JobId) -> Option<()> {
+    pub(crate) fn advance_set(&mut self, now: Timestamp, id: &JobId) -> Option<()> {
         let set_id = id.with_report(None);
         let job = self.jobs.get(&set_id)?;
         let (mut has_ended, mut failure) = (true, None);

@@ -16,7 +16,7 @@ use crate::context::Context;
 pub(super) struct RetainedBlobs(BTreeMap<JobId, BTreeSet<Digest>>);
 
 impl RetainedBlobs {
-    pub fn add_blobs(
+    pub(crate) fn add_blobs(
         &mut self,
         now: Timestamp,
         content: &mut Content,
@@ -35,14 +35,19 @@ impl RetainedBlobs {
         }
     }
 
-    pub fn contains_blob(&self, id: &JobId, digest: Digest) -> bool {
+    pub(crate) fn contains_blob(&self, id: &JobId, digest: Digest) -> bool {
         self.0
             .get(id)
             .is_some_and(|digests| digests.contains(&digest))
     }
 
     /// Releases the blobs of the deleted job `id`, or of all occurrences of the deleted series `id`.
-    pub fn release_blobs(&mut self, context: &mut Context, content: &mut Content, id: &JobId) {
+    pub(crate) fn release_blobs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+    ) {
         let is_deleted =
             |other: &JobId, _: &mut _| other == id || other.with_occurrence(None) == *id;
         let range = id.with_occurrence(None)..=id.with_occurrence(Some(u32::MAX));

@@ -47,7 +47,7 @@ pub(crate) struct Retention {
 }
 
 impl Retention {
-    pub fn new(period: Duration, stored: &StoredState) -> Self {
+    pub(crate) fn new(period: Duration, stored: &StoredState) -> Self {
         let plans = stored.blobs.iter().filter_map(|name| match name {
             BlobName::Checkpoint(plan) => Some(*plan),
             _ => None,
@@ -59,14 +59,23 @@ impl Retention {
         }
     }
 
-    pub fn record_announcement(&mut self, now: Timestamp, peer: PartyId, groups: ExpiredGroups) {
+    pub(crate) fn record_announcement(
+        &mut self,
+        now: Timestamp,
+        peer: PartyId,
+        groups: ExpiredGroups,
+    ) {
         if groups.0.len() <= MAX_ANNOUNCED_GROUP_COUNT {
             self.announcements.insert(peer, (now, groups.0));
         }
     }
 
     /// Returns the monotonic time one grace period ago, if a scan is due.
-    pub fn poll_scan(&mut self, context: &Context, directory: &Directory) -> Option<Timestamp> {
+    pub(crate) fn poll_scan(
+        &mut self,
+        context: &Context,
+        directory: &Directory,
+    ) -> Option<Timestamp> {
         let now = context.now;
         let offset = context.wall_clock.offset;
         let has_stepped = std::mem::replace(&mut self.clock_offset, offset).differs_from(offset);
@@ -85,7 +94,7 @@ impl Retention {
 
     /// Announces this party's expired groups, and deletes those that t peers have announced too.
     /// A deletion spreads to every party, so one wrong clock or setting must not cause it.
-    pub fn delete_agreed_groups(
+    pub(crate) fn delete_agreed_groups(
         &mut self,
         context: &mut Context,
         directory: &mut Directory,
@@ -121,13 +130,13 @@ impl Retention {
     }
 
     /// Returns the checkpoints that were on disk at start, on the first call.
-    pub fn take_stored_plans(&mut self) -> BTreeSet<Digest> {
+    pub(crate) fn take_stored_plans(&mut self) -> BTreeSet<Digest> {
         std::mem::take(&mut self.stored_plans)
     }
 
     /// An uploaded bundle is pinned until the deadline of its job. The horizon stays before the
     /// deadline of every job without a plan, so a storage receipt holds until the plan is decided.
-    pub fn sweep_blobs(
+    pub(crate) fn sweep_blobs(
         &mut self,
         context: &mut Context,
         directory: &Directory,

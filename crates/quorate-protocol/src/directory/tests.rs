@@ -1,6 +1,10 @@
 //! Job IDs, and snapshots of the formats that are stored in registers or signed.
 
 use bytes::Bytes;
+use quorate_api::plan::{BundleId, Closing, InputRecord, JobFailure, Plan};
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{InputProposal, RequestBody, Response, ResponseBody, SlotStatus};
+use quorate_api::specification::{Definition, JobInstance, Recipient, Series, Specification};
 
 use super::job_id::{JobRegister, JobRegisters};
 use super::retention::Tombstone;
@@ -134,7 +138,7 @@ fn requests_and_responses_keep_their_format() {
     let job: JobId = "a@2".parse().unwrap();
     let requests = [
         RequestBody::Withdraw,
-        RequestBody::Transfer(Box::new(crate::transfer::TransferRange {
+        RequestBody::Transfer(Box::new(quorate_api::transfer::TransferRange {
             id: crate::transfer::TransferId {
                 header: Digest([0x11; 32]),
                 bank: crate::ids::PartyId(2),

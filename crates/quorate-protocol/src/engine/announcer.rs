@@ -12,7 +12,7 @@ const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What this party has announced last.
 #[derive(Default)]
-pub struct Announcer {
+pub(crate) struct Announcer {
     progress: BTreeMap<Digest, Progress>,
     suspects: PartySet,
     next_full_at: Timestamp,
@@ -20,17 +20,17 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    pub fn get_suspects(&self) -> PartySet {
+    pub(crate) fn get_suspects(&self) -> PartySet {
         self.suspects
     }
 
     /// Makes the next announcement include `plan`, if it is active.
-    pub fn forget_progress(&mut self, plan: Digest) {
+    pub(crate) fn forget_progress(&mut self, plan: Digest) {
         self.progress.remove(&plan);
     }
 
     /// Returns whether everything is to be announced now.
-    pub fn poll_full_announcement(&mut self, now: Timestamp, suspects: PartySet) -> bool {
+    pub(crate) fn poll_full_announcement(&mut self, now: Timestamp, suspects: PartySet) -> bool {
         let is_due =
             now >= self.next_full_at || std::mem::replace(&mut self.suspects, suspects) != suspects;
         if is_due {
@@ -40,7 +40,7 @@ impl Announcer {
     }
 
     /// Returns those of `jobs` to announce. Changes of only the layer are `layer_interval` apart.
-    pub fn select_plans(
+    pub(crate) fn select_plans(
         &mut self,
         now: Timestamp,
         jobs: Vec<(Digest, Progress)>,

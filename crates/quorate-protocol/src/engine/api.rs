@@ -106,7 +106,7 @@ pub enum RandomnessSource {
 
 /// A job with dealt randomness whose specification is decided.
 #[derive(Clone)]
-pub struct OpenJob {
+pub(crate) struct OpenJob {
     /// The digest of the job, which at most one decided plan ever has.
     pub job: Digest,
     /// When the job starts to collect inputs. Nothing is dealt earlier.
@@ -122,7 +122,7 @@ pub struct OpenJob {
 }
 
 /// What the engine tells the directory.
-pub enum EngineEvent {
+pub(crate) enum EngineEvent {
     /// A stage waits for `Engine::provide_input`. The event may repeat.
     InputNeeded {
         /// The job.
@@ -171,7 +171,7 @@ pub enum EngineEvent {
 
 /// The state of a due job at one party.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RunState {
+pub(crate) enum RunState {
     /// The job is computing or waits for its turn.
     Running,
     /// Fewer than 2t+1 parties are responsive.
@@ -184,7 +184,7 @@ pub enum RunState {
 
 /// One party's view of a due job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RunStatus {
+pub(crate) struct RunStatus {
     /// The state.
     pub state: RunState,
     /// Number of layers that some party has opened.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// The number of attempts that each retry has in a job with epochs.
 pub const EPOCHS_PER_RETRY: u32 = 1 << 12;
 /// A job fails after it has found corrupted data this many times.
-pub const MAX_RETRY_COUNT: u32 = 8;
+pub(crate) const MAX_RETRY_COUNT: u32 = 8;
 
 /// One computation of a plan, with randomness of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,23 +16,23 @@ pub struct Attempt(pub u32);
 
 /// How the attempts of one job divide into retries.
 #[derive(Clone, Copy)]
-pub struct AttemptNumbering {
+pub(crate) struct AttemptNumbering {
     epochs_per_retry: u32,
     retry_count: u32,
 }
 
 impl Attempt {
     /// Returns the next epoch.
-    pub fn get_next(self) -> Self {
+    pub(crate) fn get_next(self) -> Self {
         Self(self.0 + 1)
     }
 }
 
 impl AttemptNumbering {
     /// The numbering of a due job whose randomness can be lost.
-    pub const WITH_EPOCHS: Self = Self::new(true, true);
+    pub(crate) const WITH_EPOCHS: Self = Self::new(true, true);
 
-    pub const fn new(has_epochs: bool, has_retries: bool) -> Self {
+    pub(crate) const fn new(has_epochs: bool, has_retries: bool) -> Self {
         Self {
             epochs_per_retry: if has_epochs { EPOCHS_PER_RETRY } else { 1 },
             retry_count: if has_retries { MAX_RETRY_COUNT } else { 1 },
@@ -40,34 +40,34 @@ impl AttemptNumbering {
     }
 
     /// Returns how often corrupted data was found before `attempt`.
-    pub fn count_retries(self, attempt: Attempt) -> u32 {
+    pub(crate) fn count_retries(self, attempt: Attempt) -> u32 {
         attempt.0 / self.epochs_per_retry
     }
 
     /// Returns how many attempts of the same retry precede `attempt`.
-    pub fn count_epochs(self, attempt: Attempt) -> u32 {
+    pub(crate) fn count_epochs(self, attempt: Attempt) -> u32 {
         attempt.0 % self.epochs_per_retry
     }
 
     /// Returns the first attempt of the retry that `attempt` belongs to.
-    pub fn get_first_epoch(self, attempt: Attempt) -> Attempt {
+    pub(crate) fn get_first_epoch(self, attempt: Attempt) -> Attempt {
         Attempt(attempt.0 - self.count_epochs(attempt))
     }
 
-    pub fn get_next_retry(self, attempt: Attempt) -> Attempt {
+    pub(crate) fn get_next_retry(self, attempt: Attempt) -> Attempt {
         Attempt(self.get_first_epoch(attempt).0 + self.epochs_per_retry)
     }
 
-    pub fn get_last_retry(self) -> Attempt {
+    pub(crate) fn get_last_retry(self) -> Attempt {
         Attempt((self.retry_count - 1) * self.epochs_per_retry)
     }
 
     /// Returns the number after the last attempt. A job that moves to it has failed.
-    pub fn get_end(self) -> Attempt {
+    pub(crate) fn get_end(self) -> Attempt {
         self.get_next_retry(self.get_last_retry())
     }
 
-    pub fn is_same_retry(self, left: Attempt, right: Attempt) -> bool {
+    pub(crate) fn is_same_retry(self, left: Attempt, right: Attempt) -> bool {
         self.count_retries(left) == self.count_retries(right)
     }
 }

@@ -19,7 +19,7 @@ const RESPONSE_TIME_LIFETIME: Duration = MAX_TIMEOUT;
 
 /// What a lagging party asks a peer for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CatchUpItem {
+pub(crate) enum CatchUpItem {
     /// The peer's latest certified snapshot.
     Snapshot,
     /// The opened value of this layer.
@@ -35,7 +35,7 @@ struct Request {
 }
 
 /// The outstanding requests.
-pub struct CatchUpBudget {
+pub(crate) struct CatchUpBudget {
     requests: BTreeMap<(Digest, CatchUpItem), Request>,
     max_window_bytes: usize,
     window_bytes: usize,
@@ -47,7 +47,7 @@ pub struct CatchUpBudget {
 
 impl CatchUpBudget {
     /// Creates a budget with the full window.
-    pub fn new(party_count: usize, max_window_bytes: usize) -> Self {
+    pub(crate) fn new(party_count: usize, max_window_bytes: usize) -> Self {
         Self {
             requests: BTreeMap::new(),
             max_window_bytes,
@@ -59,7 +59,11 @@ impl CatchUpBudget {
     }
 
     /// Sets the response times that the next catch-up starts from.
-    pub fn set_round_trip_times(&mut self, now: Timestamp, round_trip_times: &[Option<Duration>]) {
+    pub(crate) fn set_round_trip_times(
+        &mut self,
+        now: Timestamp,
+        round_trip_times: &[Option<Duration>],
+    ) {
         if now - self.last_request_at > RESPONSE_TIME_LIFETIME {
             for (time, round_trip_time) in self.response_times.iter_mut().zip(round_trip_times) {
                 *time = round_trip_time.unwrap_or(*time);
@@ -71,7 +75,7 @@ impl CatchUpBudget {
     /// one of `sources` or the window is full. Requests are striped over the fastest sources,
     /// and go to others than `preferred_sources` only if none of those is a source. A request
     /// is repeated once if its source stops being preferred.
-    pub fn start_request(
+    pub(crate) fn start_request(
         &mut self,
         now: Timestamp,
         key: (Digest, CatchUpItem),
@@ -117,7 +121,12 @@ impl CatchUpBudget {
     }
 
     /// Records the answer of `sender`.
-    pub fn finish_request(&mut self, now: Timestamp, key: (Digest, CatchUpItem), sender: PartyId) {
+    pub(crate) fn finish_request(
+        &mut self,
+        now: Timestamp,
+        key: (Digest, CatchUpItem),
+        sender: PartyId,
+    ) {
         let Some(request) = self.requests.remove(&key) else {
             return;
         };
@@ -130,13 +139,17 @@ impl CatchUpBudget {
     }
 
     /// Drops the requests of `plan` for which `is_obsolete`.
-    pub fn cancel_requests(&mut self, plan: Digest, is_obsolete: impl Fn(CatchUpItem) -> bool) {
+    pub(crate) fn cancel_requests(
+        &mut self,
+        plan: Digest,
+        is_obsolete: impl Fn(CatchUpItem) -> bool,
+    ) {
         self.requests
             .retain(|&(request_plan, item), _| request_plan != plan || !is_obsolete(item));
     }
 
     /// Drops the request for the snapshot of `plan`, if it went to `source`.
-    pub fn cancel_snapshot_request(&mut self, plan: Digest, source: PartyId) {
+    pub(crate) fn cancel_snapshot_request(&mut self, plan: Digest, source: PartyId) {
         let key = (plan, CatchUpItem::Snapshot);
         if (self.requests.get(&key)).is_some_and(|request| request.source == source) {
             self.requests.remove(&key);
@@ -144,19 +157,19 @@ impl CatchUpBudget {
     }
 
     /// Drops the requests to `source`, whose connection has lost messages.
-    pub fn cancel_source(&mut self, source: PartyId) {
+    pub(crate) fn cancel_source(&mut self, source: PartyId) {
         self.requests.retain(|_, request| request.source != source);
     }
 
     /// Restarts the timers of all requests, whose answers waited while this process was frozen.
-    pub fn restart_timers(&mut self, now: Timestamp) {
+    pub(crate) fn restart_timers(&mut self, now: Timestamp) {
         self.requests
             .values_mut()
             .for_each(|request| request.sent_at = now);
     }
 
     /// Drops the requests that have timed out, so that they go to other sources.
-    pub fn expire_requests(&mut self, now: Timestamp) {
+    pub(crate) fn expire_requests(&mut self, now: Timestamp) {
         let request_count = self.requests.len();
         self.requests.retain(|_, request| {
             let is_expired = now - request.sent_at > self.timeout;

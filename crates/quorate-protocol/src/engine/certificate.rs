@@ -38,7 +38,7 @@ pub struct CheckVote {
 
 impl CheckVote {
     /// Signs `share` for `claim`.
-    pub fn sign_share(
+    pub(crate) fn sign_share(
         identity: &Identity,
         plan: Digest,
         attempt: Attempt,
@@ -58,7 +58,7 @@ impl CheckVote {
     }
 
     /// Returns whether `voter` has signed this vote for `claim`.
-    pub fn is_signed(
+    pub(crate) fn is_signed(
         &self,
         roster: &Roster,
         voter: PartyId,
@@ -83,7 +83,7 @@ pub struct Certificate {
 
 impl Certificate {
     /// Opens the check from exactly 2t+1 votes.
-    pub fn run_check(&self, parameters: SharingParameters) -> Result<(), AttemptError> {
+    pub(crate) fn run_check(&self, parameters: SharingParameters) -> Result<(), AttemptError> {
         let shares: Vec<_> = self
             .votes
             .iter()
@@ -103,7 +103,7 @@ impl Certificate {
 
     /// Returns whether the state shares of the votes, with `own` in place of its party's, lie on one
     /// polynomial of degree t.
-    pub fn has_consistent_states(
+    pub(crate) fn has_consistent_states(
         &self,
         parameters: SharingParameters,
         own: Option<(PartyId, StateShare)>,
@@ -122,7 +122,7 @@ impl Certificate {
     }
 
     /// Verifies a certificate that was assembled elsewhere.
-    pub fn is_valid(&self, plan: Digest, attempt: Attempt, roster: &Roster) -> bool {
+    pub(crate) fn is_valid(&self, plan: Digest, attempt: Attempt, roster: &Roster) -> bool {
         let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
             vote.is_signed(roster, party, (plan, attempt), self.claim)
         };

@@ -9,7 +9,7 @@ use crate::ids::{PartyId, PartySet};
 
 /// The rule for one set of responsive parties.
 #[derive(Clone, Copy)]
-pub struct Corroboration {
+pub(crate) struct Corroboration {
     parameters: SharingParameters,
     /// The parties that could continue the work, or `None` if only t+1 reports take effect.
     workers: Option<PartySet>,
@@ -17,7 +17,7 @@ pub struct Corroboration {
 
 impl Corroboration {
     /// Creates the rule that requires t+1 reports.
-    pub fn new(parameters: SharingParameters) -> Self {
+    pub(crate) fn new(parameters: SharingParameters) -> Self {
         Self {
             parameters,
             workers: None,
@@ -26,7 +26,7 @@ impl Corroboration {
 
     /// Accepts exactly the reporters without which `available - blocked` is no quorum. If `available`
     /// is no quorum itself, that would hold for any reporter, and t+1 are still required.
-    pub fn with_workers(self, available: PartySet, blocked: PartySet) -> Self {
+    pub(crate) fn with_workers(self, available: PartySet, blocked: PartySet) -> Self {
         let has_quorum = available.len() >= self.parameters.get_quorum_size();
         Self {
             workers: has_quorum.then_some(available - blocked),
@@ -35,7 +35,7 @@ impl Corroboration {
     }
 
     /// Returns whether a report that all of `reporters` make takes effect.
-    pub fn is_sufficient(self, reporters: PartySet) -> bool {
+    pub(crate) fn is_sufficient(self, reporters: PartySet) -> bool {
         match self.workers {
             Some(workers) => {
                 !reporters.is_empty()
@@ -46,7 +46,7 @@ impl Corroboration {
     }
 
     /// Returns the greatest value that takes effect. A report also supports all smaller values.
-    pub fn find_greatest<T: Ord>(
+    pub(crate) fn find_greatest<T: Ord>(
         self,
         reports: impl IntoIterator<Item = (PartyId, T)>,
     ) -> Option<T> {

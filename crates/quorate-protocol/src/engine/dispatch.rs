@@ -15,7 +15,7 @@ const MAX_ANNOUNCED_JOB_COUNT: usize = 512;
 
 impl Engine {
     /// Runs all timers.
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         let (now, resources) = (context.now, &mut self.resources);
         self.early_messages.expire_messages(now);
         resources.catch_up.expire_requests(now);
@@ -36,7 +36,12 @@ impl Engine {
     }
 
     /// Applies a peer's message.
-    pub fn handle_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: PartyId,
+        message: Message,
+    ) {
         if let Message::Progress { suspects, .. } = &message {
             (self.resources.health).record_report(context.now, sender, *suspects);
         }
@@ -44,13 +49,13 @@ impl Engine {
     }
 
     /// Handles that this process was frozen until now.
-    pub fn handle_freeze_end(&mut self, now: Timestamp) {
+    pub(crate) fn handle_freeze_end(&mut self, now: Timestamp) {
         self.resources.health.record_resumption(now);
         self.resources.catch_up.restart_timers(now);
     }
 
     /// Handles that messages to and from `peer` may have been lost.
-    pub fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
+    pub(crate) fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
         self.resources.catch_up.cancel_source(peer);
         (self.resources.faults).send_report(context, PartySet::from_iter([peer]));
         let plans = self.scheduler.list_active_plans();
@@ -63,7 +68,7 @@ impl Engine {
     }
 
     /// Handles that `peer` has become responsive.
-    pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         for plan in Vec::from_iter(self.scheduler.iter_active_jobs().map(|(plan, _)| plan)) {
             if let Some(job) = self.scheduler.get_job_mut(plan) {
                 job.handle_peer_returned(&mut self.resources.extend_context(context), peer);
@@ -72,7 +77,7 @@ impl Engine {
     }
 
     /// Applies the outcome of a write. Returns whether it was a job's.
-    pub fn handle_written(
+    pub(crate) fn handle_written(
         &mut self,
         context: &mut Context,
         id: WriteId,
@@ -90,7 +95,7 @@ impl Engine {
     }
 
     /// Applies the result of reading a checkpoint blob.
-    pub fn handle_read(&mut self, context: &mut Context, name: Digest, result: ReadResult) {
+    pub(crate) fn handle_read(&mut self, context: &mut Context, name: Digest, result: ReadResult) {
         let slot = usize::from(self.scheduler.get_job(name).is_none());
         self.update_job(context, list_snapshot_names(name)[slot], |job, context| {
             job.handle_read(context, slot, result)
@@ -98,7 +103,7 @@ impl Engine {
     }
 
     /// Applies the output of a task.
-    pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
+    pub(crate) fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
         match *output.0 {
             Output::Job(plan, attempt, output) => self.update_job(context, plan, |job, context| {
                 job.handle_output(context, attempt, output);

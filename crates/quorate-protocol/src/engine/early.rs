@@ -14,7 +14,7 @@ const OVERHEAD_BYTES: usize = 4096;
 
 /// What the recent progress messages of the peers say about a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReportedState {
+pub(crate) enum ReportedState {
     /// A peer has a committed result.
     Finished,
     /// 2t peers have none.
@@ -33,14 +33,20 @@ struct Entry {
 /// A queue bounded in size and age. A stale message never starts work, and a dropped one is pulled
 /// again.
 #[derive(Default)]
-pub struct EarlyMessages {
+pub(crate) struct EarlyMessages {
     /// By plan, oldest first.
     entries: BTreeMap<Digest, VecDeque<Entry>>,
     size_bytes: usize,
 }
 
 impl EarlyMessages {
-    pub fn add_message(&mut self, now: Timestamp, plan: Digest, sender: PartyId, message: Message) {
+    pub(crate) fn add_message(
+        &mut self,
+        now: Timestamp,
+        plan: Digest,
+        sender: PartyId,
+        message: Message,
+    ) {
         let size_bytes = match &message {
             Message::Job { payload, .. } => OVERHEAD_BYTES + payload.len(),
             _ => OVERHEAD_BYTES,
@@ -57,7 +63,10 @@ impl EarlyMessages {
     }
 
     /// Returns the plans that peers have mentioned, with what they have reported.
-    pub fn iter_plans(&self, quorum_size: usize) -> impl Iterator<Item = (Digest, ReportedState)> {
+    pub(crate) fn iter_plans(
+        &self,
+        quorum_size: usize,
+    ) -> impl Iterator<Item = (Digest, ReportedState)> {
         self.entries.iter().map(move |(&plan, entries)| {
             let (mut reporters, mut is_committed) = (PartySet::default(), false);
             for entry in entries {
@@ -74,7 +83,7 @@ impl EarlyMessages {
         })
     }
 
-    pub fn take_messages(&mut self, plan: Digest) -> Vec<(PartyId, Message)> {
+    pub(crate) fn take_messages(&mut self, plan: Digest) -> Vec<(PartyId, Message)> {
         let taken = self.entries.remove(&plan).unwrap_or_default();
         self.size_bytes -= taken.iter().map(|entry| entry.size_bytes).sum::<usize>();
         taken
@@ -83,7 +92,7 @@ impl EarlyMessages {
             .collect()
     }
 
-    pub fn expire_messages(&mut self, now: Timestamp) {
+    pub(crate) fn expire_messages(&mut self, now: Timestamp) {
         self.entries.retain(|_, entries| {
             while let Some(entry) = entries.pop_front_if(|entry| now - entry.received_at > MAX_AGE)
             {

@@ -3,7 +3,7 @@
 /// An inconsistency that ends an attempt. Nothing is released, and the next attempt starts from the
 /// inputs with fresh randomness, unless it is only a new epoch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum AttemptError {
+pub(crate) enum AttemptError {
     /// Two parties opened different values before this layer.
     #[error("the parties' transcripts differ at layer {layer}")]
     TranscriptMismatch {
@@ -37,7 +37,7 @@ pub enum AttemptError {
 
 impl AttemptError {
     /// Wraps an error of the program or its evaluator.
-    pub fn from_evaluation(error: impl std::fmt::Display) -> Self {
+    pub(crate) fn from_evaluation(error: impl std::fmt::Display) -> Self {
         Self::Evaluation(error.to_string())
     }
 }

@@ -15,7 +15,7 @@ const PREPARED_MASK_DIVISOR: usize = 3;
 
 /// The limits and the current use of memory.
 #[derive(Default)]
-pub struct MemoryBudget {
+pub(crate) struct MemoryBudget {
     budget_bytes: usize,
     buffer_budget_bytes: usize,
     /// The size of the retained pieces, values and corrections.
@@ -27,7 +27,7 @@ pub struct MemoryBudget {
 
 /// The totals of one pass over the jobs in rank order.
 #[derive(Clone, Copy, Default)]
-pub struct Admission {
+pub(crate) struct Admission {
     pub job_count: usize,
     pub admitted_bytes: usize,
     requested_bytes: usize,
@@ -37,7 +37,7 @@ pub struct Admission {
 
 /// What a job needs to compute its current stage.
 #[derive(Clone, Copy)]
-pub struct MemoryDemand {
+pub(crate) struct MemoryDemand {
     pub size_bytes: usize,
     pub is_background: bool,
     /// Whether a preemption would discard work.
@@ -45,7 +45,7 @@ pub struct MemoryDemand {
 }
 
 impl MemoryBudget {
-    pub fn new(config: &EngineConfig) -> Self {
+    pub(crate) fn new(config: &EngineConfig) -> Self {
         Self {
             budget_bytes: config.memory_budget_bytes,
             buffer_budget_bytes: config.buffer_budget_bytes,
@@ -53,12 +53,12 @@ impl MemoryBudget {
         }
     }
 
-    pub fn restart_admission(&mut self) {
+    pub(crate) fn restart_admission(&mut self) {
         self.admission = Admission::default();
     }
 
     /// Admits a job regardless of its rank and size. Must precede [`Self::admit_job`] in a pass.
-    pub fn reserve_memory(&mut self, demand: MemoryDemand) {
+    pub(crate) fn reserve_memory(&mut self, demand: MemoryDemand) {
         let admission = &mut self.admission;
         admission.job_count += 1;
         admission.reserved_job_count += 1;
@@ -69,7 +69,7 @@ impl MemoryBudget {
     /// Returns whether the next job in rank order fits. The first job is admitted at every party, so
     /// it always has a quorum. A running job is preempted only at one and a half times the budget,
     /// which avoids repeating work when the order changes slightly.
-    pub fn admit_job(&mut self, demand: MemoryDemand) -> bool {
+    pub(crate) fn admit_job(&mut self, demand: MemoryDemand) -> bool {
         let mut limit_bytes = self.budget_bytes;
         if demand.is_background {
             limit_bytes /= BACKGROUND_DIVISOR;
@@ -88,28 +88,31 @@ impl MemoryBudget {
         is_admitted
     }
 
-    pub fn get_admission(&self) -> Admission {
+    pub(crate) fn get_admission(&self) -> Admission {
         self.admission
     }
 
     /// Returns the memory for the segments of all open jobs.
-    pub fn get_open_job_bytes(&self) -> usize {
+    pub(crate) fn get_open_job_bytes(&self) -> usize {
         self.budget_bytes / OPEN_JOB_DIVISOR
     }
 
     /// Returns whether the due jobs leave [`Self::get_open_job_bytes`] free.
-    pub fn admits_open_jobs(&self) -> bool {
+    pub(crate) fn admits_open_jobs(&self) -> bool {
         self.admission.requested_bytes <= self.budget_bytes - self.get_open_job_bytes()
     }
 
     /// Returns the part of the budget that neither admitted jobs nor prepared masks need.
-    pub fn get_free_bytes(&self) -> usize {
+    pub(crate) fn get_free_bytes(&self) -> usize {
         let used_bytes = self.admission.admitted_bytes + self.count_prepared_mask_bytes();
         self.budget_bytes.saturating_sub(used_bytes)
     }
 
     /// Returns `masks` if they fit, and counts them until they are dropped.
-    pub fn admit_prepared_masks(&mut self, masks: PreparedMasks) -> Option<Arc<PreparedMasks>> {
+    pub(crate) fn admit_prepared_masks(
+        &mut self,
+        masks: PreparedMasks,
+    ) -> Option<Arc<PreparedMasks>> {
         self.prepared_masks.retain(|masks| masks.strong_count() > 0);
         let total_bytes = self.count_prepared_mask_bytes() + masks.get_size_bytes();
         let is_admitted = total_bytes <= self.budget_bytes / PREPARED_MASK_DIVISOR;
@@ -118,20 +121,20 @@ impl MemoryBudget {
         Some(masks)
     }
 
-    pub fn get_buffered_bytes(&self) -> usize {
+    pub(crate) fn get_buffered_bytes(&self) -> usize {
         self.buffered_bytes
     }
 
     /// Starts a new count, to which every job adds its buffers.
-    pub fn reset_buffered_bytes(&mut self) {
+    pub(crate) fn reset_buffered_bytes(&mut self) {
         self.buffered_bytes = 0;
     }
 
-    pub fn add_buffered_bytes(&mut self, size_bytes: usize) {
+    pub(crate) fn add_buffered_bytes(&mut self, size_bytes: usize) {
         self.buffered_bytes += size_bytes;
     }
 
-    pub fn is_buffer_full(&self) -> bool {
+    pub(crate) fn is_buffer_full(&self) -> bool {
         self.buffered_bytes > self.buffer_budget_bytes
     }
 

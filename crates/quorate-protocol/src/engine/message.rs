@@ -112,7 +112,7 @@ pub enum PieceKind {
 
 impl PieceKind {
     /// Returns the party whose symbol a piece of the coded form belongs to.
-    pub fn get_symbol(self) -> Option<PartyId> {
+    pub(crate) fn get_symbol(self) -> Option<PartyId> {
         match self {
             Self::SymbolShares(symbol) | Self::Symbol(symbol) => Some(symbol),
             Self::Shares | Self::Value => None,
@@ -122,14 +122,14 @@ impl PieceKind {
 
 /// A piece of the opening of a layer.
 #[derive(Clone)]
-pub struct Piece {
+pub(crate) struct Piece {
     pub header: LayerHeader,
     pub kind: PieceKind,
     pub payload: Bytes,
 }
 
 impl Piece {
-    pub fn new(header: LayerHeader, kind: PieceKind, payload: Bytes) -> Self {
+    pub(crate) fn new(header: LayerHeader, kind: PieceKind, payload: Bytes) -> Self {
         Self {
             header,
             kind,

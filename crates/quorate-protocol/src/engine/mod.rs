@@ -39,19 +39,19 @@ use std::sync::Arc;
 use quorate_circuit::stage::InputId;
 
 use self::announcer::Announcer;
-pub use self::api::{
-    Assignment, EngineEvent, EngineStatistics, OpenJob, RandomnessSource, RunState, RunStatus,
-};
+pub use self::api::{Assignment, EngineStatistics};
+pub(crate) use self::api::{EngineEvent, OpenJob, RandomnessSource, RunState, RunStatus};
 pub use self::attempt::{Attempt, EPOCHS_PER_RETRY};
 pub use self::config::EngineConfig;
 use self::dealt::OpenJobs;
 pub use self::dealt::PoolBody;
 use self::early::EarlyMessages;
-pub use self::early::ReportedState;
+pub(crate) use self::early::ReportedState;
+pub(crate) use self::job::PreparationGrant;
+pub use self::job::list_snapshot_names;
 use self::job::{Job, Summary, get_summary_key};
-pub use self::job::{PreparationGrant, list_snapshot_names};
-pub use self::message::{Body, LayerHeader, Message, PieceKind};
-pub use self::outcome::Outcome;
+pub use self::message::{Body, Message, PieceKind};
+pub(crate) use self::outcome::Outcome;
 use self::outcome::{OutcomeAgreement, get_abandonment_key, list_abandoned_plans};
 use self::resources::{JobContext, Resources};
 use self::scheduler::Scheduler;
@@ -82,7 +82,7 @@ pub struct Engine {
 
 impl Engine {
     /// Creates an engine without jobs.
-    pub fn new(
+    pub(crate) fn new(
         config: EngineConfig,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
@@ -113,7 +113,7 @@ impl Engine {
     }
 
     /// Starts a job, or resumes it from the disk. A repeated call can only make the plan decided.
-    pub fn start_job(&mut self, context: &mut Context, assignment: Assignment) {
+    pub(crate) fn start_job(&mut self, context: &mut Context, assignment: Assignment) {
         let plan = assignment.plan;
         if self.scheduler.get_job(plan).is_some() {
             return self.update_job(context, plan, |job, _| {
@@ -149,7 +149,7 @@ impl Engine {
     }
 
     /// Stops a job or a preparation, and drops what it holds in memory.
-    pub fn stop_job(&mut self, context: &mut Context, plan: Digest) {
+    pub(crate) fn stop_job(&mut self, context: &mut Context, plan: Digest) {
         if let Some(mut job) = self.scheduler.remove_job(plan) {
             job.cancel_traffic(&mut self.resources.extend_context(context));
             self.announcer.forget_progress(plan);
@@ -162,7 +162,7 @@ impl Engine {
     }
 
     /// Stops a job and deletes what is stored of it, also if it was never started.
-    pub fn remove_job(&mut self, context: &mut Context, plan: Digest) {
+    pub(crate) fn remove_job(&mut self, context: &mut Context, plan: Digest) {
         self.stop_job(context, plan);
         (self.resources.mask_recovery).cancel_requests(|(other, _)| *other == plan);
         let slot_count = 1 + usize::from(self.resources.mode.has_private_masks);
@@ -175,7 +175,7 @@ impl Engine {
     }
 
     /// Applies the `value` of the outcome register of the decided `plan`, after [`Self::start_job`].
-    pub fn handle_outcome(&mut self, context: &mut Context, plan: Digest, value: &[u8]) {
+    pub(crate) fn handle_outcome(&mut self, context: &mut Context, plan: Digest, value: &[u8]) {
         let Ok(outcome) = postcard::from_bytes(value) else {
             return tracing::error!(?plan, "the value of the outcome register does not decode");
         };
@@ -185,7 +185,7 @@ impl Engine {
     }
 
     /// Answers an [`EngineEvent::InputNeeded`].
-    pub fn provide_input(
+    pub(crate) fn provide_input(
         &mut self,
         context: &mut Context,
         plan: Digest,
@@ -200,14 +200,19 @@ impl Engine {
     }
 
     /// Abandons `plan` if it cannot go on without the inputs of `banks`, which no party can restore.
-    pub fn handle_lost_inputs(&mut self, context: &mut Context, plan: Digest, banks: PartySet) {
+    pub(crate) fn handle_lost_inputs(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        banks: PartySet,
+    ) {
         self.update_job(context, plan, |job, context| {
             job.handle_lost_inputs(context, banks)
         });
     }
 
     /// Asks for an [`EngineEvent::ReleaseReady`] as soon as the result is durable at this party.
-    pub fn request_release(
+    pub(crate) fn request_release(
         &mut self,
         context: &mut Context,
         plan: Digest,
@@ -222,26 +227,26 @@ impl Engine {
     }
 
     /// Returns the public digest of the PRSS keys of `plan`.
-    pub fn get_key_digest(&self, plan: Digest) -> Option<Digest> {
+    pub(crate) fn get_key_digest(&self, plan: Digest) -> Option<Digest> {
         let job = self.scheduler.get_job(plan)?;
         job.state.assignment.get_key_digest()
     }
 
     /// Returns this party's view of a job that has been started.
-    pub fn get_status(&self, context: &Context, plan: Digest) -> Option<RunStatus> {
+    pub(crate) fn get_status(&self, context: &Context, plan: Digest) -> Option<RunStatus> {
         let has_quorum = context.responsive_peers.len() + 1 >= self.get_quorum_size();
         Some((self.scheduler.get_job(plan)?).get_status(context.peers, has_quorum))
     }
 
     /// Returns whether the job's status is unknown until its stored snapshot has been read.
-    pub fn is_restoring(&self, plan: Digest) -> bool {
+    pub(crate) fn is_restoring(&self, plan: Digest) -> bool {
         let is_restoring = |job: &Job| job.state.commit.is_restoring() && !job.state.has_failed();
         (list_snapshot_names(plan).iter()).any(|name| self.stored_jobs.contains_key(name))
             || self.scheduler.get_job(plan).is_some_and(is_restoring)
     }
 
     /// Returns whether peers may have a result of `plan`, which has not ended at this party.
-    pub fn may_lack_result(&self, context: &Context, plan: Digest) -> bool {
+    pub(crate) fn may_lack_result(&self, context: &Context, plan: Digest) -> bool {
         self.scheduler.get_job(plan).is_none_or(|job| {
             let list_reports = || job.state.reports.iter_progress(context.peers);
             list_reports().count() <= self.resources.roster.get_parameters().threshold
@@ -251,17 +256,17 @@ impl Engine {
 
     /// Reports that this party has nothing of `plans`. Peers at which a job has ended answer with
     /// their progress, and the others announce theirs periodically.
-    pub fn query_plans(&self, context: &mut Context, plans: &[Digest]) {
+    pub(crate) fn query_plans(&self, context: &mut Context, plans: &[Digest]) {
         self.send_progress(context, context.peers, plans);
     }
 
     /// Returns the plans that peers have mentioned and that this party has not started.
-    pub fn iter_reported_plans(&self) -> impl Iterator<Item = (Digest, ReportedState)> {
+    pub(crate) fn iter_reported_plans(&self) -> impl Iterator<Item = (Digest, ReportedState)> {
         self.early_messages.iter_plans(self.get_quorum_size())
     }
 
     /// Returns the statistics for monitoring.
-    pub fn get_statistics(&self) -> EngineStatistics {
+    pub(crate) fn get_statistics(&self) -> EngineStatistics {
         let list_jobs = || self.scheduler.iter_active_jobs().map(|(_, job)| job);
         let admission = self.resources.memory.get_admission();
         EngineStatistics {
@@ -280,33 +285,33 @@ impl Engine {
     }
 
     /// Returns the parties whose shares t+1 parties have found wrong.
-    pub fn get_faulty_parties(&self) -> PartySet {
+    pub(crate) fn get_faulty_parties(&self) -> PartySet {
         self.resources.faults.get_faulty_parties()
     }
 
     /// Returns the current attempt of `plan`, and the segment that it has consumed last.
-    pub fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
+    pub(crate) fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
         let job = self.scheduler.get_job(plan)?;
         Some((job.state.attempt.0, job.mode.get_consumed_segment()?))
     }
 
     /// Returns the part of the memory budget that neither admitted jobs nor prepared masks need.
-    pub fn get_free_budget_bytes(&self) -> usize {
+    pub(crate) fn get_free_budget_bytes(&self) -> usize {
         self.resources.memory.get_free_bytes()
     }
 
     /// Returns the next event for the directory.
-    pub fn poll_event(&mut self) -> Option<EngineEvent> {
+    pub(crate) fn poll_event(&mut self) -> Option<EngineEvent> {
         self.resources.events.pop_front()
     }
 
     /// Keeps this party out of new jobs until `time`, while the others are a quorum without it.
-    pub fn reserve_link_until(&mut self, context: &Context, time: Timestamp) {
+    pub(crate) fn reserve_link_until(&mut self, context: &Context, time: Timestamp) {
         (self.resources.health).reserve_link_until(context.party, time);
     }
 
     /// Panics if the state of the engine contradicts itself.
-    pub fn check_invariants(&self) {
+    pub(crate) fn check_invariants(&self) {
         self.scheduler.check_invariants(&self.resources);
     }
 

@@ -21,7 +21,7 @@ use crate::dealing::SegmentId;
 use crate::ids::{PartyId, PartySet};
 
 /// The constants of a mode.
-pub struct ModeProperties {
+pub(crate) struct ModeProperties {
     /// Whether a party needs shares that it cannot derive, so that a job has epochs, a party stores
     /// two snapshots, and a member may be unable to take part in a stage.
     pub has_private_masks: bool,
@@ -32,14 +32,14 @@ pub struct ModeProperties {
     pub bit_shares: BitShares,
 }
 
-pub fn get_mode_properties(parameters: SharingParameters) -> &'static ModeProperties {
+pub(crate) fn get_mode_properties(parameters: SharingParameters) -> &'static ModeProperties {
     match parameters.is_dealt {
         false => &prss::PROPERTIES,
         true => &dealt::PROPERTIES,
     }
 }
 
-pub fn create_mode(randomness: &RandomnessSource) -> Box<dyn RandomnessMode> {
+pub(crate) fn create_mode(randomness: &RandomnessSource) -> Box<dyn RandomnessMode> {
     match randomness {
         RandomnessSource::Prss(_) => Box::new(PrssMode),
         RandomnessSource::Dealt(keys, job) => Box::new(DealtMode::new(keys.clone(), *job)),
@@ -47,7 +47,7 @@ pub fn create_mode(randomness: &RandomnessSource) -> Box<dyn RandomnessMode> {
 }
 
 /// What a job tells its mode.
-pub enum ModeEvent {
+pub(crate) enum ModeEvent {
     Tick {
         /// Whether no running job ranks before this one.
         is_first: bool,
@@ -69,7 +69,7 @@ pub enum ModeEvent {
 }
 
 /// What a mode asks its job to do.
-pub enum Transition {
+pub(crate) enum Transition {
     /// Continue from this snapshot, or end with it if it is the result.
     Adopt(SnapshotSource, Box<CertifiedSnapshot>),
     /// Move to this attempt, if it is later.
@@ -81,7 +81,7 @@ pub enum Transition {
 }
 
 /// How one job gets its masks, and which snapshots it can continue from.
-pub trait RandomnessMode: Send {
+pub(crate) trait RandomnessMode: Send {
     fn handle_event(
         &mut self,
         context: &mut JobContext,

@@ -27,7 +27,7 @@ type Pieces = BTreeMap<PartyId, Bytes>;
 
 /// A party that opens another party's symbol besides its own.
 #[derive(Clone, Copy)]
-pub struct Substitute {
+pub(crate) struct Substitute {
     /// The absent party.
     pub symbol: PartyId,
     /// The party that gets the shares.
@@ -35,7 +35,7 @@ pub struct Substitute {
 }
 
 /// The form in which this party sends a layer.
-pub enum Coding {
+pub(crate) enum Coding {
     /// One hop.
     Direct,
     /// Two hops.
@@ -43,11 +43,11 @@ pub enum Coding {
 }
 
 /// This party's shares of a layer, as pieces with the parties that they are for.
-pub struct OwnShares(Vec<(PartySet, PieceKind, Bytes)>);
+pub(crate) struct OwnShares(Vec<(PartySet, PieceKind, Bytes)>);
 
 impl OwnShares {
     /// Splits `shares` into the pieces of the first hop.
-    pub fn new(
+    pub(crate) fn new(
         header: &LayerHeader,
         parameters: SharingParameters,
         shares: Bytes,
@@ -72,7 +72,7 @@ impl OwnShares {
     }
 
     /// Returns the pieces for any of `parties`, each with its receivers among them.
-    pub fn select_pieces(
+    pub(crate) fn select_pieces(
         &self,
         parties: PartySet,
     ) -> impl Iterator<Item = (PartySet, PieceKind, Bytes)> {
@@ -84,10 +84,10 @@ impl OwnShares {
 
 /// An interpolation or decoding that runs off the event loop. If it fails, its output is empty, which
 /// [`Opening::add_piece`] rejects.
-pub type OpeningWork = Box<dyn FnOnce() -> Bytes + Send>;
+pub(crate) type OpeningWork = Box<dyn FnOnce() -> Bytes + Send>;
 
 /// The pieces of one layer that have arrived, and what has been computed from them.
-pub struct Opening {
+pub(crate) struct Opening {
     /// The header that all pieces carry.
     pub header: LayerHeader,
     /// This party's shares, from the time they are sent until the value is known.
@@ -113,7 +113,7 @@ pub struct Opening {
 
 impl Opening {
     /// Creates an opening without pieces.
-    pub fn new(header: LayerHeader, parameters: SharingParameters) -> Self {
+    pub(crate) fn new(header: LayerHeader, parameters: SharingParameters) -> Self {
         Self {
             header,
             own_shares: None,
@@ -133,17 +133,17 @@ impl Opening {
     }
 
     /// Returns the opened value, once it is known.
-    pub fn get_value(&self) -> Option<&Bytes> {
+    pub(crate) fn get_value(&self) -> Option<&Bytes> {
         self.value.as_ref()
     }
 
     /// Returns the symbols that this party has opened, while the value is unknown.
-    pub fn iter_own_symbols(&self) -> impl Iterator<Item = (PartyId, &Bytes)> {
+    pub(crate) fn iter_own_symbols(&self) -> impl Iterator<Item = (PartyId, &Bytes)> {
         (self.own_symbols.iter()).filter_map(|symbol| Some((symbol, self.symbols.get(&symbol)?)))
     }
 
     /// Returns the size of the retained pieces.
-    pub fn get_size_bytes(&self) -> usize {
+    pub(crate) fn get_size_bytes(&self) -> usize {
         (self.symbol_shares.values())
             .chain([&self.shares, &self.symbols])
             .flat_map(Pieces::values)
@@ -153,20 +153,20 @@ impl Opening {
     }
 
     /// Returns when the pieces of t+1 parties had arrived for the first hop.
-    pub fn get_first_majority_time(&self) -> Option<Timestamp> {
+    pub(crate) fn get_first_majority_time(&self) -> Option<Timestamp> {
         self.majority_times[0]
     }
 
     /// Returns the parties whose pieces have arrived for the hop that is incomplete, and the time
     /// at which t+1 of them had.
-    pub fn get_pending_hop(&self) -> (PartySet, Option<Timestamp>) {
+    pub(crate) fn get_pending_hop(&self) -> (PartySet, Option<Timestamp>) {
         let hop = usize::from(self.senders[0].len() >= self.parameters.get_quorum_size());
         (self.senders[hop], self.majority_times[hop])
     }
 
     /// Returns the parties from which `party`, which is this party, needs no further piece now. A
     /// piece of another party's symbol does not count.
-    pub fn get_complete_senders(&self, party: PartyId) -> PartySet {
+    pub(crate) fn get_complete_senders(&self, party: PartyId) -> PartySet {
         if self.own_symbols.contains(party) {
             return self.symbols.keys().copied().collect();
         }
@@ -179,12 +179,12 @@ impl Opening {
     }
 
     /// Returns the parties whose shares have arrived.
-    pub fn get_share_senders(&self) -> PartySet {
+    pub(crate) fn get_share_senders(&self) -> PartySet {
         self.senders[0]
     }
 
     /// Adds a piece of `sender`, which may be this party.
-    pub fn add_piece(
+    pub(crate) fn add_piece(
         &mut self,
         now: Timestamp,
         sender: PartyId,
@@ -234,12 +234,12 @@ impl Opening {
     }
 
     /// Returns 2 if any party has used the coded form, and otherwise 1.
-    pub fn get_hop_count(&self) -> u64 {
+    pub(crate) fn get_hop_count(&self) -> u64 {
         1 + u64::from(self.is_coded)
     }
 
     /// Returns the next computation that has become possible, and the kind of piece that it yields.
-    pub fn poll_work(&mut self, party: PartyId) -> Option<(PieceKind, OpeningWork)> {
+    pub(crate) fn poll_work(&mut self, party: PartyId) -> Option<(PieceKind, OpeningWork)> {
         if let Some(work) = self.poll_value_work() {
             self.is_value_started = true;
             return Some((PieceKind::Value, work));

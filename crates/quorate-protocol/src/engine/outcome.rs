@@ -23,7 +23,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The value of a job's outcome register. The variant index is the format version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
+pub(crate) enum Outcome {
     /// A certified result exists.
     Finished,
     /// The job has failed, for this cause.
@@ -31,12 +31,12 @@ pub enum Outcome {
 }
 
 /// Returns the key of the record that this party has abandoned `plan`.
-pub fn get_abandonment_key(plan: Digest) -> RecordKey {
+pub(crate) fn get_abandonment_key(plan: Digest) -> RecordKey {
     [&RECORD_PREFIX[..], &plan.0].concat()
 }
 
 /// Returns the plans that this party abandoned before it started.
-pub fn list_abandoned_plans(stored: &StoredState) -> impl Iterator<Item = Digest> {
+pub(crate) fn list_abandoned_plans(stored: &StoredState) -> impl Iterator<Item = Digest> {
     (stored.records.range(RECORD_PREFIX.to_vec()..))
         .map_while(|(key, _)| key.strip_prefix(&RECORD_PREFIX))
         .filter_map(|plan| plan.try_into().ok().map(Digest))
@@ -55,14 +55,14 @@ enum State {
 
 /// One party's part in the agreement on one job.
 #[derive(Default)]
-pub struct OutcomeAgreement {
+pub(crate) struct OutcomeAgreement {
     state: State,
     retry_at: Timestamp,
 }
 
 impl OutcomeAgreement {
     /// Returns the state of a job that was abandoned before the party started.
-    pub fn from_record() -> Self {
+    pub(crate) fn from_record() -> Self {
         Self {
             state: State::Abandoned,
             ..Self::default()
@@ -70,14 +70,14 @@ impl OutcomeAgreement {
     }
 
     /// Starts to record that the last attempt has failed.
-    pub fn abandon_job(&mut self) {
+    pub(crate) fn abandon_job(&mut self) {
         if matches!(self.state, State::Open) {
             self.state = State::Unrecorded;
         }
     }
 
     /// Writes the record of `plan`, if that is due.
-    pub fn write_record(&mut self, now: Timestamp, outbox: &mut Outbox, plan: Digest) {
+    pub(crate) fn write_record(&mut self, now: Timestamp, outbox: &mut Outbox, plan: Digest) {
         if matches!(self.state, State::Unrecorded) && now >= self.retry_at {
             let record = (get_abandonment_key(plan), Some(Bytes::from_static(&[1])));
             self.state = State::Recording(outbox.write_records(vec![record]));
@@ -85,12 +85,12 @@ impl OutcomeAgreement {
     }
 
     /// Returns whether `id` is the write of the record.
-    pub fn is_writing(&self, id: WriteId) -> bool {
+    pub(crate) fn is_writing(&self, id: WriteId) -> bool {
         matches!(self.state, State::Recording(own_id) if own_id == id)
     }
 
     /// Applies the outcome of the write for which [`Self::is_writing`] holds.
-    pub fn handle_written(&mut self, now: Timestamp, is_durable: bool) {
+    pub(crate) fn handle_written(&mut self, now: Timestamp, is_durable: bool) {
         (self.state, self.retry_at) = match is_durable {
             true => (State::Abandoned, now),
             false => (State::Unrecorded, now + RETRY_INTERVAL),
@@ -98,7 +98,7 @@ impl OutcomeAgreement {
     }
 
     /// Returns whether a proposal is due, and if so schedules its repetition.
-    pub fn poll_proposal(&mut self, now: Timestamp) -> bool {
+    pub(crate) fn poll_proposal(&mut self, now: Timestamp) -> bool {
         let is_due = matches!(self.state, State::Abandoned) && now >= self.retry_at;
         if is_due {
             self.retry_at = now + RETRY_INTERVAL;
@@ -107,22 +107,22 @@ impl OutcomeAgreement {
     }
 
     /// Applies the decision of the register.
-    pub fn set_decision(&mut self, outcome: Outcome) {
+    pub(crate) fn set_decision(&mut self, outcome: Outcome) {
         self.state = State::Decided(outcome);
     }
 
     /// Returns whether peers may be told that this party's last attempt has failed.
-    pub fn may_report_failure(&self) -> bool {
+    pub(crate) fn may_report_failure(&self) -> bool {
         matches!(self.state, State::Abandoned) || self.get_failure().is_some()
     }
 
     /// Returns whether a result may be stored and released.
-    pub fn may_release(&self) -> bool {
+    pub(crate) fn may_release(&self) -> bool {
         matches!(self.state, State::Open | State::Decided(Outcome::Finished))
     }
 
     /// Returns the cause of the failure, once that is decided.
-    pub fn get_failure(&self) -> Option<&str> {
+    pub(crate) fn get_failure(&self) -> Option<&str> {
         match &self.state {
             State::Decided(Outcome::Failed(cause)) => Some(cause),
             _ => None,

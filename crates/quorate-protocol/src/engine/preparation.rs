@@ -15,14 +15,14 @@ use crate::preparation::{AttemptState, Preparation, PreparationId};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
-    pub fn get_used_preparation(&self, plan: Digest, attempt: u32) -> Option<Digest> {
+    pub(crate) fn get_used_preparation(&self, plan: Digest, attempt: u32) -> Option<Digest> {
         let job = &self.scheduler.get_job(plan)?.state;
         let id = job.phase.get_run()?.source.get_preparation()?;
         (job.attempt.0 == attempt && !job.assignment.is_preparation()).then_some(id.digest)
     }
 
     /// Starts to compute `preparation`, whose digest and phase `assignment` has.
-    pub fn start_preparation(
+    pub(crate) fn start_preparation(
         &mut self,
         context: &mut Context,
         mut assignment: Assignment,
@@ -42,7 +42,7 @@ impl Engine {
     }
 
     /// Replaces the preparation that the job `plan` may use.
-    pub fn set_preparation(
+    pub(crate) fn set_preparation(
         &mut self,
         context: &mut Context,
         plan: Digest,
@@ -52,7 +52,7 @@ impl Engine {
     }
 
     /// Stops computing the preparation `id`, and takes it from the job that has it.
-    pub fn revoke_preparation(&mut self, context: &mut Context, id: PreparationId) {
+    pub(crate) fn revoke_preparation(&mut self, context: &mut Context, id: PreparationId) {
         self.stop_job(context, id.digest);
         let owner = (self.scheduler.iter_active_jobs())
             .find(|(_, job)| (job.state.grant.iter()).any(|grant| grant.preparation.id == id));
@@ -64,30 +64,30 @@ impl Engine {
     /// Admits `plan` regardless of its rank, from the next tick on. It must be the first in the order
     /// of the preparations, which is the only job that all parties prepare. A job with an earlier rank
     /// may lack a quorum until `plan` has freed its preparation.
-    pub fn set_reserved_plan(&mut self, plan: Option<Digest>) {
+    pub(crate) fn set_reserved_plan(&mut self, plan: Option<Digest>) {
         self.scheduler.set_reserved_plan(plan);
     }
 
     /// Returns [`super::EngineConfig::memory_budget_bytes`].
-    pub fn get_memory_budget_bytes(&self) -> usize {
+    pub(crate) fn get_memory_budget_bytes(&self) -> usize {
         self.resources.config.memory_budget_bytes
     }
 
     /// Returns the plans that may still read a preparation.
-    pub fn list_unshuffled_plans(&self, context: &Context) -> Vec<(Digest, AttemptState)> {
+    pub(crate) fn list_unshuffled_plans(&self, context: &Context) -> Vec<(Digest, AttemptState)> {
         (self.scheduler.iter_active_jobs())
             .filter_map(|(plan, job)| Some((plan, job.get_attempt_state(context)?)))
             .collect()
     }
 
     /// Returns whether the check of the preparation `digest` has failed before a due job needed it.
-    pub fn has_unused_preparation_failed(&self, digest: Digest) -> bool {
+    pub(crate) fn has_unused_preparation_failed(&self, digest: Digest) -> bool {
         (self.scheduler.get_job(digest))
             .is_some_and(|job| job.state.is_background() && job.state.has_failed())
     }
 
     /// Returns the parties that neither are slow nor have sent corrupted data.
-    pub fn get_preferred_dealers(&self, context: &Context) -> PartySet {
+    pub(crate) fn get_preferred_dealers(&self, context: &Context) -> PartySet {
         self.resources.health.get_healthy_parties(
             context.now,
             context.party,

@@ -80,12 +80,12 @@ pub enum Readiness {
 
 impl Progress {
     /// Returns the position of the party's result, if it has one.
-    pub fn get_result(&self) -> Option<Position> {
+    pub(crate) fn get_result(&self) -> Option<Position> {
         self.certified.filter(|position| position.is_result)
     }
 
     /// Returns whether `other` reports the same snapshots in memory and on disk.
-    pub fn has_same_snapshots(&self, other: &Self) -> bool {
+    pub(crate) fn has_same_snapshots(&self, other: &Self) -> bool {
         let get_snapshots = |progress: &Self| {
             (
                 progress.certified,
@@ -98,7 +98,7 @@ impl Progress {
     }
 
     /// Returns each snapshot that the party has in memory or on disk, once.
-    pub fn list_positions(self) -> impl Iterator<Item = Position> {
+    pub(crate) fn list_positions(self) -> impl Iterator<Item = Position> {
         let on_disk = [self.stored, self.retained].into_iter();
         (on_disk
             .filter(move |&position| position != self.certified)
@@ -107,7 +107,7 @@ impl Progress {
     }
 
     /// Returns whether the party retains the opened value of `layer` in `attempt`.
-    pub fn has_value(&self, attempt: Attempt, layer: u32) -> bool {
+    pub(crate) fn has_value(&self, attempt: Attempt, layer: u32) -> bool {
         let certified = self
             .certified
             .filter(|position| position.attempt == attempt || position.is_result);

@@ -21,7 +21,7 @@ use crate::peers::{LatencyMatrix, PeerHealth};
 use crate::roster::Roster;
 
 /// The settings, budgets and measurements that belong to no single job.
-pub struct Resources {
+pub(crate) struct Resources {
     pub config: EngineConfig,
     pub mode: &'static ModeProperties,
     pub roster: Arc<Roster>,
@@ -41,17 +41,17 @@ pub struct Resources {
 
 /// Distinguishes the outputs of tasks that were started before a preemption or a handoff.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct ExecutionId(u64);
+pub(crate) struct ExecutionId(u64);
 
 /// The [`Context`] of one event, with the engine's resources.
-pub struct JobContext<'a> {
+pub(crate) struct JobContext<'a> {
     pub base: Context<'a>,
     pub engine: &'a mut Resources,
     pub parameters: SharingParameters,
 }
 
 impl Resources {
-    pub fn new(config: EngineConfig, roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+    pub(crate) fn new(config: EngineConfig, roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
         let parameters = roster.get_parameters();
         let party_count = parameters.party_count;
         let committee_size = config.committee_size.unwrap_or(party_count);
@@ -74,7 +74,7 @@ impl Resources {
         }
     }
 
-    pub fn extend_context<'a>(&'a mut self, context: &'a mut Context) -> JobContext<'a> {
+    pub(crate) fn extend_context<'a>(&'a mut self, context: &'a mut Context) -> JobContext<'a> {
         let outbox = &mut *context.outbox;
         JobContext {
             base: Context { outbox, ..*context },
@@ -83,7 +83,7 @@ impl Resources {
         }
     }
 
-    pub fn allocate_execution_id(&mut self) -> ExecutionId {
+    pub(crate) fn allocate_execution_id(&mut self) -> ExecutionId {
         self.execution_count += 1;
         ExecutionId(self.execution_count)
     }
@@ -91,15 +91,15 @@ impl Resources {
 
 impl JobContext<'_> {
     /// Returns this party and the responsive peers.
-    pub fn get_responsive_parties(&self) -> PartySet {
+    pub(crate) fn get_responsive_parties(&self) -> PartySet {
         self.responsive_peers | PartySet::from_iter([self.party])
     }
 
-    pub fn is_quorum(&self, parties: PartySet) -> bool {
+    pub(crate) fn is_quorum(&self, parties: PartySet) -> bool {
         parties.len() >= self.parameters.get_quorum_size()
     }
 
-    pub fn push_event(&mut self, event: EngineEvent) {
+    pub(crate) fn push_event(&mut self, event: EngineEvent) {
         self.engine.events.push_back(event);
     }
 }

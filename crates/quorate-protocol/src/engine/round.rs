@@ -19,7 +19,7 @@ use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_relea
 use crate::ids::Digest;
 
 /// The output of an executor's task.
-pub enum Evaluated {
+pub(crate) enum Evaluated {
     /// The stage after the executor's base snapshot.
     Stage(CompiledStage),
     Round(WaitingRound),
@@ -28,7 +28,7 @@ pub enum Evaluated {
 }
 
 /// An evaluator that waits for the value of `header`.
-pub struct WaitingRound {
+pub(crate) struct WaitingRound {
     pub evaluator: Box<StageEvaluator>,
     pub header: LayerHeader,
     pub unsent_shares: Option<LayerShares>,
@@ -36,7 +36,7 @@ pub struct WaitingRound {
 }
 
 /// This party's shares of a layer.
-pub enum LayerShares {
+pub(crate) enum LayerShares {
     /// Every value has a mask of this plan alone.
     Masked(OwnShares),
     /// The stage starts from a preparation, which all plans of the job share.
@@ -46,7 +46,7 @@ pub enum LayerShares {
 }
 
 /// A stage, and what scheduling needs to know about it.
-pub struct CompiledStage {
+pub(crate) struct CompiledStage {
     pub stage: Arc<Stage>,
     /// The size of all opened values.
     pub size_bytes: usize,
@@ -55,7 +55,7 @@ pub struct CompiledStage {
 }
 
 impl WaitingRound {
-    pub fn run_deferred_work(mut self) -> Evaluated {
+    pub(crate) fn run_deferred_work(mut self) -> Evaluated {
         self.evaluator.run_deferred_work();
         self.has_deferred_work = false;
         Evaluated::Round(self)
@@ -64,7 +64,7 @@ impl WaitingRound {
 
 impl CompiledStage {
     /// Returns the stage after `checkpoint` in the attempt of `base`, or `None` if it is the result.
-    pub fn build_next(
+    pub(crate) fn build_next(
         assignment: &Assignment,
         base: &Snapshot,
         checkpoint: &Checkpoint,
@@ -88,7 +88,7 @@ impl CompiledStage {
 }
 
 /// Applies opened values, and computes the shares of the next layer or the next checkpoint.
-pub struct RoundTask {
+pub(crate) struct RoundTask {
     pub assignment: Assignment,
     pub parameters: SharingParameters,
     pub bit_shares: BitShares,
@@ -106,7 +106,7 @@ pub struct RoundTask {
 }
 
 impl RoundTask {
-    pub fn evaluate_rounds(
+    pub(crate) fn evaluate_rounds(
         mut self,
         mut evaluator: Box<StageEvaluator>,
     ) -> Result<Evaluated, AttemptError> {
@@ -210,7 +210,7 @@ impl RoundTask {
 }
 
 /// Returns the stage with index `stage_index`, which precedes `checkpoint`.
-pub fn build_earlier_stage(
+pub(crate) fn build_earlier_stage(
     assignment: &Assignment,
     checkpoint: &Checkpoint,
     stage_index: u32,
@@ -226,7 +226,7 @@ pub fn build_earlier_stage(
 }
 
 /// Returns the event with this party's degree-t shares of one view of `result`.
-pub fn compute_result_shares(
+pub(crate) fn compute_result_shares(
     assignment: &Assignment,
     result: &Snapshot,
     view: usize,

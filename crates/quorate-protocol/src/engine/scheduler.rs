@@ -15,7 +15,7 @@ const RANK_LEAD_LAYER_COUNT: u64 = 10;
 
 /// The jobs and preparations of one party, by plan.
 #[derive(Default)]
-pub struct Scheduler {
+pub(crate) struct Scheduler {
     jobs: BTreeMap<Digest, Job>,
     /// The jobs that are not idle.
     active_plans: BTreeSet<Digest>,
@@ -25,44 +25,44 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Adds `job`, which becomes active with its first [`Self::update_job`].
-    pub fn insert_job(&mut self, job: Job) {
+    pub(crate) fn insert_job(&mut self, job: Job) {
         self.jobs.insert(job.state.assignment.plan, job);
     }
 
-    pub fn remove_job(&mut self, plan: Digest) -> Option<Job> {
+    pub(crate) fn remove_job(&mut self, plan: Digest) -> Option<Job> {
         self.active_plans.remove(&plan);
         self.jobs.remove(&plan)
     }
 
-    pub fn get_job(&self, plan: Digest) -> Option<&Job> {
+    pub(crate) fn get_job(&self, plan: Digest) -> Option<&Job> {
         self.jobs.get(&plan)
     }
 
-    pub fn get_job_mut(&mut self, plan: Digest) -> Option<&mut Job> {
+    pub(crate) fn get_job_mut(&mut self, plan: Digest) -> Option<&mut Job> {
         self.jobs.get_mut(&plan)
     }
 
-    pub fn set_reserved_plan(&mut self, plan: Option<Digest>) {
+    pub(crate) fn set_reserved_plan(&mut self, plan: Option<Digest>) {
         self.reserved_plan = plan;
     }
 
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.active_plans.is_empty()
     }
 
-    pub fn iter_active_jobs(&self) -> impl Iterator<Item = (Digest, &Job)> {
+    pub(crate) fn iter_active_jobs(&self) -> impl Iterator<Item = (Digest, &Job)> {
         (self.active_plans.iter()).map(|plan| (*plan, &self.jobs[plan]))
     }
 
     /// Returns the jobs that are not idle, by rank.
-    pub fn list_active_plans(&self) -> Vec<Digest> {
+    pub(crate) fn list_active_plans(&self) -> Vec<Digest> {
         let mut plans = Vec::from_iter(self.active_plans.iter().copied());
         plans.sort_by_cached_key(|plan| self.jobs[plan].state.get_channel().get_rank());
         plans
     }
 
     /// Applies `change` to a job, if it exists, and starts what has become possible.
-    pub fn update_job(
+    pub(crate) fn update_job(
         &mut self,
         context: &mut JobContext,
         plan: Digest,
@@ -84,7 +84,7 @@ impl Scheduler {
     }
 
     /// Runs the timers of the active jobs, in rank order, so that earlier jobs catch up first.
-    pub fn handle_tick(&mut self, context: &mut JobContext, healthy_parties: PartySet) {
+    pub(crate) fn handle_tick(&mut self, context: &mut JobContext, healthy_parties: PartySet) {
         let mut is_first = true;
         context.engine.memory.reset_buffered_bytes();
         for plan in self.list_active_plans() {
@@ -98,11 +98,11 @@ impl Scheduler {
         self.update_admission(context);
     }
 
-    pub fn deactivate_idle_jobs(&mut self, context: &Context) {
+    pub(crate) fn deactivate_idle_jobs(&mut self, context: &Context) {
         (self.active_plans).retain(|plan| !self.jobs[plan].is_idle(context));
     }
 
-    pub fn check_invariants(&self, resources: &Resources) {
+    pub(crate) fn check_invariants(&self, resources: &Resources) {
         assert!((self.active_plans.iter()).all(|plan| self.jobs.contains_key(plan)));
         let mut preparation_count = 0;
         for (plan, Job { state, .. }) in &self.jobs {

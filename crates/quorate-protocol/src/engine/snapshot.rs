@@ -32,7 +32,7 @@ const SMALL_STATE_BYTES: usize = 1 << 20;
 /// Everything that a party needs, besides its keys and the inputs, to continue a job. All secret
 /// values in its encoding are masked.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Snapshot {
+pub(crate) struct Snapshot {
     /// The position in the job.
     pub position: Position,
     /// The masked live state.
@@ -53,7 +53,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Returns the state before the first layer.
-    pub fn with_no_layers(attempt: Attempt) -> Self {
+    pub(crate) fn with_no_layers(attempt: Attempt) -> Self {
         Self {
             position: Position {
                 attempt,
@@ -69,7 +69,7 @@ impl Snapshot {
     }
 
     /// Returns this state before the first layer as that of an attempt with `preparation`.
-    pub fn with_preparation(&self, preparation: PreparationId) -> Self {
+    pub(crate) fn with_preparation(&self, preparation: PreparationId) -> Self {
         Self {
             preparation: Some(preparation),
             needs_dealers: true,
@@ -78,7 +78,7 @@ impl Snapshot {
     }
 
     /// Returns the snapshot as the base of `attempt`, which may be later than the one that made it.
-    pub fn move_to_attempt(&self, attempt: Attempt) -> Arc<Self> {
+    pub(crate) fn move_to_attempt(&self, attempt: Attempt) -> Arc<Self> {
         Arc::new(Self {
             position: Position {
                 attempt,
@@ -106,7 +106,7 @@ impl Snapshot {
     }
 
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
-    pub fn get_digest(&self, plan: Digest) -> Digest {
+    pub(crate) fn get_digest(&self, plan: Digest) -> Digest {
         let content = (plan, self.position, self.checkpoint.get_digest());
         let digest = match self.preparation {
             None => Digest::from_value("quorate v1 snapshot", &content),
@@ -122,7 +122,7 @@ impl Snapshot {
 /// A snapshot with proof that all layers before it passed the integrity check, so that one copy
 /// from any source is enough.
 #[derive(Clone)]
-pub struct CertifiedSnapshot {
+pub(crate) struct CertifiedSnapshot {
     /// The snapshot.
     pub snapshot: Arc<Snapshot>,
     /// The proof.
@@ -134,7 +134,7 @@ pub struct CertifiedSnapshot {
 impl CertifiedSnapshot {
     /// Encodes `snapshot` with the `certificate` of its digest. Returns `None` if this party's dealt
     /// masks contradict the certificate.
-    pub fn new(
+    pub(crate) fn new(
         snapshot: Arc<Snapshot>,
         certificate: Certificate,
         randomness: &RandomnessSource,
@@ -168,13 +168,13 @@ impl CertifiedSnapshot {
     }
 
     /// Returns the encoding for a peer, without the prepared variables if it `has_preparation`.
-    pub fn encode_for_peer(&self, has_preparation: bool) -> Bytes {
+    pub(crate) fn encode_for_peer(&self, has_preparation: bool) -> Bytes {
         encode_snapshot(&self.snapshot, &self.certificate, has_preparation)
     }
 
     /// Decodes a snapshot. Returns `None` unless it matches a valid certificate. `prepared_state`
     /// supplies the prepared variables if `data` omits them. Dealt masks follow if it `is_stored`.
-    pub fn decode_verified(
+    pub(crate) fn decode_verified(
         data: &[u8],
         assignment: &Assignment,
         roster: &Roster,
@@ -220,7 +220,11 @@ impl CertifiedSnapshot {
     }
 
     /// Adds this party's dealt `masks`, if they are complete and agree with the certificate.
-    pub fn with_masks(mut self, randomness: &RandomnessSource, masks: MaskShares) -> Option<Self> {
+    pub(crate) fn with_masks(
+        mut self,
+        randomness: &RandomnessSource,
+        masks: MaskShares,
+    ) -> Option<Self> {
         Arc::make_mut(&mut self.snapshot).masks = masks;
         Self::new(self.snapshot, self.certificate, randomness)
     }

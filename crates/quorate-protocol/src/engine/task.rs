@@ -18,7 +18,7 @@ use crate::ids::{Digest, PartyId, PartySet};
 /// The output of an engine task.
 pub struct TaskOutput(pub(super) Box<Output>);
 
-pub enum Output {
+pub(crate) enum Output {
     /// For the job with this plan, which started the task in this attempt.
     Job(Digest, Attempt, JobOutput),
     /// For the pool of the job with this digest.
@@ -27,7 +27,7 @@ pub enum Output {
     Audit(PartySet),
 }
 
-pub enum JobOutput {
+pub(crate) enum JobOutput {
     /// A symbol or a value that this party has opened.
     Piece(Piece),
     Evaluation(ExecutionId, Result<Evaluated, AttemptError>),
@@ -46,7 +46,7 @@ pub enum JobOutput {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SnapshotSource {
+pub(crate) enum SnapshotSource {
     OwnExecution,
     /// The index of the slot.
     Disk(usize),
@@ -54,7 +54,11 @@ pub enum SnapshotSource {
 }
 
 /// Runs `run` off the event loop. The lowest `rank` runs first.
-pub fn spawn_task(context: &mut Context, rank: u64, run: impl FnOnce() -> Output + Send + 'static) {
+pub(crate) fn spawn_task(
+    context: &mut Context,
+    rank: u64,
+    run: impl FnOnce() -> Output + Send + 'static,
+) {
     context
         .outbox
         .spawn_task(rank, move || TaskOutput(Box::new(run())));

@@ -12,7 +12,7 @@ const DEGRADED_HOP_COUNT: f64 = 2.0;
 
 /// How a party sends its shares of a layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WireForm {
+pub(crate) enum WireForm {
     /// All shares to all members.
     Direct,
     /// To each member the shares of its symbol.
@@ -23,7 +23,7 @@ pub enum WireForm {
 
 /// A layer of one job.
 #[derive(Clone, Copy)]
-pub struct LayerDemand {
+pub(crate) struct LayerDemand {
     /// The layer's position in the order of all work.
     pub rank: u64,
     /// The size of its value.
@@ -32,7 +32,7 @@ pub struct LayerDemand {
 
 /// What a layer can use.
 #[derive(Clone, Copy)]
-pub struct Capacity {
+pub(crate) struct Capacity {
     /// 2t+1.
     pub quorum_size: usize,
     /// Number of members that keep up, from `quorum_size` to `committee_size`.
@@ -49,7 +49,7 @@ pub struct Capacity {
 
 /// The current layer of each job that computes.
 #[derive(Default)]
-pub struct LinkLoad {
+pub(crate) struct LinkLoad {
     layers: BTreeMap<Digest, LayerDemand>,
     /// Number of preparations that run or whose result is in memory.
     pub preparation_count: usize,
@@ -57,7 +57,7 @@ pub struct LinkLoad {
 
 impl LinkLoad {
     /// Records the layer that the job `plan` sends next, or that it has stopped computing.
-    pub fn set_layer(&mut self, plan: Digest, layer: Option<LayerDemand>) {
+    pub(crate) fn set_layer(&mut self, plan: Digest, layer: Option<LayerDemand>) {
         match layer {
             Some(layer) => self.layers.insert(plan, layer),
             None => self.layers.remove(&plan),
@@ -66,7 +66,12 @@ impl LinkLoad {
 
     /// Returns the form of `layer` of the job `plan`. The jobs that rank first get the spare
     /// bandwidth, so that one that has fallen behind gains on the others.
-    pub fn choose_form(&self, plan: Digest, layer: LayerDemand, capacity: Capacity) -> WireForm {
+    pub(crate) fn choose_form(
+        &self,
+        plan: Digest,
+        layer: LayerDemand,
+        capacity: Capacity,
+    ) -> WireForm {
         let others =
             || (self.layers.iter()).filter_map(|(&key, other)| (key != plan).then_some(other));
         let job_count = (others().count() + 1) as f64;

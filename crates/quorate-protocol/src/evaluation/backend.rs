@@ -95,11 +95,11 @@ pub(super) struct StageBackend {
 }
 
 impl StageBackend {
-    pub fn get_stage_index(&self) -> u32 {
+    pub(crate) fn get_stage_index(&self) -> u32 {
         self.checkpoint.revealed.len() as u32
     }
 
-    pub fn get_label(&self, opening: OpeningId) -> Label {
+    pub(crate) fn get_label(&self, opening: OpeningId) -> Label {
         self.randomness.get_label(self.get_stage_index(), opening.0)
     }
 

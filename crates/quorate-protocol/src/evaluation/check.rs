@@ -97,7 +97,7 @@ pub(super) struct CheckAccumulator {
 }
 
 impl CheckAccumulator {
-    pub fn new(field: Field, seed: &[u8]) -> Self {
+    pub(crate) fn new(field: Field, seed: &[u8]) -> Self {
         let empty = LinearHash::new(field, seed);
         Self {
             field,
@@ -107,12 +107,12 @@ impl CheckAccumulator {
         }
     }
 
-    pub fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
+    pub(crate) fn absorb_term(&mut self, term: CheckTerm, offset: usize, elements: &[u8]) {
         let (hash, stream) = self.select_hash(term);
         hash.absorb_vector(stream, offset, elements);
     }
 
-    pub fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]) {
+    pub(crate) fn absorb_nibbles(&mut self, term: CheckTerm, offset: usize, nibbles: &[u8]) {
         let (hash, stream) = self.select_hash(term);
         hash.absorb_nibbles(stream, offset, nibbles);
     }
@@ -127,13 +127,13 @@ impl CheckAccumulator {
     }
 
     /// Adds the identity `r * r + r = 0` in GF(2^8) for the mask of `opening`.
-    pub fn absorb_bits(&mut self, opening: OpeningId, mask: &[u8]) {
+    pub(crate) fn absorb_bits(&mut self, opening: OpeningId, mask: &[u8]) {
         let stream = 1 << 61 | u64::from(opening.0);
         self.linear.absorb_vector(stream, 0, mask);
         self.products.absorb_product(stream, 0, mask, mask);
     }
 
-    pub fn finish_share(&self, randomness: &JobRandomness, stage_index: u32) -> CheckShare {
+    pub(crate) fn finish_share(&self, randomness: &JobRandomness, stage_index: u32) -> CheckShare {
         let (field, label) = (self.field, randomness.get_label(stage_index, 0));
         let linear = self.linear.compute_hash();
         let [mut degree, mut identity] = [&self.operands, &self.products].map(|hash| {

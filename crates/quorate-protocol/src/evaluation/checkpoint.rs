@@ -87,7 +87,7 @@ impl Checkpoint {
     }
 
     /// Removes and returns the variables that come unchanged from the preparation.
-    pub fn take_prepared_variables(&mut self) -> BTreeMap<VariableId, Arc<MaskedVariable>> {
+    pub(crate) fn take_prepared_variables(&mut self) -> BTreeMap<VariableId, Arc<MaskedVariable>> {
         (self.variables)
             .extract_if(.., |_, variable| {
                 variable.label.attempt == Label::PREPARATION_ATTEMPT
@@ -96,7 +96,7 @@ impl Checkpoint {
     }
 
     /// Returns the number of elements of the variable `id`, if there is one.
-    pub fn get_variable_length(&self, id: VariableId) -> Option<usize> {
+    pub(crate) fn get_variable_length(&self, id: VariableId) -> Option<usize> {
         Some(self.variables.get(&id)?.masked.length)
     }
 

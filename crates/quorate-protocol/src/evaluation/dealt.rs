@@ -20,7 +20,7 @@ const STATE_MASK_INDEX: u32 = u32::MAX;
 
 /// A share of a masked linear hash of all masks of a checkpoint. The 2t+1 of them in a certificate
 /// define a polynomial of degree t, against which any party can test its own shares.
-pub type StateShare = [u8; HASH_BYTES];
+pub(crate) type StateShare = [u8; HASH_BYTES];
 
 /// One party's shares of the masks of a checkpoint. With PRSS there are none.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -148,7 +148,7 @@ pub(super) struct DealtShares {
 
 impl DealtShares {
     /// Panics if `label` belongs neither to the checkpoint nor to the stage.
-    pub fn get_shares(&self, label: Label, purpose: Purpose) -> ShareParts<'_> {
+    pub(crate) fn get_shares(&self, label: Label, purpose: Purpose) -> ShareParts<'_> {
         match (self.masks.0.get(&label), &self.segment) {
             (Some(share), _) => share[..].into(),
             (None, Some((layout, segment))) => layout.get_shares(segment, label, purpose),
@@ -157,7 +157,7 @@ impl DealtShares {
     }
 
     /// Returns the shares of the masks of `checkpoint`, which ends the stage.
-    pub fn select_masks(&self, checkpoint: &Checkpoint, attempt: u32) -> MaskShares {
+    pub(crate) fn select_masks(&self, checkpoint: &Checkpoint, attempt: u32) -> MaskShares {
         let select = |label| {
             let (layout, segment) = self.segment.as_ref()?;
             let retained = self.masks.0.get(&label).cloned();

@@ -70,7 +70,7 @@ impl StageEvaluator {
     }
 
     /// Returns the index of the current round, which is the number of opened rounds.
-    pub fn get_round(&self) -> usize {
+    pub(crate) fn get_round(&self) -> usize {
         self.machine.get_round()
     }
 
@@ -110,7 +110,7 @@ impl StageEvaluator {
     }
 
     /// Returns this party's dealt shares of the masks of [`Self::get_checkpoint`].
-    pub fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
+    pub(crate) fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
         self.backend.randomness.select_masks(checkpoint)
     }
 

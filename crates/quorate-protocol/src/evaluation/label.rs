@@ -30,7 +30,7 @@ impl Label {
     /// Stands for the attempt in the labels of the variables that a plan takes from its preparation.
     pub(super) const PREPARATION_ATTEMPT: u32 = u32::MAX;
     /// The stage index has 30 bits in a stream number.
-    pub const MAX_STAGE_COUNT: usize = 1 << 30;
+    pub(crate) const MAX_STAGE_COUNT: usize = 1 << 30;
 
     /// Returns the label of the prepared mask with `index`.
     /// A preparation has one stage, so no opening has these stage indices.
@@ -74,7 +74,12 @@ impl LabelRegistry {
     ///
     /// A party whose checkpoint was corrupted runs the stage again from the certified checkpoint,
     /// so fingerprints are comparable only under equal checkpoints.
-    pub fn register_use(&mut self, label: Label, purpose: Purpose, stage: StageIdentity) -> bool {
+    pub(crate) fn register_use(
+        &mut self,
+        label: Label,
+        purpose: Purpose,
+        stage: StageIdentity,
+    ) -> bool {
         let previous_use = self
             .0
             .insert(label.to_stream(purpose), (label, purpose, stage));

@@ -43,21 +43,21 @@ impl PreparedMasks {
 pub(super) struct MaskCache(Mutex<BTreeMap<MaskKey, Buffer>>);
 
 impl MaskCache {
-    pub fn insert_mask(&self, key: MaskKey, mask: Buffer) {
+    pub(crate) fn insert_mask(&self, key: MaskKey, mask: Buffer) {
         self.lock_entries().insert(key, mask);
     }
 
-    pub fn take_mask(&self, key: MaskKey) -> Option<Buffer> {
+    pub(crate) fn take_mask(&self, key: MaskKey) -> Option<Buffer> {
         self.lock_entries().remove(&key)
     }
 
-    pub fn retain_labels(&self, labels: &BTreeSet<Label>) {
+    pub(crate) fn retain_labels(&self, labels: &BTreeSet<Label>) {
         self.lock_entries()
             .retain(|key, _| labels.contains(&key.label));
     }
 
     /// Moves all masks to a new cache, under the labels that they have in a due job.
-    pub fn take_prepared_masks(&self) -> Self {
+    pub(crate) fn take_prepared_masks(&self) -> Self {
         let entries = std::mem::take(&mut *self.lock_entries()).into_iter();
         let entries = entries.map(|(key, mask)| {
             let label = key.label.to_prepared_label();

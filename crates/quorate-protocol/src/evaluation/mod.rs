@@ -12,10 +12,11 @@ mod mask_cache;
 mod randomness;
 
 pub use check::{CheckError, CheckShare, verify_check};
-pub use checkpoint::{Checkpoint, MaskedVariable};
-pub use dealt::{MaskShares, SegmentLayout, StateShare};
+pub use checkpoint::Checkpoint;
+pub(crate) use dealt::StateShare;
+pub use dealt::{MaskShares, SegmentLayout};
 pub use evaluator::{EvaluationError, StageEvaluator, compute_release};
-pub use label::Label;
-pub use mask_cache::PreparedMasks;
-pub use quorate_api::input_shares::{InputShares, mask_input};
+pub(crate) use label::Label;
+pub(crate) use mask_cache::PreparedMasks;
+pub(crate) use quorate_api::input_shares::InputShares;
 pub use randomness::JobRandomness;

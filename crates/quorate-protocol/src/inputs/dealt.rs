@@ -236,7 +236,7 @@ impl InputStore for DealtInputs {
 }
 
 impl DealtInputs {
-    pub fn new(keys: Arc<PairwiseKeys>) -> Self {
+    pub(crate) fn new(keys: Arc<PairwiseKeys>) -> Self {
         Self {
             repair: ShareRepair::new(keys.clone()),
             keys,

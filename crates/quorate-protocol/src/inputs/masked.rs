@@ -51,7 +51,7 @@ pub(crate) struct MaskedInputs {
 }
 
 impl MaskedInputs {
-    pub fn new(roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+    pub(crate) fn new(roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
         Self {
             roster,
             identity,

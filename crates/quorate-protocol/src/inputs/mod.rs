@@ -21,7 +21,7 @@ pub(crate) use self::dealt::DealtInputs;
 use self::expanded::Expansion;
 pub(crate) use self::masked::MaskedInputs;
 pub(crate) use self::opener::BundleOpener;
-pub use self::share_repair::RepairMessage;
+pub(crate) use self::share_repair::RepairMessage;
 use self::share_repair::RepairOutput;
 use crate::bundle::BundleError;
 use crate::content::Content;

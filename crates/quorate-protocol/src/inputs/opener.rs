@@ -14,7 +14,7 @@ use crate::roster::Roster;
 use quorate_api::plan::BundleId;
 
 #[derive(Clone)]
-pub struct BundleOpener {
+pub(crate) struct BundleOpener {
     pub roster: Arc<Roster>,
     pub identity: Arc<Identity>,
     pub party: PartyId,
@@ -55,7 +55,7 @@ impl BundleOpener {
             .ok_or(BundleError::WrongLayout)
     }
 
-    pub fn open_part(
+    pub(crate) fn open_part(
         &self,
         header: &[u8],
         index: usize,

@@ -33,7 +33,7 @@ pub(super) struct Components {
 
 impl Components {
     /// Restores the jobs and keys in `stored`. The next event hands the plans to the engine.
-    pub fn new(
+    pub(crate) fn new(
         context: &mut Context,
         config: PartyConfig,
         stored: &StoredState,
@@ -67,7 +67,12 @@ impl Components {
         }
     }
 
-    pub fn handle_message(&mut self, context: &mut Context, peer: PartyId, message: Message) {
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        message: Message,
+    ) {
         let resources = &mut self.resources;
         match message {
             Message::Directory(message) => self.dispatch_message(context, peer, message),
@@ -105,7 +110,7 @@ impl Components {
         }
     }
 
-    pub fn handle_request(
+    pub(crate) fn handle_request(
         &mut self,
         context: &mut Context,
         requester: Requester,
@@ -116,7 +121,7 @@ impl Components {
         self.process_events(context);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         let resources = &mut self.resources;
         resources.directory.get_registers_mut().handle_tick(context);
         self.service.handle_tick(context, resources);
@@ -136,7 +141,7 @@ impl Components {
     }
 
     /// Lets all components but the engine repeat what `peer` may have missed.
-    pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         let resources = &mut self.resources;
         (resources.directory.get_registers_mut()).handle_peer_returned(context, peer);
         resources.content.handle_peer_returned(context, peer);
@@ -146,7 +151,7 @@ impl Components {
         self.process_events(context);
     }
 
-    pub fn handle_written(
+    pub(crate) fn handle_written(
         &mut self,
         context: &mut Context,
         write: WriteId,
@@ -162,7 +167,12 @@ impl Components {
         self.process_events(context);
     }
 
-    pub fn handle_read(&mut self, context: &mut Context, name: BlobName, result: ReadResult) {
+    pub(crate) fn handle_read(
+        &mut self,
+        context: &mut Context,
+        name: BlobName,
+        result: ReadResult,
+    ) {
         let (content, engine) = (&mut self.resources.content, &mut self.resources.engine);
         match name {
             BlobName::Checkpoint(plan) => return engine.handle_read(context, plan, result),
@@ -171,7 +181,7 @@ impl Components {
         self.process_events(context);
     }
 
-    pub fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
+    pub(crate) fn handle_computed(&mut self, context: &mut Context, output: TaskOutput) {
         let resources = &mut self.resources;
         let (content, engine) = (&mut resources.content, &mut resources.engine);
         match output {
@@ -202,14 +212,14 @@ impl Components {
     }
 
     /// Handles the events of the engine until none is left.
-    pub fn process_engine_events(&mut self, context: &mut Context) {
+    pub(crate) fn process_engine_events(&mut self, context: &mut Context) {
         while let Some(event) = self.resources.engine.poll_event() {
             self.handle_engine_event(context, event);
             self.process_events(context);
         }
     }
 
-    pub fn check_invariants(&self) -> Result<(), String> {
+    pub(crate) fn check_invariants(&self) -> Result<(), String> {
         self.resources.engine.check_invariants();
         // A second decision is expected after rollbacks, so it is reported last and hides nothing.
         self.runs.check_invariants(&self.resources.directory)?;
@@ -265,7 +275,7 @@ impl Components {
     }
 
     /// Handles the events of the content store and the directory until none is left.
-    pub fn process_events(&mut self, context: &mut Context) {
+    pub(crate) fn process_events(&mut self, context: &mut Context) {
         loop {
             let (directory, content) = (&mut self.resources.directory, &mut self.resources.content);
             directory.flush_key_outputs(context);

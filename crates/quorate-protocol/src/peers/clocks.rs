@@ -16,21 +16,21 @@ const REPORT_DELAY: Duration = Duration::from_secs(1);
 
 /// The reading of a wall clock minus this process's monotonic time, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ClockOffset(i64);
+pub(crate) struct ClockOffset(i64);
 
 impl ClockOffset {
     /// Returns the offset of a clock that reads `wall_time` at the monotonic time `now`.
-    pub fn new(now: Timestamp, wall_time: Timestamp) -> Self {
+    pub(crate) fn new(now: Timestamp, wall_time: Timestamp) -> Self {
         Self(wall_time.0.wrapping_sub(now.0) as i64)
     }
 
     /// Returns the clock's reading at the monotonic `time`.
-    pub fn to_wall_time(self, time: Timestamp) -> Timestamp {
+    pub(crate) fn to_wall_time(self, time: Timestamp) -> Timestamp {
         Timestamp(time.0.saturating_add_signed(self.0))
     }
 
     /// Returns whether more than skew and latency separate the two offsets.
-    pub fn differs_from(self, other: Self) -> bool {
+    pub(crate) fn differs_from(self, other: Self) -> bool {
         self.get_distance(other) > MAX_CLOCK_ERROR
     }
 
@@ -41,7 +41,7 @@ impl ClockOffset {
 
 /// The clock of deadlines, series, retention and key epochs. It can step in both directions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WallClock {
+pub(crate) struct WallClock {
     /// Converts monotonic times.
     pub offset: ClockOffset,
     /// Only this host's clock supports `offset`, so nothing irreversible may follow from it.
@@ -49,7 +49,7 @@ pub struct WallClock {
 }
 
 /// Compares this host's clock with those of the peers.
-pub struct ClockMonitor {
+pub(crate) struct ClockMonitor {
     party: PartyId,
     threshold: usize,
     host_offset: ClockOffset,
@@ -61,7 +61,7 @@ pub struct ClockMonitor {
 
 impl ClockMonitor {
     /// Starts with a host clock that equals the monotonic time.
-    pub fn new(party: PartyId, threshold: usize) -> Self {
+    pub(crate) fn new(party: PartyId, threshold: usize) -> Self {
         Self {
             party,
             threshold,
@@ -72,7 +72,7 @@ impl ClockMonitor {
     }
 
     /// Returns the clock that the party acts on.
-    pub fn get_wall_clock(&self) -> WallClock {
+    pub(crate) fn get_wall_clock(&self) -> WallClock {
         WallClock {
             offset: self.confirmed_offset.unwrap_or(self.host_offset),
             is_unconfirmed: self.confirmed_offset.is_none(),
@@ -80,12 +80,12 @@ impl ClockMonitor {
     }
 
     /// Records a reading of this host's clock.
-    pub fn set_host_offset(&mut self, offset: ClockOffset) {
+    pub(crate) fn set_host_offset(&mut self, offset: ClockOffset) {
         self.host_offset = offset;
     }
 
     /// Returns by how many seconds this host's clock is ahead, or 0 unless it is reported as wrong.
-    pub fn get_host_error_seconds(&self) -> i64 {
+    pub(crate) fn get_host_error_seconds(&self) -> i64 {
         match self.errors.get(&self.party) {
             Some(None) => self.compute_error_seconds(self.host_offset),
             _ => 0,
@@ -94,7 +94,11 @@ impl ClockMonitor {
 
     /// Selects the wall time, given the recent readings of the peers' clocks. Without enough of
     /// them, it advances with the monotonic time.
-    pub fn compare_clocks(&mut self, now: Timestamp, mut offsets: Vec<(PartyId, ClockOffset)>) {
+    pub(crate) fn compare_clocks(
+        &mut self,
+        now: Timestamp,
+        mut offsets: Vec<(PartyId, ClockOffset)>,
+    ) {
         offsets.push((self.party, self.host_offset));
         offsets.sort_by_key(|&(_, offset)| offset);
         let agreeing_count = (offsets.iter())

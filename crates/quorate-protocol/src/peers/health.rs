@@ -13,7 +13,7 @@ use crate::time::Timestamp;
 const SMOOTHING_WEIGHT: u32 = 7;
 
 /// The local observations and the peers' reports.
-pub struct PeerHealth {
+pub(crate) struct PeerHealth {
     threshold: usize,
     hop_time: Duration,
     resumed_at: Timestamp,
@@ -24,7 +24,7 @@ pub struct PeerHealth {
 
 impl PeerHealth {
     /// Creates the state with no suspects.
-    pub fn new(party_count: usize, threshold: usize) -> Self {
+    pub(crate) fn new(party_count: usize, threshold: usize) -> Self {
         Self {
             threshold,
             hop_time: INITIAL_HOP_TIME,
@@ -37,7 +37,7 @@ impl PeerHealth {
 
     /// Records the time from sending shares to having those of t+1 parties. A slow minority does
     /// not affect it, and load on all links does.
-    pub fn record_hop_time(&mut self, sent_at: Timestamp, majority_time: Timestamp) {
+    pub(crate) fn record_hop_time(&mut self, sent_at: Timestamp, majority_time: Timestamp) {
         if sent_at < self.resumed_at {
             return;
         }
@@ -47,47 +47,47 @@ impl PeerHealth {
     }
 
     /// Discards the hops that span a freeze of this process, which say nothing about the links.
-    pub fn record_resumption(&mut self, now: Timestamp) {
+    pub(crate) fn record_resumption(&mut self, now: Timestamp) {
         self.resumed_at = now;
     }
 
     /// Returns whether pieces that peers dropped during a freeze of this process may be missing.
-    pub fn has_just_resumed(&self, now: Timestamp) -> bool {
+    pub(crate) fn has_just_resumed(&self, now: Timestamp) -> bool {
         now - self.resumed_at < self.get_timeout(FREEZE_RECOVERY_TIME)
     }
 
     /// Returns the current length of `timeout`.
-    pub fn get_timeout(&self, timeout: HopTimeout) -> Duration {
+    pub(crate) fn get_timeout(&self, timeout: HopTimeout) -> Duration {
         let HopTimeout(base_ms, hop_count) = timeout;
         Duration::from_millis(base_ms) + self.hop_time * hop_count
     }
 
     /// Records that `parties` hold up a layer, or, for this party, that its disk is slow.
-    pub fn suspect_parties(&mut self, now: Timestamp, parties: PartySet) {
+    pub(crate) fn suspect_parties(&mut self, now: Timestamp, parties: PartySet) {
         for party in parties.iter() {
             self.suspect_until[party.to_index()] = now + SUSPICION_DURATION;
         }
     }
 
     /// Leaves this party's link to its bank's uploads until `time`, and reports the party as slow.
-    pub fn reserve_link_until(&mut self, party: PartyId, time: Timestamp) {
+    pub(crate) fn reserve_link_until(&mut self, party: PartyId, time: Timestamp) {
         self.link_reserved_until = time;
         let suspect_until = &mut self.suspect_until[party.to_index()];
         *suspect_until = time.max(*suspect_until);
     }
 
     /// Returns whether the bank's uploads need the link.
-    pub fn is_link_reserved(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_link_reserved(&self, now: Timestamp) -> bool {
         now < self.link_reserved_until
     }
 
     /// Returns whether this party keeps out of jobs, because the others are a quorum without its link.
-    pub fn is_standby(&self, now: Timestamp, healthy_parties: PartySet) -> bool {
+    pub(crate) fn is_standby(&self, now: Timestamp, healthy_parties: PartySet) -> bool {
         self.is_link_reserved(now) && healthy_parties.len() > 2 * self.threshold
     }
 
     /// Returns the peers that report themselves as slow, if the others are a quorum without them.
-    pub fn get_standbys(&self, healthy_parties: PartySet) -> PartySet {
+    pub(crate) fn get_standbys(&self, healthy_parties: PartySet) -> PartySet {
         let is_standby = |party: &PartyId| {
             healthy_parties.len() > 2 * self.threshold
                 && self.reports[party.to_index()].0.contains(*party)
@@ -97,12 +97,12 @@ impl PeerHealth {
     }
 
     /// Records the suspects of `sender`.
-    pub fn record_report(&mut self, now: Timestamp, sender: PartyId, suspects: PartySet) {
+    pub(crate) fn record_report(&mut self, now: Timestamp, sender: PartyId, suspects: PartySet) {
         self.reports[sender.to_index()] = (suspects, now);
     }
 
     /// Returns the parties that this party finds slow or unresponsive.
-    pub fn get_own_suspects(
+    pub(crate) fn get_own_suspects(
         &self,
         now: Timestamp,
         party: PartyId,
@@ -119,7 +119,7 @@ impl PeerHealth {
 
     /// Returns the responsive parties that neither suspect themselves nor are suspected by t+1
     /// others. A party whose own links are slow suspects everyone, so one report is not enough.
-    pub fn get_healthy_parties(
+    pub(crate) fn get_healthy_parties(
         &self,
         now: Timestamp,
         party: PartyId,

@@ -8,23 +8,23 @@ use crate::ids::{PartyId, PartySet};
 const UNIT: Duration = Duration::from_millis(10);
 
 /// A party's round-trip time to each party, in multiples of [`UNIT`].
-pub type LatencyRow = Vec<u8>;
+pub(crate) type LatencyRow = Vec<u8>;
 
 /// All parties hold the same matrix, except while an announcement is in flight.
-pub struct LatencyMatrix {
+pub(crate) struct LatencyMatrix {
     rows: Vec<LatencyRow>,
 }
 
 impl LatencyMatrix {
     /// Creates a matrix in which every time is unknown.
-    pub fn new(party_count: usize) -> Self {
+    pub(crate) fn new(party_count: usize) -> Self {
         Self {
             rows: vec![Vec::new(); party_count],
         }
     }
 
     /// Updates the row of `party`, which is this party, and returns it for an announcement.
-    pub fn publish_row(
+    pub(crate) fn publish_row(
         &mut self,
         party: PartyId,
         round_trip_times: &[Option<Duration>],
@@ -37,14 +37,18 @@ impl LatencyMatrix {
     }
 
     /// Records the announcement of `party`.
-    pub fn set_row(&mut self, party: PartyId, row: LatencyRow) {
+    pub(crate) fn set_row(&mut self, party: PartyId, row: LatencyRow) {
         if row.len() == self.rows.len() {
             self.rows[party.to_index()] = row;
         }
     }
 
     /// Sorts `parties` by the time in which each hears from `quorum_size` of them, itself included.
-    pub fn sort_by_quorum_latency(&self, parties: PartySet, quorum_size: usize) -> Vec<PartyId> {
+    pub(crate) fn sort_by_quorum_latency(
+        &self,
+        parties: PartySet,
+        quorum_size: usize,
+    ) -> Vec<PartyId> {
         let mut sorted = Vec::from_iter(parties.iter());
         sorted.sort_by_cached_key(|&party| {
             let row = &self.rows[party.to_index()];

@@ -8,7 +8,7 @@ mod latency;
 mod router;
 pub(crate) mod timeouts;
 
-pub use self::clocks::{ClockMonitor, ClockOffset, WallClock};
-pub use self::health::PeerHealth;
-pub use self::latency::{LatencyMatrix, LatencyRow};
-pub use self::router::{LinkReport, PeerView, Router};
+pub(crate) use self::clocks::{ClockMonitor, ClockOffset, WallClock};
+pub(crate) use self::health::PeerHealth;
+pub(crate) use self::latency::{LatencyMatrix, LatencyRow};
+pub(crate) use self::router::{LinkReport, PeerView, Router};

@@ -58,7 +58,7 @@ struct Peer {
 }
 
 /// One party's view of the links.
-pub struct Router {
+pub(crate) struct Router {
     party: PartyId,
     quorum_size: usize,
     clock_offset: ClockOffset,
@@ -77,7 +77,7 @@ pub struct Router {
 
 /// What every component may read about the links, as of the last tick.
 #[derive(Clone, Copy, Default)]
-pub struct PeerView<'a> {
+pub(crate) struct PeerView<'a> {
     /// The peers whose messages arrive without a relay.
     pub direct_peers: PartySet,
     /// Where messages need a relay.
@@ -90,7 +90,7 @@ pub struct PeerView<'a> {
 
 /// Where messages need a relay.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Relaying {
+pub(crate) struct Relaying {
     /// The peers whose messages cost the bandwidth of a relay too.
     pub relayed_peers: PartySet,
     /// The responsive peers whose direct heartbeat is overdue by half an interval.
@@ -101,7 +101,7 @@ pub struct Relaying {
 
 /// The outcome of [`Router::update_routes`].
 #[derive(Default)]
-pub struct RouteChanges {
+pub(crate) struct RouteChanges {
     /// Peers that became responsive.
     pub returned_peers: PartySet,
     /// Peers whose messages take another path from now on, so that earlier ones may be lost.
@@ -110,7 +110,7 @@ pub struct RouteChanges {
 
 impl Router {
     /// Creates a router that has heard from no peer.
-    pub fn new(party: PartyId, parameters: SharingParameters, now: Timestamp) -> Self {
+    pub(crate) fn new(party: PartyId, parameters: SharingParameters, now: Timestamp) -> Self {
         let party_count = parameters.party_count;
         Self {
             party,
@@ -131,12 +131,12 @@ impl Router {
     }
 
     /// Returns the peers that report their links and that a path leads to.
-    pub fn get_responsive_peers(&self) -> PartySet {
+    pub(crate) fn get_responsive_peers(&self) -> PartySet {
         self.responsive_peers
     }
 
     /// Returns the links as of the last [`Self::update_routes`].
-    pub fn get_view(&self, clock_error_seconds: i64) -> PeerView<'_> {
+    pub(crate) fn get_view(&self, clock_error_seconds: i64) -> PeerView<'_> {
         PeerView {
             direct_peers: self.direct_peers,
             relaying: self.relaying,
@@ -146,7 +146,7 @@ impl Router {
     }
 
     /// Sets the measured round-trip time to each party.
-    pub fn set_round_trip_times(&mut self, round_trip_times: &[Option<Duration>]) {
+    pub(crate) fn set_round_trip_times(&mut self, round_trip_times: &[Option<Duration>]) {
         round_trip_times.clone_into(&mut self.round_trip_times);
         for (peer, time) in self.peers.iter_mut().zip(round_trip_times) {
             peer.round_trip_ms = time.and_then(|time| time.as_millis().try_into().ok());
@@ -154,12 +154,12 @@ impl Router {
     }
 
     /// Sets the offset of this host's wall clock, which the heartbeats announce.
-    pub fn set_clock_offset(&mut self, offset: ClockOffset) {
+    pub(crate) fn set_clock_offset(&mut self, offset: ClockOffset) {
         self.clock_offset = offset;
     }
 
     /// Returns the offset of the wall clock of each peer that has a recent report.
-    pub fn list_clock_offsets(&self, now: Timestamp) -> Vec<(PartyId, ClockOffset)> {
+    pub(crate) fn list_clock_offsets(&self, now: Timestamp) -> Vec<(PartyId, ClockOffset)> {
         (PartySet::with_all(self.peers.len()).iter())
             .filter(|&party| self.get_report(now, party).is_some())
             .map(|party| (party, self.peers[party.to_index()].clock_offset))
@@ -167,12 +167,12 @@ impl Router {
     }
 
     /// Returns the party that must forward messages to `target`, unless they go directly.
-    pub fn get_relay(&self, target: PartyId) -> Option<PartyId> {
+    pub(crate) fn get_relay(&self, target: PartyId) -> Option<PartyId> {
         self.peers.get(target.to_index())?.relay
     }
 
     /// Returns where messages need a relay.
-    pub fn get_relaying(&self, now: Timestamp) -> Relaying {
+    pub(crate) fn get_relaying(&self, now: Timestamp) -> Relaying {
         let relayed_peers: PartySet = (self.responsive_peers.iter())
             .filter(|&peer| self.get_relay(peer).is_some())
             .collect();
@@ -219,7 +219,7 @@ impl Router {
 
     /// Records the time of an event. A freeze of this process does not count as silence of a peer.
     /// Returns the duration of the freeze, if there was one.
-    pub fn advance_time(&mut self, now: Timestamp) -> Option<Duration> {
+    pub(crate) fn advance_time(&mut self, now: Timestamp) -> Option<Duration> {
         let gap = now - std::mem::replace(&mut self.last_event_at, now);
         if gap > FREEZE_THRESHOLD {
             self.freeze_ended_at = Some(now);
@@ -232,7 +232,7 @@ impl Router {
     }
 
     /// Records that the link from `sender` works. Returns whether it was silent before.
-    pub fn record_message(&mut self, now: Timestamp, sender: PartyId) -> bool {
+    pub(crate) fn record_message(&mut self, now: Timestamp, sender: PartyId) -> bool {
         let previous_time = self.peers[sender.to_index()].last_message_at.replace(now);
         let was_silent = previous_time.is_none_or(|time| !self.is_recent(now, time));
         if was_silent && previous_time.is_some() {
@@ -243,7 +243,7 @@ impl Router {
 
     /// Records that the connection to `peer` closed, which is faster than a timeout. The report of
     /// an already silent `peer` stays valid, because another party has forwarded it.
-    pub fn record_disconnect(&mut self, peer: PartyId) {
+    pub(crate) fn record_disconnect(&mut self, peer: PartyId) {
         let was_heard = self.get_heard_parties(self.last_event_at).contains(peer);
         let peer = &mut self.peers[peer.to_index()];
         peer.last_message_at = None;
@@ -253,7 +253,12 @@ impl Router {
     }
 
     /// Applies the reports of a heartbeat.
-    pub fn handle_heartbeat(&mut self, now: Timestamp, sender: PartyId, reports: &[LinkReport]) {
+    pub(crate) fn handle_heartbeat(
+        &mut self,
+        now: Timestamp,
+        sender: PartyId,
+        reports: &[LinkReport],
+    ) {
         let heard_parties = self.get_heard_parties(now);
         let was_frozen = self
             .freeze_ended_at
@@ -283,7 +288,11 @@ impl Router {
 
     /// Returns all peers at least once per heartbeat interval. While `is_sending` another message to
     /// all peers, heartbeats go up to half an interval early, to share its packets.
-    pub fn poll_heartbeat_receivers(&mut self, now: Timestamp, is_sending: bool) -> PartySet {
+    pub(crate) fn poll_heartbeat_receivers(
+        &mut self,
+        now: Timestamp,
+        is_sending: bool,
+    ) -> PartySet {
         let max_advance = self.heartbeat_interval / 2 * u32::from(is_sending);
         if now + max_advance < self.next_heartbeat_at {
             return PartySet::default();
@@ -293,7 +302,7 @@ impl Router {
     }
 
     /// Returns this party's report, and those of the parties without a two-way link to `receiver`.
-    pub fn build_heartbeat(&self, now: Timestamp, receiver: PartyId) -> Vec<LinkReport> {
+    pub(crate) fn build_heartbeat(&self, now: Timestamp, receiver: PartyId) -> Vec<LinkReport> {
         let heard_parties = self.get_heard_parties(now);
         let own_report = LinkReport {
             party: self.party,
@@ -321,7 +330,7 @@ impl Router {
     }
 
     /// Recomputes the shortest paths from this party.
-    pub fn update_routes(&mut self, now: Timestamp) -> RouteChanges {
+    pub(crate) fn update_routes(&mut self, now: Timestamp) -> RouteChanges {
         let mut unreached: Vec<_> = PartySet::with_all(self.peers.len())
             .iter()
             .filter_map(|party| self.get_report(now, party))
@@ -408,7 +417,7 @@ impl Router {
     }
 
     /// Returns the peers whose messages arrive without a relay.
-    pub fn get_heard_parties(&self, now: Timestamp) -> PartySet {
+    pub(crate) fn get_heard_parties(&self, now: Timestamp) -> PartySet {
         let is_heard = |party: &PartyId| {
             self.peers[party.to_index()]
                 .last_message_at

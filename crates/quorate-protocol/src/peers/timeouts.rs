@@ -18,47 +18,47 @@ pub(super) const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
 /// A longer gap between two events means that this process was frozen.
 pub(super) const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 /// A party stays suspect for this long after it was last late, so that it does not flap.
-pub const SUSPICION_DURATION: Duration = Duration::from_secs(5);
+pub(crate) const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// A peer's list of suspects is ignored after this long.
-pub const REPORT_LIFETIME: Duration = Duration::from_millis(2500);
-pub const INITIAL_HOP_TIME: Duration = Duration::from_millis(60);
-pub const MAX_HOP_TIME: Duration = Duration::from_secs(1);
+pub(crate) const REPORT_LIFETIME: Duration = Duration::from_millis(2500);
+pub(crate) const INITIAL_HOP_TIME: Duration = Duration::from_millis(60);
+pub(crate) const MAX_HOP_TIME: Duration = Duration::from_secs(1);
 /// After a freeze, the timers wait this long for the messages in the socket buffers.
-pub const FREEZE_GRACE_PERIOD: Duration = Duration::from_millis(60);
+pub(crate) const FREEZE_GRACE_PERIOD: Duration = Duration::from_millis(60);
 /// A write that takes longer marks this party as slow, so that a standby joins its committees.
-pub const SLOW_WRITE_DURATION: Duration = Duration::from_millis(1500);
+pub(crate) const SLOW_WRITE_DURATION: Duration = Duration::from_millis(1500);
 /// While a vacancy stays open, one more standby joins after each such interval.
-pub const ESCALATION_INTERVAL: Duration = Duration::from_millis(600);
+pub(crate) const ESCALATION_INTERVAL: Duration = Duration::from_millis(600);
 /// A party is reported for this long after its last wrong share. A restart does not repair memory.
-pub const FINDING_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+pub(crate) const FINDING_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 /// A number of milliseconds plus a number of typical hops, so that it grows with the load.
 #[derive(Clone, Copy)]
-pub struct HopTimeout(pub(super) u64, pub(super) u32);
+pub(crate) struct HopTimeout(pub(super) u64, pub(super) u32);
 
 /// A member is suspect if its piece follows those of t+1 others by more than this.
-pub const LATE_PIECE_TIMEOUT: HopTimeout = HopTimeout(300, 3);
+pub(crate) const LATE_PIECE_TIMEOUT: HopTimeout = HopTimeout(300, 3);
 /// A new member may lag for this long.
-pub const HANDOFF_TIMEOUT: HopTimeout = HopTimeout(1200, 6);
+pub(crate) const HANDOFF_TIMEOUT: HopTimeout = HopTimeout(1200, 6);
 /// All parties join the first job in the order if it opens no layer for this long.
-pub const STALLED_JOB_TIMEOUT: HopTimeout = HopTimeout(2000, 6);
+pub(crate) const STALLED_JOB_TIMEOUT: HopTimeout = HopTimeout(2000, 6);
 /// Until a party asks for the pieces of a layer that no peer has opened.
-pub const PIECE_TIMEOUT: HopTimeout = HopTimeout(1000, 6);
+pub(crate) const PIECE_TIMEOUT: HopTimeout = HopTimeout(1000, 6);
 /// Until a party fetches the values that its peers have opened.
-pub const LAG_TIMEOUT: HopTimeout = HopTimeout(300, 3);
+pub(crate) const LAG_TIMEOUT: HopTimeout = HopTimeout(300, 3);
 /// The same if the quorum needs this party.
-pub const BARE_QUORUM_LAG_TIMEOUT: HopTimeout = HopTimeout(100, 1);
+pub(crate) const BARE_QUORUM_LAG_TIMEOUT: HopTimeout = HopTimeout(100, 1);
 /// Until a party asks for a stage certificate that a peer has.
-pub const CERTIFICATE_TIMEOUT: HopTimeout = HopTimeout(100, 2);
+pub(crate) const CERTIFICATE_TIMEOUT: HopTimeout = HopTimeout(100, 2);
 /// Until a party asks for the votes of a stage that no peer has certified.
-pub const VOTE_TIMEOUT: HopTimeout = HopTimeout(1000, 2);
+pub(crate) const VOTE_TIMEOUT: HopTimeout = HopTimeout(1000, 2);
 /// For this long after a freeze, pieces that the peers have dropped may be missing.
-pub const FREEZE_RECOVERY_TIME: HopTimeout = HopTimeout(100, 2);
+pub(crate) const FREEZE_RECOVERY_TIME: HopTimeout = HopTimeout(100, 2);
 /// How long a claim waits for further holders or for its preferred dealers.
-pub const SPARE_HOLDER_TIMEOUT: HopTimeout = HopTimeout(200, 3);
+pub(crate) const SPARE_HOLDER_TIMEOUT: HopTimeout = HopTimeout(200, 3);
 /// Until the next party proposes a claim or an epoch's base.
-pub const PROPOSER_TIMEOUT: HopTimeout = HopTimeout(100, 2);
+pub(crate) const PROPOSER_TIMEOUT: HopTimeout = HopTimeout(100, 2);
 /// Until a party asks a dealer for a missing correction.
-pub const CORRECTION_TIMEOUT: HopTimeout = HopTimeout(800, 6);
+pub(crate) const CORRECTION_TIMEOUT: HopTimeout = HopTimeout(800, 6);
 /// Until a job without an unblocked quorum starts the next epoch.
-pub const BLOCKED_EPOCH_TIMEOUT: HopTimeout = HopTimeout(150, 2);
+pub(crate) const BLOCKED_EPOCH_TIMEOUT: HopTimeout = HopTimeout(150, 2);

@@ -46,7 +46,7 @@ pub(super) struct BundleCodec {
 
 impl BundleCodec {
     /// Draws and shares a bundle. Returns its offer, and one blob for all parties or one for each.
-    pub fn deal_bundle(
+    pub(crate) fn deal_bundle(
         &self,
         random: &mut impl CryptoRng,
     ) -> Result<(Offer, Vec<(ContentId, Bytes)>), BundleError> {
@@ -76,7 +76,7 @@ impl BundleCodec {
     }
 
     /// Returns this party's shares of each part in its `blob` of the bundle of `offer`.
-    pub fn open_bundle(
+    pub(crate) fn open_bundle(
         &self,
         offer: &Offer,
         mut blob: Bytes,

@@ -13,7 +13,7 @@ use crate::register::ContinuityValue;
 
 /// Names one dealer's bundle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Offer {
+pub(crate) struct Offer {
     pub(super) dealer: PartyId,
     /// With PRSS, the blob of all parties. With dealt randomness, the header, which is in each
     /// party's blob and has the digests of all shares.
@@ -29,7 +29,7 @@ impl Offer {
 
 /// The value of the register that gives one attempt of a job its preparation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub(crate) struct Claim {
     /// The attempt of the job.
     pub(super) attempt: u32,
     pub(super) generation: GenerationId,
@@ -48,19 +48,19 @@ pub(super) struct GenerationId {
 }
 
 impl GenerationId {
-    pub fn compute_digest(&self) -> Digest {
+    pub(crate) fn compute_digest(&self) -> Digest {
         Digest::from_value("quorate v2 generation", self)
     }
 }
 
 impl Claim {
     /// Returns the attempt whose register decides this claim.
-    pub fn get_attempt(&self) -> u32 {
+    pub(crate) fn get_attempt(&self) -> u32 {
         self.attempt
     }
 
     /// Returns the key epoch that a plan needs in order to use this claim.
-    pub fn get_key_epoch(&self) -> u64 {
+    pub(crate) fn get_key_epoch(&self) -> u64 {
         self.generation.key_epoch
     }
 
@@ -77,7 +77,7 @@ impl Claim {
 
 /// What the stages and the labels of an attempt depend on, besides the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PreparationId {
+pub(crate) struct PreparationId {
     /// Covers the content of every bundle.
     pub digest: Digest,
     /// The dealers as the program names them. With dealt randomness they are numbered from zero, so
@@ -86,10 +86,10 @@ pub struct PreparationId {
 }
 
 /// This party's shares of all parts of the dealers' bundles.
-pub type DealerInputs = BTreeMap<InputId, Arc<InputShares>>;
+pub(crate) type DealerInputs = BTreeMap<InputId, Arc<InputShares>>;
 
 /// A decided preparation that this party may use.
-pub struct Preparation {
+pub(crate) struct Preparation {
     /// The attempt that starts from it.
     pub attempt: u32,
     /// Its name.

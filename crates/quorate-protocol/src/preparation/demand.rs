@@ -17,7 +17,7 @@ const RANK_DELAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The position of a job in the order of the preparations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
+pub(crate) enum Priority {
     /// The job became due at this time.
     Due(Timestamp),
     /// The job collects inputs until this deadline.
@@ -35,7 +35,7 @@ impl Priority {
     }
 
     /// Returns the position in the order of all work.
-    pub fn to_rank(self) -> Timestamp {
+    pub(crate) fn to_rank(self) -> Timestamp {
         match self {
             Self::Due(time) => time,
             Self::Open(deadline) | Self::Upcoming(deadline) => deadline + RANK_DELAY,
@@ -52,7 +52,7 @@ impl Priority {
 
 /// A program that needs dealers.
 #[derive(Clone)]
-pub struct PreparedProgram {
+pub(crate) struct PreparedProgram {
     pub(super) program: Arc<Program>,
     /// About the memory that one preparation takes.
     pub(super) size_bytes: usize,
@@ -60,7 +60,7 @@ pub struct PreparedProgram {
 
 impl PreparedProgram {
     /// Returns `None` if no plan of `program` needs dealers.
-    pub fn new(program: &Arc<Program>, parameters: SharingParameters) -> Option<Self> {
+    pub(crate) fn new(program: &Arc<Program>, parameters: SharingParameters) -> Option<Self> {
         (program.get_mixed_dealer_count(parameters) > 0).then(|| Self {
             size_bytes: estimate_size_bytes(program, parameters),
             program: program.clone(),
@@ -70,7 +70,7 @@ impl PreparedProgram {
 
 /// Where a job stands that has no checkpoint after its last use of a preparation.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct AttemptState {
+pub(crate) struct AttemptState {
     /// The current attempt.
     pub attempt: u32,
     /// The preparation that the attempt has started from.
@@ -84,7 +84,7 @@ pub struct AttemptState {
 }
 
 /// One job that needs a preparation.
-pub struct Demand<'a> {
+pub(crate) struct Demand<'a> {
     /// The digest of the job, which all of its plans share.
     pub job: Digest,
     /// What the job computes.
@@ -101,7 +101,7 @@ pub struct Demand<'a> {
 
 impl Demand<'_> {
     /// Returns the key by which all parties order their preparations.
-    pub fn get_sort_key(&self) -> (Priority, Digest) {
+    pub(crate) fn get_sort_key(&self) -> (Priority, Digest) {
         (self.priority, self.job)
     }
 

@@ -53,7 +53,12 @@ pub(super) struct Generation {
 }
 
 impl Generation {
-    pub fn new(now: Timestamp, codec: BundleCodec, priority: Priority, entropy: Entropy) -> Self {
+    pub(crate) fn new(
+        now: Timestamp,
+        codec: BundleCodec,
+        priority: Priority,
+        entropy: Entropy,
+    ) -> Self {
         Self {
             codec,
             started_at: now,
@@ -65,13 +70,13 @@ impl Generation {
         }
     }
 
-    pub fn is_claimed(&self) -> bool {
+    pub(crate) fn is_claimed(&self) -> bool {
         self.is_claimed
     }
 
     /// Deals if it is this party's turn, and fetches what the others offer. Returns the offers to
     /// claim once a quorum holds each of them. `preferred_dealers` come first in the order.
-    pub fn collect_offers(
+    pub(crate) fn collect_offers(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -126,7 +131,7 @@ impl Generation {
     }
 
     /// Restarts the timer of the spare dealers, if an open job's bundles are only queued behind others.
-    pub fn postpone_spare_dealers(&mut self, now: Timestamp) {
+    pub(crate) fn postpone_spare_dealers(&mut self, now: Timestamp) {
         let mut other_bundles =
             (self.bundles.iter()).filter(|(dealer, _)| **dealer != self.codec.party);
         let is_queued = other_bundles.all(|(_, (_, state))| matches!(state, BundleState::Fetching));
@@ -136,7 +141,7 @@ impl Generation {
     }
 
     /// Fetches the claimed `offers`, and drops all other bundles.
-    pub fn complete_claim(
+    pub(crate) fn complete_claim(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -156,12 +161,12 @@ impl Generation {
     }
 
     /// Returns whether every bundle is held.
-    pub fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         (self.bundles.values()).all(|(_, state)| matches!(state, BundleState::Held(_)))
     }
 
     /// Returns the shares of the held bundles, whose dealers the program names `dealers`.
-    pub fn collect_inputs(&self, dealers: PartySet) -> DealerInputs {
+    pub(crate) fn collect_inputs(&self, dealers: PartySet) -> DealerInputs {
         let mut inputs = DealerInputs::new();
         for (dealer, (_, state)) in dealers.iter().zip(self.bundles.values()) {
             if let BundleState::Held(parts) = state {
@@ -173,7 +178,7 @@ impl Generation {
         inputs
     }
 
-    pub fn build_holding(&self) -> Holding {
+    pub(crate) fn build_holding(&self) -> Holding {
         let own_bundle = self.bundles.get(&self.codec.party);
         Holding {
             offer: (own_bundle.filter(|_| !self.is_claimed)).map(|(offer, _)| offer.clone()),
@@ -189,7 +194,12 @@ impl Generation {
     }
 
     /// Opens the blob `digest` if a bundle waits for it, and returns whether one did.
-    pub fn open_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) -> bool {
+    pub(crate) fn open_blob(
+        &mut self,
+        context: &mut Context,
+        digest: Digest,
+        data: &Bytes,
+    ) -> bool {
         let is_awaited = |offer: &Offer, state: &BundleState| {
             matches!(state, BundleState::Fetching)
                 && get_blob(&self.blobs, offer.dealer, context.party).map(|blob| blob.digest)
@@ -208,7 +218,7 @@ impl Generation {
         false
     }
 
-    pub fn handle_computed(
+    pub(crate) fn handle_computed(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -236,7 +246,7 @@ impl Generation {
     }
 
     /// Frees the bundles for which `is_dropped` holds.
-    pub fn drop_bundles(
+    pub(crate) fn drop_bundles(
         &mut self,
         context: &mut Context,
         content: &mut Content,

@@ -73,7 +73,7 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(party: PartyId, party_count: usize) -> Self {
+    pub(crate) fn new(party: PartyId, party_count: usize) -> Self {
         Self {
             party,
             parties: vec![None; party_count],
@@ -81,7 +81,7 @@ impl Holdings {
         }
     }
 
-    pub fn handle_message(&mut self, sender: PartyId, message: Message) {
+    pub(crate) fn handle_message(&mut self, sender: PartyId, message: Message) {
         let known = self.parties[sender.to_index()].get_or_insert_default();
         if message.is_complete {
             known.clear();
@@ -95,7 +95,7 @@ impl Holdings {
     }
 
     /// Replaces this party's holdings. Returns what the peers must be told, if anything.
-    pub fn set_own(
+    pub(crate) fn set_own(
         &mut self,
         now: Timestamp,
         holdings: BTreeMap<Digest, Holding>,
@@ -122,7 +122,7 @@ impl Holdings {
         })
     }
 
-    pub fn build_complete_message(&self) -> Message {
+    pub(crate) fn build_complete_message(&self) -> Message {
         let own = self.parties[self.party.to_index()].iter().flatten();
         Message {
             is_complete: true,
@@ -130,18 +130,23 @@ impl Holdings {
         }
     }
 
-    pub fn get_holding(&self, party: PartyId, generation: Digest) -> Option<&Holding> {
+    pub(crate) fn get_holding(&self, party: PartyId, generation: Digest) -> Option<&Holding> {
         self.parties[party.to_index()].as_ref()?.get(&generation)
     }
 
     /// Returns those of `parties` that take part in `generation`.
-    pub fn find_members(&self, parties: PartySet, generation: Digest) -> PartySet {
+    pub(crate) fn find_members(&self, parties: PartySet, generation: Digest) -> PartySet {
         let is_member = |&party: &PartyId| self.get_holding(party, generation).is_some();
         parties.iter().filter(is_member).collect()
     }
 
     /// Returns those of `parties` that hold the bundle of `offer`.
-    pub fn find_holders(&self, parties: PartySet, generation: Digest, offer: &Offer) -> PartySet {
+    pub(crate) fn find_holders(
+        &self,
+        parties: PartySet,
+        generation: Digest,
+        offer: &Offer,
+    ) -> PartySet {
         let is_holder = |&party: &PartyId| {
             (self.get_holding(party, generation))
                 .is_some_and(|holding| holding.fingerprints.contains(&offer.get_fingerprint()))
@@ -150,7 +155,7 @@ impl Holdings {
     }
 
     /// Returns those of `parties` that have announced nothing yet.
-    pub fn find_unknown(&self, parties: PartySet) -> PartySet {
+    pub(crate) fn find_unknown(&self, parties: PartySet) -> PartySet {
         let is_unknown = |party: &PartyId| self.parties[party.to_index()].is_none();
         parties.iter().filter(is_unknown).collect()
     }

@@ -18,12 +18,12 @@ use bytes::Bytes;
 
 use self::bundle::BundleCodec;
 use self::claim::GenerationId;
-pub use self::claim::{Claim, Preparation, PreparationId};
-pub use self::demand::{AttemptState, Demand, PreparedProgram, Priority};
+pub(crate) use self::claim::{Claim, Preparation, PreparationId};
+pub(crate) use self::demand::{AttemptState, Demand, PreparedProgram, Priority};
 use self::generation::Generation;
-pub use self::generation::TaskOutput;
+pub(crate) use self::generation::TaskOutput;
 use self::holdings::Holdings;
-pub use self::holdings::Message;
+pub(crate) use self::holdings::Message;
 use crate::content::Content;
 use crate::context::Context;
 use crate::dealing::PairwiseKeys;
@@ -44,7 +44,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(60);
 const MAX_REJECTION_COUNT: usize = 3;
 
 /// What the preparations depend on besides the jobs.
-pub struct ClusterView {
+pub(crate) struct ClusterView {
     /// A claim is usable only under the continuity value that it was dealt for.
     pub continuity: Option<ContinuityValue>,
     /// The parties that deal first.
@@ -54,7 +54,7 @@ pub struct ClusterView {
 }
 
 /// What the owner must do.
-pub enum Event {
+pub(crate) enum Event {
     /// Propose the claim for its register of the job with this digest.
     Proposal(Digest, Claim),
     /// [`Preparations::get_preparation`] has changed for `job`.
@@ -78,7 +78,7 @@ struct JobState {
 }
 
 /// The preparations of one party.
-pub struct Preparations {
+pub(crate) struct Preparations {
     roster: Arc<Roster>,
     identity: Arc<Identity>,
     keys: Arc<PairwiseKeys>,
@@ -95,7 +95,7 @@ pub struct Preparations {
 
 impl Preparations {
     /// Creates the state of `party`, which holds nothing.
-    pub fn new(
+    pub(crate) fn new(
         party: PartyId,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
@@ -116,27 +116,27 @@ impl Preparations {
     }
 
     /// Returns the usable preparation of the job with the digest `job`.
-    pub fn get_preparation(&self, job: Digest) -> Option<&Arc<Preparation>> {
+    pub(crate) fn get_preparation(&self, job: Digest) -> Option<&Arc<Preparation>> {
         self.jobs.get(&job)?.preparation.as_ref()
     }
 
     /// Returns the next event.
-    pub fn poll_event(&mut self) -> Option<Event> {
+    pub(crate) fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 
     /// Returns whether [`Self::advance_jobs`] has anything to do.
-    pub fn should_advance(&self, now: Timestamp) -> bool {
+    pub(crate) fn should_advance(&self, now: Timestamp) -> bool {
         now >= self.next_advance_at.max(self.paused_until)
     }
 
     /// Records that a demand has changed.
-    pub fn mark_changed(&mut self) {
+    pub(crate) fn mark_changed(&mut self) {
         self.next_advance_at = Timestamp::default();
     }
 
     /// Replaces the preparation of the open job with the digest `job`, because its check has failed.
-    pub fn reject_preparation(&mut self, job: Digest) {
+    pub(crate) fn reject_preparation(&mut self, job: Digest) {
         if let Some(job) = self.jobs.get_mut(&job)
             && job.rejected.len() < MAX_REJECTION_COUNT
         {
@@ -145,19 +145,19 @@ impl Preparations {
     }
 
     /// Applies a peer's announcement.
-    pub fn handle_message(&mut self, peer: PartyId, message: Message) {
+    pub(crate) fn handle_message(&mut self, peer: PartyId, message: Message) {
         self.holdings.handle_message(peer, message);
         self.mark_changed();
     }
 
     /// Repeats what `peer` may have missed.
-    pub fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
         let message = self.holdings.build_complete_message();
         message.send_to(context, PartySet::from_iter([peer]));
     }
 
     /// Applies a blob that the content store has loaded.
-    pub fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+    pub(crate) fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
         let mut generations = self.generations.values_mut();
         if generations.any(|generation| generation.open_blob(context, digest, data)) {
             for generation in self.generations.values_mut() {
@@ -167,7 +167,7 @@ impl Preparations {
     }
 
     /// Applies the output of a task.
-    pub fn handle_computed(
+    pub(crate) fn handle_computed(
         &mut self,
         context: &mut Context,
         content: &mut Content,
@@ -180,7 +180,7 @@ impl Preparations {
     }
 
     /// Works on the `demands` that fit the budget, in their order, and frees everything else.
-    pub fn advance_jobs(
+    pub(crate) fn advance_jobs(
         &mut self,
         context: &mut Context,
         content: &mut Content,

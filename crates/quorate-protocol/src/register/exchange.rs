@@ -12,7 +12,12 @@ use crate::ids::{PartyId, PartySet};
 
 impl Registers {
     /// Handles a message from the party `from`.
-    pub fn handle_message(&mut self, context: &mut Context, from: PartyId, message: Message) {
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: PartyId,
+        message: Message,
+    ) {
         let Some(changed) = self.incarnations.receive_vector(from, &message.vector) else {
             return;
         };

@@ -42,12 +42,12 @@ pub(super) struct Incarnations {
 }
 
 impl Incarnations {
-    pub fn get_vector(&self) -> &IncarnationVector {
+    pub(crate) fn get_vector(&self) -> &IncarnationVector {
         &self.vector
     }
 
     /// Raises the vector to `other`, and returns the parties whose entry changed.
-    pub fn merge_vector(&mut self, other: &IncarnationVector) -> PartySet {
+    pub(crate) fn merge_vector(&mut self, other: &IncarnationVector) -> PartySet {
         let mut changed = PartySet::default();
         for (&party, incarnation) in other {
             if self.vector.get(&party) < Some(incarnation) {
@@ -66,7 +66,11 @@ impl Incarnations {
 
     /// Merges the vector of a message from `peer`, and returns the parties whose entry changed.
     /// Returns `None` for an unknown digest; the message must then be dropped.
-    pub fn receive_vector(&mut self, peer: PartyId, encoding: &VectorEncoding) -> Option<PartySet> {
+    pub(crate) fn receive_vector(
+        &mut self,
+        peer: PartyId,
+        encoding: &VectorEncoding,
+    ) -> Option<PartySet> {
         let (changed, is_equal) = match encoding {
             VectorEncoding::Full(vector) => (self.merge_vector(vector), *vector == self.vector),
             VectorEncoding::Digest(digest) => {
@@ -81,12 +85,12 @@ impl Incarnations {
     }
 
     /// Returns the peers that understand the digest of the current vector.
-    pub fn get_agreeing_peers(&self) -> PartySet {
+    pub(crate) fn get_agreeing_peers(&self) -> PartySet {
         self.agreeing_peers
     }
 
     /// Encodes the vector in the shortest form that all `receivers` understand.
-    pub fn encode_vector(&self, receivers: PartySet) -> VectorEncoding {
+    pub(crate) fn encode_vector(&self, receivers: PartySet) -> VectorEncoding {
         match self.digests.front() {
             Some(&digest) if (receivers - self.agreeing_peers).is_empty() => {
                 VectorEncoding::Digest(digest)

@@ -26,7 +26,7 @@ pub(super) struct Instance {
 
 impl Instance {
     /// Keeps the first proposal, except that any other replaces a default.
-    pub fn add_proposal(&mut self, proposal: Proposal) {
+    pub(crate) fn add_proposal(&mut self, proposal: Proposal) {
         let is_replaceable = |current: &Proposal| current.is_default && !proposal.is_default;
         if self.proposal.as_ref().is_none_or(is_replaceable) {
             self.proposal = Some(proposal);
@@ -34,7 +34,7 @@ impl Instance {
     }
 
     /// Records a durable vote of `party`, and returns whether it was new.
-    pub fn record_vote(&mut self, party: PartyId, vote: Vote) -> bool {
+    pub(crate) fn record_vote(&mut self, party: PartyId, vote: Vote) -> bool {
         let known = self.durable_votes.get(&party);
         let is_new = known.is_none_or(|known| vote.is_newer_than(known));
         if is_new {
@@ -44,14 +44,14 @@ impl Instance {
     }
 
     /// Returns the value that a quorum accepted in one ballot.
-    pub fn find_decision(&self, quorums: &Quorums) -> Option<&Bytes> {
+    pub(crate) fn find_decision(&self, quorums: &Quorums) -> Option<&Bytes> {
         let acceptances = self.durable_votes.values().filter_map(Vote::get_acceptance);
         let ((_, value), count) = find_most_frequent(acceptances)?;
         (count >= quorums.vote_count).then_some(value)
     }
 
     /// Applies every rule that changes this party's vote. `nonce` identifies its incarnation.
-    pub fn advance_vote(&mut self, quorums: &Quorums, nonce: u64) {
+    pub(crate) fn advance_vote(&mut self, quorums: &Quorums, nonce: u64) {
         for vote in self.durable_votes.values() {
             self.vote.adopt_ballots(vote);
         }
@@ -63,7 +63,7 @@ impl Instance {
     }
 
     /// Promises a new ballot owned by `nonce`, if there is a value for it.
-    pub fn start_ballot(&mut self, quorums: &Quorums, nonce: u64) {
+    pub(crate) fn start_ballot(&mut self, quorums: &Quorums, nonce: u64) {
         if self.find_ballot_value(quorums).is_some() {
             self.vote.promised = Ballot {
                 round: self.vote.promised.round.saturating_add(1),
@@ -74,7 +74,7 @@ impl Instance {
 
     /// Returns whether no classic ballot has started, and `voters` can no longer give any value
     /// a quorum of endorsements.
-    pub fn is_contested(&self, quorums: &Quorums, voters: PartySet) -> bool {
+    pub(crate) fn is_contested(&self, quorums: &Quorums, voters: PartySet) -> bool {
         if self.vote.promised != Ballot::default() || self.vote.get_accepted_ballot().is_some() {
             return false;
         }

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// The longest name of a group.
-pub const MAX_GROUP_BYTES: usize = 256;
+pub(crate) const MAX_GROUP_BYTES: usize = 256;
 
 /// The longest value or tombstone. Every party sends a value to every other party twice.
-pub const MAX_VALUE_BYTES: usize = 1 << 20;
+pub(crate) const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// The name of a register. Keys are ordered by `group`, then by `index`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct RegisterKey {
 
 impl RegisterKey {
     /// Creates the key of register `index` in `group`.
-    pub fn new(group: &[u8], index: u32) -> Self {
+    pub(crate) fn new(group: &[u8], index: u32) -> Self {
         Self {
             group: Bytes::copy_from_slice(group),
             index,
@@ -37,7 +37,7 @@ impl RegisterKey {
 
 /// Why a proposal or a deletion was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ProposeError {
+pub(crate) enum ProposeError {
     /// The group has a tombstone.
     #[error("the register's group was deleted")]
     Deleted,

@@ -50,26 +50,26 @@ pub(super) struct DecisionLog {
 }
 
 impl DecisionLog {
-    pub fn get_digest(&self) -> u128 {
+    pub(crate) fn get_digest(&self) -> u128 {
         self.digest
     }
 
-    pub fn get_entry(&self, subject: &Subject) -> Option<&(u64, Bytes)> {
+    pub(crate) fn get_entry(&self, subject: &Subject) -> Option<&(u64, Bytes)> {
         self.entries.get(subject)
     }
 
-    pub fn get_decision(&self, key: &RegisterKey) -> Option<&Bytes> {
+    pub(crate) fn get_decision(&self, key: &RegisterKey) -> Option<&Bytes> {
         let (_, value) = self.get_entry(&Subject::Register(key.clone()))?;
         Some(value)
     }
 
-    pub fn get_tombstone(&self, group: Bytes) -> Option<&Bytes> {
+    pub(crate) fn get_tombstone(&self, group: Bytes) -> Option<&Bytes> {
         let (_, value) = self.get_entry(&Subject::Group(group))?;
         Some(value)
     }
 
     /// Returns the decision or the tombstone that ends voting on `key`.
-    pub fn find_outcome(&self, key: &RegisterKey) -> Option<Entry> {
+    pub(crate) fn find_outcome(&self, key: &RegisterKey) -> Option<Entry> {
         let subjects = [
             Subject::Register(key.clone()),
             Subject::Group(key.group.clone()),
@@ -81,7 +81,7 @@ impl DecisionLog {
     }
 
     /// Iterates over the decisions from `first` on, in key order.
-    pub fn iter_decisions(
+    pub(crate) fn iter_decisions(
         &self,
         first: RegisterKey,
     ) -> impl Iterator<Item = (&RegisterKey, &Bytes)> {
@@ -93,7 +93,7 @@ impl DecisionLog {
     }
 
     /// Iterates over the tombstones from the group `first` on, in group order.
-    pub fn iter_tombstones(&self, first: Bytes) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+    pub(crate) fn iter_tombstones(&self, first: Bytes) -> impl Iterator<Item = (&Bytes, &Bytes)> {
         let entries = self.entries.range(Subject::Group(first)..);
         entries.filter_map(|(subject, (_, value))| match subject {
             Subject::Register(_) => None,
@@ -102,7 +102,7 @@ impl DecisionLog {
     }
 
     /// Iterates over the entries from `cursor` on, each with the cursor that follows it.
-    pub fn iter_entries(&self, cursor: Cursor) -> impl Iterator<Item = (Entry, Cursor)> {
+    pub(crate) fn iter_entries(&self, cursor: Cursor) -> impl Iterator<Item = (Entry, Cursor)> {
         let range = (
             Bound::Included(self.resolve_cursor(cursor)),
             Bound::Unbounded,
@@ -117,7 +117,7 @@ impl DecisionLog {
 
     /// Returns the cursor after the last entry. A tombstone follows the decisions that it removes,
     /// so the end never moves back.
-    pub fn get_end(&self) -> Cursor {
+    pub(crate) fn get_end(&self) -> Cursor {
         Cursor {
             segment: self.segments.last().map_or(0, |start| start.segment),
             sequence: self.subjects.keys().last().map_or(0, |last| last + 1),
@@ -125,7 +125,7 @@ impl DecisionLog {
     }
 
     /// Starts the segment of this process, after the stored entries were inserted.
-    pub fn open_segment(&mut self, segment: u64) {
+    pub(crate) fn open_segment(&mut self, segment: u64) {
         let sequence = self.get_end().sequence;
         self.segments.push(Cursor { segment, sequence });
         let excess_count = self.segments.len().saturating_sub(MAX_SEGMENT_COUNT);
@@ -133,13 +133,13 @@ impl DecisionLog {
     }
 
     /// Adds an entry whose subject and `sequence` are unused.
-    pub fn insert_entry(&mut self, sequence: u64, entry: Entry) {
+    pub(crate) fn insert_entry(&mut self, sequence: u64, entry: Entry) {
         self.digest ^= hash_subject(&entry.subject);
         self.subjects.insert(sequence, entry.subject.clone());
         self.entries.insert(entry.subject, (sequence, entry.value));
     }
 
-    pub fn remove_entry(&mut self, subject: &Subject) {
+    pub(crate) fn remove_entry(&mut self, subject: &Subject) {
         if let Some((sequence, _)) = self.entries.remove(subject) {
             self.subjects.remove(&sequence);
             self.digest ^= hash_subject(subject);

@@ -31,16 +31,16 @@ use self::catch_up::CatchUp;
 use self::continuity::Continuity;
 pub use self::continuity::ContinuityValue;
 use self::incarnation::{Incarnation, Incarnations};
-pub use self::key::{MAX_GROUP_BYTES, MAX_VALUE_BYTES, ProposeError, RegisterKey};
+pub(crate) use self::key::{ProposeError, RegisterKey};
 use self::log::{DecisionLog, Entry, Subject};
 pub use self::message::Message;
 use self::quorums::Quorums;
-pub use self::records::RECORD_PREFIX;
 use self::records::RecordName;
 use self::sync::SyncProgress;
 use self::vote::Proposal;
 use self::vote_delay::VoteDelay;
-pub use self::voting::MAX_UNDECIDED_COUNT;
+#[cfg(test)]
+pub(crate) use self::voting::MAX_UNDECIDED_COUNT;
 use self::voting::OpenRegister;
 use self::writer::Writer;
 use crate::context::Context;
@@ -115,7 +115,7 @@ pub struct Registers {
 
 impl Registers {
     /// Loads the registers and starts their sync.
-    pub fn new(
+    pub(crate) fn new(
         context: &mut Context,
         threshold: usize,
         stored: &StoredState,
@@ -149,7 +149,11 @@ impl Registers {
 
     /// Proposes `value`. One party's call suffices, and it has no effect on a decided register.
     /// The proposal survives a crash of this party once its vote is durable.
-    pub fn propose_value(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
+    pub(crate) fn propose_value(
+        &mut self,
+        key: RegisterKey,
+        value: Bytes,
+    ) -> Result<(), ProposeError> {
         let is_default = false;
         self.add_proposal(key, Proposal { value, is_default })
     }
@@ -157,14 +161,22 @@ impl Registers {
     /// Proposes `value` because this party's clock has passed a deadline. A default is decided only
     /// after t+1 parties have made this call, with any values, and a contested ballot prefers an
     /// ordinary proposal.
-    pub fn propose_default(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
+    pub(crate) fn propose_default(
+        &mut self,
+        key: RegisterKey,
+        value: Bytes,
+    ) -> Result<(), ProposeError> {
         let is_default = true;
         self.add_proposal(key, Proposal { value, is_default })
     }
 
     /// Deletes `group` at all parties. None of its registers is decided again at a party that has
     /// the tombstone. Each party keeps the first `tombstone` that it learns.
-    pub fn delete_group(&mut self, group: Bytes, tombstone: Bytes) -> Result<(), ProposeError> {
+    pub(crate) fn delete_group(
+        &mut self,
+        group: Bytes,
+        tombstone: Bytes,
+    ) -> Result<(), ProposeError> {
         key::check_lengths(&group, &tombstone)?;
         self.learn_entries([Entry {
             subject: Subject::Group(group),
@@ -174,7 +186,7 @@ impl Registers {
     }
 
     /// Returns an error if a register is known to have two decisions.
-    pub fn check_invariants(&self) -> Result<(), String> {
+    pub(crate) fn check_invariants(&self) -> Result<(), String> {
         match &self.conflicting_key {
             Some(key) => Err(format!("the register {key:?} has two decisions")),
             None => Ok(()),
@@ -182,51 +194,55 @@ impl Registers {
     }
 
     /// Returns whether the party has caught up since its start, so that it may answer clients.
-    pub fn is_synced(&self) -> bool {
+    pub(crate) fn is_synced(&self) -> bool {
         self.sync.is_none()
     }
 
     /// Returns the continuity value, or `None` while this party recovers it.
-    pub fn get_continuity(&self) -> Option<ContinuityValue> {
+    pub(crate) fn get_continuity(&self) -> Option<ContinuityValue> {
         self.continuity.get_value()
     }
 
     /// Returns the continuity value if the job of `group` is bound to `plan` under it. Otherwise
     /// [`RegisterEvent::Bound`] follows. No party ever gets the same value for another plan.
-    pub fn bind_decided_plan(&mut self, group: &[u8], plan: Digest) -> Option<ContinuityValue> {
+    pub(crate) fn bind_decided_plan(
+        &mut self,
+        group: &[u8],
+        plan: Digest,
+    ) -> Option<ContinuityValue> {
         self.continuity.bind_plan(group, plan, true)
     }
 
     /// Starts the binding of `plan` before its decision. If another plan is decided, the
     /// continuity value may have to change.
-    pub fn endorse_probable_plan(&mut self, group: &[u8], plan: Digest) {
+    pub(crate) fn endorse_probable_plan(&mut self, group: &[u8], plan: Digest) {
         self.continuity.bind_plan(group, plan, false);
     }
 
     /// Returns whether this party has accepted a value in every pending register of `group` whose
     /// index is below `end_index`.
-    pub fn is_group_accepted(&self, group: &[u8], end_index: u32) -> bool {
+    pub(crate) fn is_group_accepted(&self, group: &[u8], end_index: u32) -> bool {
         let keys = RegisterKey::new(group, 0)..RegisterKey::new(group, end_index);
         (self.open_registers.range(keys)).all(|(_, register)| register.is_accepted)
     }
 
     /// Returns whether the disk was intact at start, or the party has since recovered its state.
-    pub fn has_intact_state(&self) -> bool {
+    pub(crate) fn has_intact_state(&self) -> bool {
         self.is_source
     }
 
     /// Returns whether this party knows a proposal or a vote for `key`, but no decision.
-    pub fn is_pending(&self, key: &RegisterKey) -> bool {
+    pub(crate) fn is_pending(&self, key: &RegisterKey) -> bool {
         self.open_registers.contains_key(key)
     }
 
     /// Returns the decision of `key`, if this party has learned it.
-    pub fn get_decision(&self, key: &RegisterKey) -> Option<&Bytes> {
+    pub(crate) fn get_decision(&self, key: &RegisterKey) -> Option<&Bytes> {
         self.log.get_decision(key)
     }
 
     /// Returns the decision of `key`, or else the value of its last `Probable` event.
-    pub fn get_probable(&self, key: &RegisterKey) -> Option<&Bytes> {
+    pub(crate) fn get_probable(&self, key: &RegisterKey) -> Option<&Bytes> {
         match self.open_registers.get(key) {
             Some(register) => register.probable_value.as_ref(),
             None => self.get_decision(key),
@@ -234,12 +250,12 @@ impl Registers {
     }
 
     /// Returns the tombstone of `group`, if it was deleted.
-    pub fn get_tombstone(&self, group: &[u8]) -> Option<&Bytes> {
+    pub(crate) fn get_tombstone(&self, group: &[u8]) -> Option<&Bytes> {
         self.log.get_tombstone(Bytes::copy_from_slice(group))
     }
 
     /// Iterates over the decisions of `group`, in index order.
-    pub fn iter_group<'a>(
+    pub(crate) fn iter_group<'a>(
         &'a self,
         group: &'a [u8],
     ) -> impl Iterator<Item = (&'a RegisterKey, &'a Bytes)> {
@@ -248,7 +264,7 @@ impl Registers {
     }
 
     /// Iterates over the decisions of all groups that start with `prefix`, in key order.
-    pub fn iter_decisions<'a>(
+    pub(crate) fn iter_decisions<'a>(
         &'a self,
         prefix: &'a [u8],
     ) -> impl Iterator<Item = (&'a RegisterKey, &'a Bytes)> {
@@ -257,7 +273,7 @@ impl Registers {
     }
 
     /// Iterates over the deleted groups that start with `prefix`, with their tombstones.
-    pub fn iter_tombstones<'a>(
+    pub(crate) fn iter_tombstones<'a>(
         &'a self,
         prefix: &'a [u8],
     ) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> {
@@ -266,7 +282,7 @@ impl Registers {
     }
 
     /// Runs the timers.
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         self.poll_sync_timer(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
@@ -289,19 +305,19 @@ impl Registers {
     }
 
     /// Until `time`, sends a new vote only if its register is still undecided shortly afterwards.
-    pub fn delay_votes_until(&mut self, time: crate::time::Timestamp) {
+    pub(crate) fn delay_votes_until(&mut self, time: crate::time::Timestamp) {
         self.vote_delay.activate_until(time);
     }
 
     /// Repeats the exchanges with `peer`, because messages to or from it may have been lost.
-    pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         self.resend_votes(context, peer);
         self.send_pull_request(context, peer);
         self.continuity.handle_peer_returned(peer);
     }
 
     /// Returns the next event. When none is left, it starts one write for all changes so far.
-    pub fn poll_event(&mut self, context: &mut Context) -> Option<RegisterEvent> {
+    pub(crate) fn poll_event(&mut self, context: &mut Context) -> Option<RegisterEvent> {
         if self.events.is_empty() && self.writer.is_batch_due(context.now) {
             self.advance_registers(context);
         }

@@ -14,7 +14,7 @@ pub(super) struct Quorums {
 }
 
 impl Quorums {
-    pub fn new(party_count: usize, threshold: usize) -> Self {
+    pub(crate) fn new(party_count: usize, threshold: usize) -> Self {
         Self {
             vote_count: 2 * threshold + 1,
             default_count: threshold + 1,
@@ -24,7 +24,7 @@ impl Quorums {
     }
 
     /// Returns whether a party may vote after a sync with these numbers of parties.
-    pub fn is_sync_complete(&self, responder_count: usize, source_count: usize) -> bool {
+    pub(crate) fn is_sync_complete(&self, responder_count: usize, source_count: usize) -> bool {
         responder_count >= self.responder_count && source_count >= self.source_count
     }
 }

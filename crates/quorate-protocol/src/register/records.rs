@@ -13,7 +13,7 @@ use crate::ids::{PartyId, encode_value};
 use crate::storage::{DiskCondition, RecordKey, StoredState};
 
 /// The first byte of every record key of the registers.
-pub const RECORD_PREFIX: u8 = b'r';
+pub(crate) const RECORD_PREFIX: u8 = b'r';
 
 /// The second byte of every record key.
 const FORMAT_VERSION: u8 = 1;

@@ -36,12 +36,12 @@ pub(super) enum EndorsementState {
 
 impl EndorsementState {
     /// Returns whether the party supports the value, and has not just copied it in a sync.
-    pub fn is_supporting(self) -> bool {
+    pub(crate) fn is_supporting(self) -> bool {
         matches!(self, Self::Cast | Self::Void)
     }
 
     /// Returns whether the party abstains from ballot 0.
-    pub fn is_abstaining(self) -> bool {
+    pub(crate) fn is_abstaining(self) -> bool {
         matches!(self, Self::Ambiguous | Self::Void)
     }
 }
@@ -67,7 +67,7 @@ pub(super) struct Vote {
 
 impl Vote {
     /// Returns the endorsed or accepted value.
-    pub fn get_value(&self) -> Option<&Bytes> {
+    pub(crate) fn get_value(&self) -> Option<&Bytes> {
         match &self.choice {
             Choice::Empty => None,
             Choice::Endorsed(Proposal { value, .. }, _) | Choice::Accepted(_, value) => Some(value),
@@ -75,7 +75,7 @@ impl Vote {
     }
 
     /// Returns the endorsement, unless a value was accepted.
-    pub fn get_endorsement(&self) -> Option<(&Proposal, EndorsementState)> {
+    pub(crate) fn get_endorsement(&self) -> Option<(&Proposal, EndorsementState)> {
         match &self.choice {
             Choice::Endorsed(proposal, state) => Some((proposal, *state)),
             _ => None,
@@ -83,7 +83,7 @@ impl Vote {
     }
 
     /// Returns the ballot of the accepted value.
-    pub fn get_accepted_ballot(&self) -> Option<Ballot> {
+    pub(crate) fn get_accepted_ballot(&self) -> Option<Ballot> {
         match self.choice {
             Choice::Accepted(ballot, _) => Some(ballot),
             _ => None,
@@ -92,7 +92,7 @@ impl Vote {
 
     /// Returns the acceptance that counts toward a decision. A value that was adopted after a
     /// higher promise is only reported to that ballot's owner.
-    pub fn get_acceptance(&self) -> Option<(Ballot, &Bytes)> {
+    pub(crate) fn get_acceptance(&self) -> Option<(Ballot, &Bytes)> {
         match &self.choice {
             Choice::Accepted(ballot, value) if *ballot == self.promised => Some((*ballot, value)),
             _ => None,
@@ -100,7 +100,7 @@ impl Vote {
     }
 
     /// Compares two votes of one incarnation.
-    pub fn is_newer_than(&self, other: &Self) -> bool {
+    pub(crate) fn is_newer_than(&self, other: &Self) -> bool {
         let get_progress = |vote: &Self| {
             let state = vote.get_endorsement().map(|(_, state)| state);
             (vote.promised, vote.get_accepted_ballot(), state)
@@ -109,7 +109,7 @@ impl Vote {
     }
 
     /// Promises and accepts what `other` did, where its ballot is higher.
-    pub fn adopt_ballots(&mut self, other: &Self) {
+    pub(crate) fn adopt_ballots(&mut self, other: &Self) {
         self.promised = self.promised.max(other.promised);
         if other.get_accepted_ballot() > self.get_accepted_ballot() {
             self.choice = other.choice.clone();
@@ -117,7 +117,7 @@ impl Vote {
     }
 
     /// Assumes that an earlier incarnation of this party voted like `source`.
-    pub fn recover_from(&mut self, source: &Self) {
+    pub(crate) fn recover_from(&mut self, source: &Self) {
         self.adopt_ballots(source);
         let Some((proposal, source_state)) = source.get_endorsement() else {
             return;

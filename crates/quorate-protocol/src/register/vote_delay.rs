@@ -16,12 +16,12 @@ pub(super) struct VoteDelay {
 }
 
 impl VoteDelay {
-    pub fn activate_until(&mut self, time: Timestamp) {
+    pub(crate) fn activate_until(&mut self, time: Timestamp) {
         self.active_until = time;
     }
 
     /// Returns whether a new vote for `key` is delayed.
-    pub fn delay_vote(&mut self, now: Timestamp, key: &RegisterKey) -> bool {
+    pub(crate) fn delay_vote(&mut self, now: Timestamp, key: &RegisterKey) -> bool {
         if now < self.active_until {
             self.send_times
                 .entry(key.clone())
@@ -31,7 +31,7 @@ impl VoteDelay {
     }
 
     /// Returns the registers whose delay has passed.
-    pub fn take_due_keys(&mut self, now: Timestamp) -> Vec<RegisterKey> {
+    pub(crate) fn take_due_keys(&mut self, now: Timestamp) -> Vec<RegisterKey> {
         let due = self.send_times.extract_if(.., |_, time| *time <= now);
         due.map(|(key, _)| key).collect()
     }

@@ -20,7 +20,7 @@ use crate::retry::RetryTimer;
 use crate::time::{Timestamp, scale_timeout};
 
 /// Above this number of undecided registers, the caller cannot open another.
-pub const MAX_UNDECIDED_COUNT: usize = 1 << 16;
+pub(crate) const MAX_UNDECIDED_COUNT: usize = 1 << 16;
 
 /// Peers' votes have a higher limit, so that registers opened elsewhere can still be decided.
 const MAX_UNDECIDED_COUNT_FOR_PEERS: usize = 4 * MAX_UNDECIDED_COUNT;

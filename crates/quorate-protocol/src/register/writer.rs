@@ -50,45 +50,45 @@ struct PendingWrite {
 }
 
 impl Writer {
-    pub fn mark_dirty(&mut self, name: RecordName) {
+    pub(crate) fn mark_dirty(&mut self, name: RecordName) {
         self.dirty_records.insert(name);
         self.is_write_needed = true;
     }
 
-    pub fn mark_vote_dirty(&mut self, key: RegisterKey) {
+    pub(crate) fn mark_vote_dirty(&mut self, key: RegisterKey) {
         self.mark_dirty(RecordName::Subject(Subject::Register(key)));
     }
 
-    pub fn is_batch_due(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_batch_due(&self, now: Timestamp) -> bool {
         now >= self.next_batch_at
     }
 
     /// Adds `name` to the next write without causing one.
-    pub fn defer_write(&mut self, name: RecordName) {
+    pub(crate) fn defer_write(&mut self, name: RecordName) {
         self.dirty_records.insert(name);
     }
 
     /// Keeps the votes of the write in flight from being sent under a later incarnation.
-    pub fn discard_unsent_votes(&mut self) {
+    pub(crate) fn discard_unsent_votes(&mut self) {
         if let Some(write) = &mut self.pending_write {
             write.votes.clear();
         }
     }
 
     #[cfg(test)]
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         !self.is_write_needed && self.pending_write.is_none()
     }
 
     /// Returns whether the disk holds `incarnation` of `party`.
-    pub fn is_recorded(&self, party: PartyId, incarnation: Incarnation) -> bool {
+    pub(crate) fn is_recorded(&self, party: PartyId, incarnation: Incarnation) -> bool {
         self.durable_vector.get(&party) == Some(&incarnation)
     }
 }
 
 impl Registers {
     /// Handles the outcome of a write, and returns whether `id` belongs to the registers.
-    pub fn handle_written(
+    pub(crate) fn handle_written(
         &mut self,
         context: &mut Context,
         id: WriteId,

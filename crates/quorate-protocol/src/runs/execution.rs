@@ -100,7 +100,7 @@ impl Runs {
 
     /// Records the outcome of `plan`, if it is decided and has one. Returns its job if that had
     /// ended before, because the party has then adopted the result of another attempt.
-    pub fn end_job(
+    pub(crate) fn end_job(
         &self,
         context: &Context,
         resources: &mut Resources,
@@ -122,7 +122,7 @@ impl Runs {
     }
 
     /// Passes the engine's `request` to the input store, with the record that its plan names.
-    pub fn load_input(
+    pub(crate) fn load_input(
         &self,
         context: &mut Context,
         resources: &mut Resources,
@@ -138,7 +138,7 @@ impl Runs {
     }
 
     /// Handles the decision of the register `index` of the job `id`, which belongs to the engine.
-    pub fn handle_decision(
+    pub(crate) fn handle_decision(
         context: &mut Context,
         resources: &mut Resources,
         (id, index): (&JobId, u32),
@@ -151,7 +151,7 @@ impl Runs {
     }
 
     /// Proposes `value` for the dealing register `index` of the job with the digest `job`.
-    pub fn propose_dealing(
+    pub(crate) fn propose_dealing(
         &self,
         directory: &mut Directory,
         job: Digest,
@@ -169,7 +169,12 @@ impl Runs {
     }
 
     /// Proposes the `outcome` of `plan`. A failure takes effect once t+1 parties propose it.
-    pub fn propose_outcome(&self, directory: &mut Directory, plan: Digest, outcome: &Outcome) {
+    pub(crate) fn propose_outcome(
+        &self,
+        directory: &mut Directory,
+        plan: Digest,
+        outcome: &Outcome,
+    ) {
         let Some(id) = self.jobs_by_plan.get(&plan) else {
             return;
         };

@@ -16,7 +16,7 @@ use quorate_api::job_id::JobId;
 
 use self::backlog::Backlog;
 pub(crate) use self::randomness::Randomness;
-pub use self::repair::LostInputs;
+pub(crate) use self::repair::LostInputs;
 use self::repair::RepairOrder;
 pub(crate) use self::resources::Resources;
 use crate::context::Context;
@@ -41,7 +41,7 @@ pub(crate) struct Runs {
 }
 
 impl Runs {
-    pub fn new(party_count: usize, randomness: Randomness) -> Self {
+    pub(crate) fn new(party_count: usize, randomness: Randomness) -> Self {
         Self {
             started_plans: BTreeMap::new(),
             jobs_by_plan: BTreeMap::new(),
@@ -53,7 +53,12 @@ impl Runs {
     }
 
     /// Adds a job whose plan this party has just learned to the backlog, if it belongs there.
-    pub fn defer_old_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
+    pub(crate) fn defer_old_job(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) {
         let Some(plan) = resources.directory.get_job(id).and_then(Job::get_plan) else {
             return;
         };
@@ -75,7 +80,7 @@ impl Runs {
     }
 
     /// Applies a change of the job `id`, which may have been deleted.
-    pub fn advance_job(
+    pub(crate) fn advance_job(
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
@@ -128,7 +133,12 @@ impl Runs {
     }
 
     /// Drops all state of a job that the directory is about to remove.
-    pub fn remove_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
+    pub(crate) fn remove_job(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) {
         self.stop_run(context, resources, id);
         self.randomness.stop_dealing(context, resources, id);
         if let Some(job) = resources.directory.get_job(id) {
@@ -136,11 +146,11 @@ impl Runs {
         }
     }
 
-    pub fn update_continuity(&self, resources: &mut Resources) {
+    pub(crate) fn update_continuity(&self, resources: &mut Resources) {
         self.randomness.update_continuity(resources);
     }
 
-    pub fn advance_backlog(&mut self, context: &mut Context, resources: &mut Resources) {
+    pub(crate) fn advance_backlog(&mut self, context: &mut Context, resources: &mut Resources) {
         if self.backlog.is_empty() {
             return;
         }
@@ -154,43 +164,43 @@ impl Runs {
         engine.query_plans(context, &plans);
     }
 
-    pub fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
+    pub(crate) fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.repair_order).handle_tick(context, resources, &self.backlog);
     }
 
-    pub fn handle_lost_inputs(&mut self, message: LostInputs) {
+    pub(crate) fn handle_lost_inputs(&mut self, message: LostInputs) {
         self.repair_order.handle_message(message);
     }
 
     /// Returns the number of blobs, input shares and results that the party lacks and can still get.
-    pub fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
+    pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
         (self.repair_order).count_missing_blobs(context, resources, &self.backlog)
     }
 
     /// Lets a deferred `plan` that a client waits for start next.
-    pub fn prioritize_plan(&mut self, plan: Digest) {
+    pub(crate) fn prioritize_plan(&mut self, plan: Digest) {
         self.backlog.prioritize_job(plan);
     }
 
-    pub fn get_started_plan(&self, id: &JobId) -> Option<&HashedPlan> {
+    pub(crate) fn get_started_plan(&self, id: &JobId) -> Option<&HashedPlan> {
         self.started_plans.get(id)
     }
 
     /// Returns the decided plan of the job, if the engine knows that it is decided.
-    pub fn get_started_decision(&self, id: &JobId) -> Option<DecidedPlan> {
+    pub(crate) fn get_started_decision(&self, id: &JobId) -> Option<DecidedPlan> {
         self.started_plans.get(id)?.decision
     }
 
-    pub fn get_job_id(&self, plan: Digest) -> Option<&JobId> {
+    pub(crate) fn get_job_id(&self, plan: Digest) -> Option<&JobId> {
         self.jobs_by_plan.get(&plan)
     }
 
-    pub fn iter_active_jobs(&self) -> impl Iterator<Item = &JobId> {
+    pub(crate) fn iter_active_jobs(&self) -> impl Iterator<Item = &JobId> {
         self.active_jobs.iter()
     }
 
     /// Returns the number of jobs that are collecting inputs or running.
-    pub fn count_active_jobs(&self, directory: &Directory) -> usize {
+    pub(crate) fn count_active_jobs(&self, directory: &Directory) -> usize {
         let is_active = |id: &&JobId| match self.get_started_decision(id) {
             Some(plan) => !self.backlog.contains_job(plan.get_digest()),
             None => directory.get_job(id).and_then(Job::get_plan).is_none(),
@@ -199,7 +209,7 @@ impl Runs {
     }
 
     /// Returns the first violated invariant.
-    pub fn check_invariants(&self, directory: &Directory) -> Result<(), String> {
+    pub(crate) fn check_invariants(&self, directory: &Directory) -> Result<(), String> {
         let is_inactive = |id: &&JobId| directory.get_job(id).is_none_or(Job::has_ended);
         if let Some(id) = self.active_jobs.iter().find(is_inactive) {
             return Err(format!("active_jobs has the ended or deleted job {id}"));

@@ -42,7 +42,7 @@ fn build_demand<'a>(
 
 impl Runs {
     /// Tells the preparations which jobs need one, and carries out their events.
-    pub fn advance_preparations(&self, context: &mut Context, resources: &mut Resources) {
+    pub(crate) fn advance_preparations(&self, context: &mut Context, resources: &mut Resources) {
         if !resources.preparations.should_advance(context.now) {
             return;
         }

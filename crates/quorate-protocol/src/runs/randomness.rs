@@ -31,7 +31,7 @@ pub(super) fn get_dealing_index(job: &Job, index: u32) -> u32 {
 }
 
 /// Where the masks of all jobs come from.
-pub enum Randomness {
+pub(crate) enum Randomness {
     /// The PRSS keys of each plan's key epoch.
     Prss,
     /// The keys of the dealing, and the jobs that the engine deals for, by their digests.

@@ -53,7 +53,7 @@ pub(super) struct RepairOrder {
 
 impl RepairOrder {
     /// Applies a change of the job `id`, which may have been deleted.
-    pub fn update_job(&mut self, resources: &mut Resources, id: &JobId) {
+    pub(crate) fn update_job(&mut self, resources: &mut Resources, id: &JobId) {
         if let Some(job) = self.jobs.get(id) {
             self.order.remove(&(job.rank, id.clone()));
         }
@@ -81,7 +81,7 @@ impl RepairOrder {
         scanned.filter_map(|(_, id)| directory.get_job(id))
     }
 
-    pub fn handle_message(&mut self, LostInputs(id, banks): LostInputs) {
+    pub(crate) fn handle_message(&mut self, LostInputs(id, banks): LostInputs) {
         if let Some(job) = self.jobs.get_mut(&id) {
             job.reported_banks = job.reported_banks | banks;
         }
@@ -97,7 +97,7 @@ impl RepairOrder {
         })
     }
 
-    pub fn handle_tick(
+    pub(crate) fn handle_tick(
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
@@ -112,7 +112,7 @@ impl RepairOrder {
         }
     }
 
-    pub fn count_missing_blobs(
+    pub(crate) fn count_missing_blobs(
         &self,
         context: &Context,
         resources: &Resources,
@@ -132,7 +132,7 @@ impl RepairOrder {
     }
 
     /// Returns the cause of the failure of the job `id`, if inputs of it were reported as lost.
-    pub fn describe_lost_inputs(&self, roster: &Roster, id: &JobId) -> Option<String> {
+    pub(crate) fn describe_lost_inputs(&self, roster: &Roster, id: &JobId) -> Option<String> {
         let banks = self.jobs.get(id)?.reported_banks & roster.get_parties();
         let members = roster.get_members();
         let names: Vec<_> = banks

@@ -14,7 +14,7 @@ use crate::inputs::InputStore;
 use crate::preparation::Preparations;
 
 /// None of these components holds another.
-pub struct Resources {
+pub(crate) struct Resources {
     pub(crate) directory: Directory,
     pub content: Content,
     pub(crate) inputs: Box<dyn InputStore>,
@@ -35,7 +35,7 @@ impl Resources {
     }
 
     /// Returns the banks whose saved inputs to an unended `job` are proven to be gone.
-    pub fn find_lost_banks(&self, job: &Job) -> PartySet {
+    pub(crate) fn find_lost_banks(&self, job: &Job) -> PartySet {
         let is_lost = |InputRecord { bundle, .. }: &InputRecord| {
             (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
                 || self.inputs.is_lost(&self.content, bundle.header.digest)

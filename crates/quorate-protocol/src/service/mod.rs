@@ -24,7 +24,7 @@ pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
 use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer};
 use self::reads::{Outcome, load_content, read_definition, read_occurrence, read_slot};
-pub use self::relay::RelayMessage;
+pub(crate) use self::relay::RelayMessage;
 use self::relay::{Relay, forward_request};
 use self::release::Releases;
 pub(crate) use self::release::ViewShare;
@@ -57,7 +57,7 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(
+    pub(crate) fn new(
         party: PartyId,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
@@ -73,26 +73,26 @@ impl Service {
         }
     }
 
-    pub fn get_host_mut(&mut self) -> &mut HostStatus {
+    pub(crate) fn get_host_mut(&mut self) -> &mut HostStatus {
         &mut self.host
     }
 
-    pub fn get_uploads(&self) -> &Uploads {
+    pub(crate) fn get_uploads(&self) -> &Uploads {
         &self.uploads
     }
 
-    pub fn get_uploads_mut(&mut self) -> &mut Uploads {
+    pub(crate) fn get_uploads_mut(&mut self) -> &mut Uploads {
         &mut self.uploads
     }
 
     /// Drops the unanswered requests of `client`. Its uploads and proposals continue.
-    pub fn handle_client_closed(&mut self, client: ClientId) {
+    pub(crate) fn handle_client_closed(&mut self, client: ClientId) {
         self.uploads.handle_client_closed(client);
         let relay = None;
         self.requests.remove_origin(Origin { client, relay });
     }
 
-    pub fn handle_relay_message(
+    pub(crate) fn handle_relay_message(
         &self,
         context: &mut Context,
         peer: PartyId,
@@ -101,7 +101,7 @@ impl Service {
         self.relay.handle_message(context, peer, message);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
+    pub(crate) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.uploads).handle_tick(context, resources);
         for origin in self.relay.take_expired_origins(context.now) {
             self.requests.remove_origin(origin);
@@ -109,16 +109,16 @@ impl Service {
     }
 
     /// Returns the jobs, without their occurrences, that requests wait for.
-    pub fn iter_awaited_jobs(&self) -> impl Iterator<Item = &JobId> {
+    pub(crate) fn iter_awaited_jobs(&self) -> impl Iterator<Item = &JobId> {
         self.requests.iter_job_names()
     }
 
     /// Makes the requests for the job `id` repeat their one-time step.
-    pub fn restart_requests(&mut self, id: &JobId) {
+    pub(crate) fn restart_requests(&mut self, id: &JobId) {
         self.requests.restart_requests(id);
     }
 
-    pub fn release_share(
+    pub(crate) fn release_share(
         &mut self,
         context: &mut Context,
         directory: &Directory,
@@ -128,7 +128,7 @@ impl Service {
         (self.releases).release_share(context, directory, &mut self.requests, id, share);
     }
 
-    pub fn accept_request(
+    pub(crate) fn accept_request(
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
@@ -204,7 +204,7 @@ impl Service {
     }
 
     /// Evaluates the requests for the job `id`, which has changed or was deleted.
-    pub fn serve_job_requests(
+    pub(crate) fn serve_job_requests(
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
@@ -231,7 +231,7 @@ impl Service {
     }
 
     /// Answers the requests for the blob `digest`.
-    pub fn send_content(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+    pub(crate) fn send_content(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
         let requesters: Vec<_> = (self.requests.iter_requests())
             .filter(|(_, request)| {
                 request.is_started

@@ -27,13 +27,13 @@ pub struct Requester {
 
 impl Requester {
     /// Names a request on a connection to this party.
-    pub fn new(client: ClientId, request_id: u64) -> Self {
+    pub(crate) fn new(client: ClientId, request_id: u64) -> Self {
         let relay = None;
         let origin = Origin { client, relay };
         Self { origin, request_id }
     }
 
-    pub fn send_response(self, context: &mut Context, body: ResponseBody) {
+    pub(crate) fn send_response(self, context: &mut Context, body: ResponseBody) {
         if let Some(relay) = self.origin.relay {
             return return_response(context, self, relay, &body);
         }

@@ -110,14 +110,19 @@ fn send_payload(
 }
 
 impl Relay {
-    pub fn new(roster: Arc<Roster>) -> Self {
+    pub(crate) fn new(roster: Arc<Roster>) -> Self {
         Self {
             roster,
             relayed_origins: BTreeMap::new(),
         }
     }
 
-    pub fn handle_message(&self, context: &mut Context, peer: PartyId, message: RelayMessage) {
+    pub(crate) fn handle_message(
+        &self,
+        context: &mut Context,
+        peer: PartyId,
+        message: RelayMessage,
+    ) {
         let RelayMessage {
             connection,
             request_id,
@@ -163,11 +168,11 @@ impl Relay {
         self.relayed_origins.len() >= MAX_PENDING_REQUEST_COUNT.max(scaled_count)
     }
 
-    pub fn renew_origin(&mut self, now: Timestamp, origin: Origin) {
+    pub(crate) fn renew_origin(&mut self, now: Timestamp, origin: Origin) {
         self.relayed_origins.insert(origin, now + REQUEST_LIFETIME);
     }
 
-    pub fn take_expired_origins(&mut self, now: Timestamp) -> impl Iterator<Item = Origin> {
+    pub(crate) fn take_expired_origins(&mut self, now: Timestamp) -> impl Iterator<Item = Origin> {
         let expired = (self.relayed_origins).extract_if(.., move |_, time| *time <= now);
         expired.map(|(origin, _)| origin)
     }

@@ -23,7 +23,7 @@ use crate::runs::{Resources, Runs};
 use crate::sealing::Sealed;
 
 /// This party's share of one view of a result.
-pub struct ViewShare {
+pub(crate) struct ViewShare {
     pub plan: Digest,
     pub view: usize,
     pub attempt: u32,
@@ -39,7 +39,7 @@ pub(super) struct Releases {
 }
 
 impl Releases {
-    pub fn new(identity: Arc<Identity>, random: Entropy) -> Self {
+    pub(crate) fn new(identity: Arc<Identity>, random: Entropy) -> Self {
         Self {
             identity,
             random,
@@ -47,13 +47,13 @@ impl Releases {
         }
     }
 
-    pub fn remove_job(&mut self, id: &JobId) {
+    pub(crate) fn remove_job(&mut self, id: &JobId) {
         self.requested_views.retain(|(other, _)| other != id);
     }
 
     /// Asks the engine for the member's view. The request stays pending after its share is sent,
     /// because the party may later adopt the result of another attempt.
-    pub fn request_result(
+    pub(crate) fn request_result(
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
@@ -85,7 +85,7 @@ impl Releases {
         Ok(None)
     }
 
-    pub fn release_share(
+    pub(crate) fn release_share(
         &mut self,
         context: &mut Context,
         directory: &Directory,

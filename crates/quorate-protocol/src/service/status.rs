@@ -18,7 +18,7 @@ use crate::storage::WriteError;
 
 /// What the party's process observes. It is only reported to clients.
 #[derive(Default)]
-pub struct HostStatus {
+pub(crate) struct HostStatus {
     pub disk_error: Option<WriteError>,
 }
 

@@ -67,7 +67,7 @@ struct UnwrittenUpload {
     receipt: Option<Signature>,
 }
 
-pub struct Uploads {
+pub(crate) struct Uploads {
     roster: Arc<Roster>,
     identity: Arc<Identity>,
     transfers: transfer::Receiver,
@@ -96,11 +96,11 @@ impl Uploads {
     }
 
     /// Returns whether this party's bank needs its link now.
-    pub fn is_link_reserved(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_link_reserved(&self, now: Timestamp) -> bool {
         self.transfers.is_link_saturated(now) || self.link_reservation.is_needed(now)
     }
 
-    pub fn get_received_bytes(&self) -> u64 {
+    pub(crate) fn get_received_bytes(&self) -> u64 {
         self.transfers.get_uploaded_bytes()
     }
 
@@ -112,11 +112,11 @@ impl Uploads {
         self.transfers.handle_client_closed(client);
     }
 
-    pub fn handle_peer_returned(&mut self, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, peer: PartyId) {
         self.transfers.handle_peer_returned(peer);
     }
 
-    pub fn handle_message(
+    pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
         resources: &Resources,
@@ -202,7 +202,7 @@ impl Uploads {
         }
     }
 
-    pub fn store_upload(
+    pub(crate) fn store_upload(
         &mut self,
         context: &mut Context,
         content: &mut Content,

@@ -67,12 +67,12 @@ impl Assembly {
     }
 
     /// Returns the size of the prefix without a gap.
-    pub fn get_received_bytes(&self) -> u64 {
+    pub(crate) fn get_received_bytes(&self) -> u64 {
         self.prefix_bytes
     }
 
     /// Returns how fast the prefix has grown since the last interruption.
-    pub fn get_rate(&self) -> RateSample {
+    pub(crate) fn get_rate(&self) -> RateSample {
         self.rate
     }
 

@@ -7,8 +7,5 @@ mod receiver;
 mod tests;
 
 pub use self::assembly::Assembly;
-pub use self::receiver::{Receiver, Upstream};
-pub use quorate_api::transfer::{
-    BundleData, Message, Output, RateSample, Sender, StorageOutcome, Strategy, TransferId,
-    TransferRange, TransferStatus,
-};
+pub(crate) use self::receiver::{Receiver, Upstream};
+pub(crate) use quorate_api::transfer::{BundleData, Message, TransferId};

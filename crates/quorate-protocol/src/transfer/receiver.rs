@@ -32,7 +32,7 @@ const REACHABILITY_DURATION: Duration = Duration::from_secs(4);
 
 /// The sender of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Upstream {
+pub(crate) enum Upstream {
     /// A client of the bank, with its request ID.
     Client(ClientId, u64),
     /// A party that forwards the bundle.
@@ -63,7 +63,7 @@ impl BankTransfers {
 }
 
 /// The bundles that are arriving at a party or passing through it.
-pub struct Receiver {
+pub(crate) struct Receiver {
     party: PartyId,
     quorum_size: usize,
     banks: Vec<BankTransfers>,
@@ -82,7 +82,7 @@ pub struct Receiver {
 
 impl Receiver {
     /// Creates the receiver of `party`.
-    pub fn new(party: PartyId, parameters: quorate_math::SharingParameters) -> Self {
+    pub(crate) fn new(party: PartyId, parameters: quorate_math::SharingParameters) -> Self {
         let parties = PartySet::with_all(parameters.party_count);
         Self {
             party,
@@ -102,22 +102,22 @@ impl Receiver {
     }
 
     /// Returns whether the bank's uploads fill a slow link, which other traffic should leave to them.
-    pub fn is_link_saturated(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_link_saturated(&self, now: Timestamp) -> bool {
         self.own_sender.is_link_saturated(now)
     }
 
     /// Returns the size of the ranges that have come straight over another bank's link.
-    pub fn get_uploaded_bytes(&self) -> u64 {
+    pub(crate) fn get_uploaded_bytes(&self) -> u64 {
         self.uploaded_bytes
     }
 
     /// Takes a bundle to verify and store. Answer with [`Self::handle_outcome`].
-    pub fn poll_bundle(&mut self) -> Option<(TransferId, BundleData)> {
+    pub(crate) fn poll_bundle(&mut self) -> Option<(TransferId, BundleData)> {
         self.complete_bundles.pop_front()
     }
 
     /// Applies this party's outcome. Without one, the bundle is offered again shortly.
-    pub fn handle_outcome(
+    pub(crate) fn handle_outcome(
         &mut self,
         context: &mut Context,
         id: &TransferId,
@@ -137,7 +137,7 @@ impl Receiver {
     }
 
     /// Applies a range. The caller has checked that a client belongs to the transfer's bank.
-    pub fn handle_range(
+    pub(crate) fn handle_range(
         &mut self,
         context: &mut Context,
         upstream: Upstream,
@@ -192,7 +192,12 @@ impl Receiver {
     }
 
     /// Applies a message from `peer`.
-    pub fn handle_message(&mut self, context: &mut Context, peer: PartyId, message: Message) {
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        message: Message,
+    ) {
         match message {
             Message::Range(range) => {
                 if let Err(refusal) = self.handle_range(context, Upstream::Peer(peer), *range) {
@@ -214,20 +219,24 @@ impl Receiver {
     }
 
     /// Stops reporting to `client`. Its transfers continue, and another client can resume them.
-    pub fn handle_client_closed(&mut self, client: ClientId) {
+    pub(crate) fn handle_client_closed(&mut self, client: ClientId) {
         if let Some(bank) = self.banks.get_mut(usize::from(client.member.0)) {
             (bank.transfers.values_mut()).for_each(|transfer| transfer.remove_client(client));
         }
     }
 
     /// Finds out what `peer` has missed.
-    pub fn handle_peer_returned(&mut self, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, peer: PartyId) {
         self.own_sender.handle_reconnection(peer);
         self.foreign_sender.handle_reconnection(peer);
     }
 
     /// Runs the timers. `round_trip_times` is indexed by party.
-    pub fn handle_tick(&mut self, context: &mut Context, round_trip_times: &[Option<Duration>]) {
+    pub(crate) fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        round_trip_times: &[Option<Duration>],
+    ) {
         for peer in context.responsive_peers.iter() {
             self.reachable_until[peer.to_index()] = context.now + REACHABILITY_DURATION;
         }

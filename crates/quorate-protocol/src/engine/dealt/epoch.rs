@@ -28,7 +28,7 @@ const MAX_STALL_DOUBLING_COUNT: u32 = 6;
 
 /// The decided bases of a job's epochs, and the timers of the current one.
 #[derive(Default)]
-pub struct Epochs {
+pub(crate) struct Epochs {
     /// `None` stands for the inputs.
     bases: BTreeMap<Attempt, Option<Position>>,
     base_digests: BTreeMap<Attempt, Digest>,
@@ -60,7 +60,7 @@ enum BaseState {
 
 impl Epochs {
     /// Drops the timers of the previous run of `job`.
-    pub fn reset_attempt(&mut self, job: &JobState) {
+    pub(crate) fn reset_attempt(&mut self, job: &JobState) {
         self.current = Epoch::default();
         let is_empty = (job.phase.get_run()).is_some_and(|run| run.executor.get_base_layer() == 0);
         if is_empty && job.numbering.count_epochs(job.attempt) > 0 {
@@ -68,7 +68,7 @@ impl Epochs {
         }
     }
 
-    pub fn record_decision(&mut self, decision: &Decision) {
+    pub(crate) fn record_decision(&mut self, decision: &Decision) {
         match *decision {
             Decision::Base { attempt, position } => {
                 self.bases.insert(attempt, position);
@@ -85,26 +85,26 @@ impl Epochs {
         }
     }
 
-    pub fn record_own_snapshot(&mut self, own: &CertifiedSnapshot) {
+    pub(crate) fn record_own_snapshot(&mut self, own: &CertifiedSnapshot) {
         (self.own_digests).insert(own.snapshot.position, own.certificate.claim.digest);
     }
 
     /// Returns the base of `attempt` once it is decided. An inner `None` stands for the inputs.
-    pub fn get_base(&self, attempt: Attempt) -> Option<Option<Position>> {
+    pub(crate) fn get_base(&self, attempt: Attempt) -> Option<Option<Position>> {
         self.bases.get(&attempt).copied()
     }
 
-    pub fn lacks_base(&self) -> bool {
+    pub(crate) fn lacks_base(&self) -> bool {
         !matches!(self.current.base, BaseState::Adopted)
     }
 
-    pub fn accept_base(&mut self) {
+    pub(crate) fn accept_base(&mut self) {
         self.current.base = BaseState::Adopted;
     }
 
     /// Returns the transition to `certified`, unless the attempt has changed since it became the
     /// target. Continuing from it would use this attempt's masks for other values than the peers do.
-    pub fn check_adoption(
+    pub(crate) fn check_adoption(
         &self,
         job: &JobState,
         source: SnapshotSource,
@@ -118,11 +118,11 @@ impl Epochs {
             .then_some(Transition::Adopt(source, certified))
     }
 
-    pub fn set_blocked(&mut self, is_blocked: bool) {
+    pub(crate) fn set_blocked(&mut self, is_blocked: bool) {
         self.current.is_blocked = is_blocked;
     }
 
-    pub fn get_readiness(&self, job: &JobState) -> Readiness {
+    pub(crate) fn get_readiness(&self, job: &JobState) -> Readiness {
         match self.current.is_blocked {
             _ if job.commit.is_reading() => Readiness::Loading,
             true => Readiness::Blocked,
@@ -132,7 +132,7 @@ impl Epochs {
     }
 
     /// Counts that the current epoch ends.
-    pub fn count_change(&self, context: &mut JobContext, job: &JobState) {
+    pub(crate) fn count_change(&self, context: &mut JobContext, job: &JobState) {
         let base_layer = (self.get_base(job.attempt).flatten()).map_or(0, |base| base.layer);
         let leading_layer = (job.reports).get_leading_layer(context.peers, self.get_progress(job));
         let is_interrupted =
@@ -142,7 +142,7 @@ impl Epochs {
     }
 
     /// Proposes the base, and returns the later attempt that the job has to move to, if any.
-    pub fn handle_tick(
+    pub(crate) fn handle_tick(
         &mut self,
         context: &mut JobContext,
         job: &JobState,

@@ -19,7 +19,7 @@ use crate::ids::{PartyId, PartySet};
 
 /// The acquisition of a snapshot that this party has not computed in its current run.
 #[derive(Default)]
-pub struct Handoff {
+pub(crate) struct Handoff {
     target: Target,
     /// Whether the target may have changed since it was selected. Every tick sets it.
     is_invalidated: bool,
@@ -58,35 +58,35 @@ enum MaskPhase {
 }
 
 impl Handoff {
-    pub fn get_target(&self) -> Option<Position> {
+    pub(crate) fn get_target(&self) -> Option<Position> {
         match self.target {
             Target::Snapshot(position) => Some(position),
             Target::None | Target::Unobtainable => None,
         }
     }
 
-    pub fn is_target_unobtainable(&self) -> bool {
+    pub(crate) fn is_target_unobtainable(&self) -> bool {
         self.target == Target::Unobtainable
     }
 
     /// Makes the next event select the target again.
-    pub fn invalidate_target(&mut self) {
+    pub(crate) fn invalidate_target(&mut self) {
         self.is_invalidated = true;
     }
 
     /// Returns the stages whose segments the pending snapshot waits for.
-    pub fn list_needed_stages(&self) -> BTreeSet<u32> {
+    pub(crate) fn list_needed_stages(&self) -> BTreeSet<u32> {
         let pending = (self.pending.iter()).filter(|pending| pending.phase != MaskPhase::Deferred);
         (pending.flat_map(|pending| pending.needed_stages.iter().copied())).collect()
     }
 
     /// Returns the field of the masks of the pending snapshot.
-    pub fn get_pending_field(&self) -> Option<Field> {
+    pub(crate) fn get_pending_field(&self) -> Option<Field> {
         Some(self.pending.as_ref()?.certified.certificate.claim.field)
     }
 
     /// Returns the peers to ask for the public part of the target.
-    pub fn find_sources(&self, context: &Context, job: &JobState) -> PartySet {
+    pub(crate) fn find_sources(&self, context: &Context, job: &JobState) -> PartySet {
         (self.get_target())
             .filter(|&target| self.get_phase(target).is_none() && !job.commit.is_on_disk(target))
             .map_or_else(PartySet::default, |target| {
@@ -95,7 +95,7 @@ impl Handoff {
     }
 
     /// Applies a verified snapshot from `source`, which lacks the masks.
-    pub fn add_public_part(
+    pub(crate) fn add_public_part(
         &mut self,
         context: &mut JobContext,
         job: &JobState,
@@ -123,7 +123,12 @@ impl Handoff {
     }
 
     /// Requests the missing masks of the pending snapshot, or completes it.
-    pub fn collect_masks(&mut self, context: &mut JobContext, job: &JobState, pool: &SegmentPool) {
+    pub(crate) fn collect_masks(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobState,
+        pool: &SegmentPool,
+    ) {
         let pending = self.pending.as_mut();
         let Some(pending) = pending.filter(|pending| pending.phase != MaskPhase::Verifying) else {
             return;
@@ -165,12 +170,12 @@ impl Handoff {
     }
 
     /// Records that `chunk` needs no further request.
-    pub fn record_arrival(&mut self, chunk: MaskChunk) {
+    pub(crate) fn record_arrival(&mut self, chunk: MaskChunk) {
         self.collector.record_arrival(chunk);
     }
 
     /// Applies the output of a task. Returns the target and its source once its masks are verified.
-    pub fn handle_output(
+    pub(crate) fn handle_output(
         &mut self,
         context: &mut JobContext,
         job: &JobState,
@@ -197,7 +202,7 @@ impl Handoff {
     }
 
     /// Selects the target again if it is invalidated. Returns it if this party has it in memory.
-    pub fn update_target(
+    pub(crate) fn update_target(
         &mut self,
         context: &mut JobContext,
         job: &mut JobState,
@@ -231,7 +236,7 @@ impl Handoff {
     }
 
     /// Ends the handoff if the job has reached its target by adopting `position`.
-    pub fn record_adoption(
+    pub(crate) fn record_adoption(
         &mut self,
         context: &mut JobContext,
         job: &JobState,
@@ -304,7 +309,7 @@ fn find_holders(context: &Context, job: &JobState, position: Position) -> PartyS
 }
 
 /// Returns the snapshots that t+1 responsive parties hold.
-pub fn list_viable_positions(
+pub(crate) fn list_viable_positions(
     context: &JobContext,
     job: &JobState,
 ) -> impl Iterator<Item = Position> + use<> {
@@ -317,7 +322,7 @@ pub fn list_viable_positions(
 }
 
 /// Returns the result that all parties converge on: a committed one, or else the earliest.
-pub fn find_viable_result(context: &JobContext, job: &JobState) -> Option<Position> {
+pub(crate) fn find_viable_result(context: &JobContext, job: &JobState) -> Option<Position> {
     let own = job.get_progress(Readiness::Ready);
     let results = list_viable_positions(context, job).filter(|position| position.is_result);
     results.max_by_key(|&result| {

@@ -31,7 +31,7 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 
 /// The unit in which a mask is recovered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MaskChunk {
+pub(crate) struct MaskChunk {
     label: Label,
     index: u32,
     /// That of the receiver. After a rollback `label` can name another mask, which needs other pads.
@@ -74,7 +74,7 @@ pub enum RecoveryBody {
 }
 
 /// The output of a task.
-pub enum RecoveryOutput {
+pub(crate) enum RecoveryOutput {
     /// This party's share of a chunk.
     Share(MaskRequest, Bytes),
     /// The snapshot with this party's masks, or `None` if they do not match its certificate.
@@ -83,7 +83,7 @@ pub enum RecoveryOutput {
 
 /// Where the masks of a snapshot come from.
 #[derive(Default)]
-pub struct MaskSources {
+pub(crate) struct MaskSources {
     /// The pieces of each mask that is available.
     shares: BTreeMap<Label, Vec<Bytes>>,
     segments: BTreeMap<u32, (Demand, Arc<Segment>, Vec<Label>)>,
@@ -121,16 +121,16 @@ impl MaskSources {
         certified.clone().with_masks(&assignment.randomness, masks)
     }
 
-    pub fn get_missing_bytes(&self) -> usize {
+    pub(crate) fn get_missing_bytes(&self) -> usize {
         self.missing_chunks.iter().map(|(_, size)| size).sum()
     }
 
-    pub fn iter_awaited_stages(&self) -> impl Iterator<Item = u32> {
+    pub(crate) fn iter_awaited_stages(&self) -> impl Iterator<Item = u32> {
         self.awaited_stages.iter().copied()
     }
 
     /// Adds the masks to the `public` part of their snapshot, and verifies them.
-    pub fn start_completion(
+    pub(crate) fn start_completion(
         self,
         context: &mut JobContext,
         job: &JobState,
@@ -146,7 +146,7 @@ impl MaskSources {
 
 /// The masks that one handoff has recovered from peers.
 #[derive(Default)]
-pub struct MaskCollector {
+pub(crate) struct MaskCollector {
     recovered: BTreeMap<MaskChunk, Bytes>,
     /// The chunks whose pieces have all arrived.
     received: BTreeSet<MaskChunk>,
@@ -157,7 +157,7 @@ pub struct MaskCollector {
 
 impl MaskCollector {
     /// Requests as many missing chunks from `holders` as the budget allows.
-    pub fn request_chunks(
+    pub(crate) fn request_chunks(
         &self,
         context: &mut JobContext,
         job: &JobState,
@@ -180,23 +180,23 @@ impl MaskCollector {
         }
     }
 
-    pub fn record_arrival(&mut self, chunk: MaskChunk) {
+    pub(crate) fn record_arrival(&mut self, chunk: MaskChunk) {
         self.received.insert(chunk);
     }
 
-    pub fn add_share(&mut self, request: MaskRequest, share: Bytes) {
+    pub(crate) fn add_share(&mut self, request: MaskRequest, share: Bytes) {
         self.recovered.insert(request.chunk, share);
         self.helpers = self.helpers | request.helpers;
     }
 
     /// Starts again with other helpers, because the masks do not match their certificate.
-    pub fn discard_masks(&mut self, context: &mut JobContext) {
+    pub(crate) fn discard_masks(&mut self, context: &mut JobContext) {
         let (now, helpers) = (context.now, std::mem::take(self).helpers);
         context.engine.mask_recovery.demote_helpers(now, helpers);
         self.recovers_all_masks = true;
     }
 
-    pub fn find_sources(
+    pub(crate) fn find_sources(
         &self,
         context: &JobContext,
         job: &JobState,
@@ -245,18 +245,18 @@ impl MaskCollector {
 
 /// The peers' requests for pieces, which wait while the result is read.
 #[derive(Default)]
-pub struct MaskServer {
+pub(crate) struct MaskServer {
     requests: Vec<(PartyId, MaskRequest)>,
 }
 
 impl MaskServer {
-    pub fn queue_request(&mut self, receiver: PartyId, request: MaskRequest) {
+    pub(crate) fn queue_request(&mut self, receiver: PartyId, request: MaskRequest) {
         if self.requests.len() < MAX_QUEUED_REQUEST_COUNT {
             self.requests.push((receiver, request));
         }
     }
 
-    pub fn serve_requests(
+    pub(crate) fn serve_requests(
         &mut self,
         context: &mut JobContext,
         job: &mut JobState,
@@ -291,7 +291,7 @@ impl MaskServer {
 
 /// Records the answer of the helper `sender` to `request`, and returns the chunk if a task now
 /// combines the pieces of all helpers.
-pub fn add_mask_piece(
+pub(crate) fn add_mask_piece(
     context: &mut JobContext,
     job: &JobState,
     (keys, field): (&Arc<PairwiseKeys>, Option<Field>),

@@ -17,9 +17,10 @@ use quorate_circuit::machine::BitShares;
 use self::epoch::Epochs;
 use self::handoff::{Handoff, find_viable_result};
 use self::masks::MaskServer;
-pub use self::masks::{MaskChunk, RecoveryBody, RecoveryOutput};
+pub(crate) use self::masks::{MaskChunk, RecoveryBody, RecoveryOutput};
+pub use self::pool::PoolBody;
 use self::pool::{Consumer, Forecast, MAX_STAGE_COUNT, forecast_stages};
-pub use self::pool::{Decision, OpenJobs, PoolBody, PoolOutput, SegmentPool};
+pub(crate) use self::pool::{Decision, OpenJobs, PoolOutput, SegmentPool};
 use super::error::AttemptError;
 use super::job::JobState;
 use super::mode::{ModeEvent, ModeProperties, RandomnessMode, Transition};
@@ -32,7 +33,7 @@ use crate::evaluation::{JobRandomness, SegmentLayout};
 use crate::ids::{Digest, PartySet};
 use crate::time::TICK_INTERVAL;
 
-pub const PROPERTIES: ModeProperties = ModeProperties {
+pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     has_private_masks: true,
     // A job that yields keeps its segments in memory.
     interleaves_jobs: false,
@@ -42,7 +43,7 @@ pub const PROPERTIES: ModeProperties = ModeProperties {
 };
 
 /// The state of a job that only dealt randomness needs.
-pub struct DealtMode {
+pub(crate) struct DealtMode {
     pool: SegmentPool,
     epochs: Epochs,
     handoff: Handoff,
@@ -62,7 +63,7 @@ struct Supply {
 
 impl DealtMode {
     /// Creates the state of a plan of the job with the digest `job`.
-    pub fn new(keys: Arc<PairwiseKeys>, job: Digest) -> Self {
+    pub(crate) fn new(keys: Arc<PairwiseKeys>, job: Digest) -> Self {
         Self {
             pool: SegmentPool::new(job, keys),
             epochs: Epochs::default(),

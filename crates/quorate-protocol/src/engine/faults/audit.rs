@@ -18,7 +18,7 @@ const MAX_LAYER_COUNT: usize = 256;
 const MAX_SIZE_BYTES: usize = 32 << 20;
 
 /// The shares of one layer with one transcript.
-pub struct LayerShares {
+pub(crate) struct LayerShares {
     header: LayerHeader,
     degree: usize,
     shares: BTreeMap<PartyId, Bytes>,
@@ -27,7 +27,7 @@ pub struct LayerShares {
 
 impl LayerShares {
     /// Returns the parties whose shares contradict those of the others.
-    pub fn locate_faults(&self) -> PartySet {
+    pub(crate) fn locate_faults(&self) -> PartySet {
         let shares = (self.shares.iter()).map(|(party, share)| (party.to_index(), &share[..]));
         let parties = locate_wrong_shares(self.header.field, self.degree, &Vec::from_iter(shares));
         (parties
@@ -39,7 +39,7 @@ impl LayerShares {
 }
 
 /// The layers that wait for shares.
-pub struct ShareAudit {
+pub(crate) struct ShareAudit {
     party_count: usize,
     threshold: usize,
     layers: Vec<LayerShares>,
@@ -47,7 +47,7 @@ pub struct ShareAudit {
 
 impl ShareAudit {
     /// Creates an audit without layers.
-    pub fn new(party_count: usize, threshold: usize) -> Self {
+    pub(crate) fn new(party_count: usize, threshold: usize) -> Self {
         Self {
             party_count,
             threshold,
@@ -56,7 +56,7 @@ impl ShareAudit {
     }
 
     /// Adds the `shares` of `sender`, which may be this party.
-    pub fn add_shares(
+    pub(crate) fn add_shares(
         &mut self,
         now: Timestamp,
         sender: PartyId,
@@ -88,7 +88,7 @@ impl ShareAudit {
 
     /// Removes the layers that have `sender_count` shares or have timed out, and returns those with
     /// the 2t+3 shares that locating a fault takes.
-    pub fn take_layers(&mut self, now: Timestamp, sender_count: usize) -> Vec<LayerShares> {
+    pub(crate) fn take_layers(&mut self, now: Timestamp, sender_count: usize) -> Vec<LayerShares> {
         let is_complete = |layer: &mut LayerShares| {
             layer.shares.len() >= sender_count || now - layer.updated_at > SHARE_TIMEOUT
         };

@@ -4,7 +4,7 @@ use quorate_math::{Field, SharingError, check_degree};
 
 /// Returns the parties whose `shares` are not on the polynomials of `degree` that the others lie on.
 /// Returns `None` if the shares are too few to tell.
-pub fn locate_wrong_shares(
+pub(crate) fn locate_wrong_shares(
     field: Field,
     degree: usize,
     shares: &[(usize, &[u8])],

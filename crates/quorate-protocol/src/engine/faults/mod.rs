@@ -23,36 +23,36 @@ use crate::time::Timestamp;
 const AUDIT_RANK: u64 = 0;
 
 /// This party's audits, and the findings of all parties.
-pub struct FaultLocator {
+pub(crate) struct FaultLocator {
     audit: ShareAudit,
     reports: FaultReports,
 }
 
 impl FaultLocator {
-    pub fn new(parameters: SharingParameters) -> Self {
+    pub(crate) fn new(parameters: SharingParameters) -> Self {
         Self {
             audit: ShareAudit::new(parameters.party_count, parameters.threshold),
             reports: FaultReports::new(parameters.party_count, parameters.threshold),
         }
     }
 
-    pub fn get_faulty_parties(&self) -> PartySet {
+    pub(crate) fn get_faulty_parties(&self) -> PartySet {
         self.reports.get_faulty_parties()
     }
 
-    pub fn select_excluded_parties(&self, responsive_parties: PartySet) -> PartySet {
+    pub(crate) fn select_excluded_parties(&self, responsive_parties: PartySet) -> PartySet {
         self.reports.select_excluded_parties(responsive_parties)
     }
 
-    pub fn set_report(&mut self, reporter: PartyId, report: PartySet) {
+    pub(crate) fn set_report(&mut self, reporter: PartyId, report: PartySet) {
         self.reports.set_report(reporter, report);
     }
 
-    pub fn has_findings(&self, party: PartyId) -> bool {
+    pub(crate) fn has_findings(&self, party: PartyId) -> bool {
         !self.reports.get_report(party).is_empty()
     }
 
-    pub fn add_shares(
+    pub(crate) fn add_shares(
         &mut self,
         now: Timestamp,
         sender: PartyId,
@@ -63,7 +63,7 @@ impl FaultLocator {
     }
 
     /// Checks the layers whose spare shares have arrived.
-    pub fn start_audit(&mut self, context: &mut Context) {
+    pub(crate) fn start_audit(&mut self, context: &mut Context) {
         self.record_findings(context, PartySet::default());
         let layers = (self.audit).take_layers(context.now, context.responsive_peers.len() + 1);
         if !layers.is_empty() {
@@ -75,13 +75,13 @@ impl FaultLocator {
     }
 
     /// Records that this party has found wrong shares of `parties`.
-    pub fn record_findings(&mut self, context: &mut Context, parties: PartySet) {
+    pub(crate) fn record_findings(&mut self, context: &mut Context, parties: PartySet) {
         if (self.reports).update_findings(context.now, context.party, parties) {
             self.send_report(context, context.peers);
         }
     }
 
-    pub fn send_report(&self, context: &mut Context, receivers: PartySet) {
+    pub(crate) fn send_report(&self, context: &mut Context, receivers: PartySet) {
         let report = Message::FaultReport(self.reports.get_report(context.party));
         report.send_to(context, receivers, Delivery::Control);
     }

@@ -7,7 +7,7 @@ use crate::peers::timeouts::FINDING_LIFETIME;
 use crate::time::Timestamp;
 
 /// This party's findings and the peers' reports.
-pub struct FaultReports {
+pub(crate) struct FaultReports {
     threshold: usize,
     /// When this party last found a wrong share of each party.
     findings: BTreeMap<PartyId, Timestamp>,
@@ -17,7 +17,7 @@ pub struct FaultReports {
 
 impl FaultReports {
     /// Creates the state without reports.
-    pub fn new(party_count: usize, threshold: usize) -> Self {
+    pub(crate) fn new(party_count: usize, threshold: usize) -> Self {
         Self {
             threshold,
             findings: BTreeMap::new(),
@@ -27,12 +27,12 @@ impl FaultReports {
     }
 
     /// Returns the parties that t+1 parties report. The memory of a single reporter may be at fault.
-    pub fn get_faulty_parties(&self) -> PartySet {
+    pub(crate) fn get_faulty_parties(&self) -> PartySet {
         self.faulty_parties
     }
 
     /// Returns as many faulty parties as a quorum among `responsive_parties` can do without.
-    pub fn select_excluded_parties(&self, responsive_parties: PartySet) -> PartySet {
+    pub(crate) fn select_excluded_parties(&self, responsive_parties: PartySet) -> PartySet {
         let spare_count = responsive_parties
             .len()
             .saturating_sub(2 * self.threshold + 1);
@@ -41,13 +41,13 @@ impl FaultReports {
     }
 
     /// Returns the parties whose shares `reporter` has found wrong.
-    pub fn get_report(&self, reporter: PartyId) -> PartySet {
+    pub(crate) fn get_report(&self, reporter: PartyId) -> PartySet {
         self.reports[reporter.to_index()]
     }
 
     /// Adds `found_parties` to the findings of `party`, which is this party, and drops the expired
     /// ones. Returns whether its report has changed.
-    pub fn update_findings(
+    pub(crate) fn update_findings(
         &mut self,
         now: Timestamp,
         party: PartyId,
@@ -61,7 +61,7 @@ impl FaultReports {
     }
 
     /// Replaces the report of `reporter`. Returns whether it has changed.
-    pub fn set_report(&mut self, reporter: PartyId, report: PartySet) -> bool {
+    pub(crate) fn set_report(&mut self, reporter: PartyId, report: PartySet) -> bool {
         let is_changed =
             std::mem::replace(&mut self.reports[reporter.to_index()], report) != report;
         if is_changed {

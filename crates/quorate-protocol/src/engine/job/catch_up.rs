@@ -28,7 +28,7 @@ const MAX_REQUESTED_LAYER_COUNT: usize = 64;
 
 /// The timers of one attempt.
 #[derive(Default)]
-pub struct CatchUp {
+pub(crate) struct CatchUp {
     /// The pieces of the layers before this one were missed, so their values are pulled without delay.
     missed_layer_count: u32,
     /// Set once a repeated request has gone unanswered, so that no party is excluded any longer.
@@ -75,21 +75,21 @@ impl LayerTimer {
 
 impl CatchUp {
     /// Records that the pieces of recent layers were not sent to this party or were lost.
-    pub fn expect_gap(&mut self, now: Timestamp) {
+    pub(crate) fn expect_gap(&mut self, now: Timestamp) {
         self.gap_until = now + GAP_DURATION;
     }
 
-    pub fn set_missed_layer_count(&mut self, layer_count: u32) {
+    pub(crate) fn set_missed_layer_count(&mut self, layer_count: u32) {
         self.missed_layer_count = layer_count;
     }
 
-    pub fn record_link_reset(&mut self, now: Timestamp, peer: PartyId) {
+    pub(crate) fn record_link_reset(&mut self, now: Timestamp, peer: PartyId) {
         self.reset_peers = self.get_reset_peers(now) | PartySet::from_iter([peer]);
         self.reset_until = now + GAP_DURATION;
     }
 
     /// Returns whether `peer` has faulty memory, and the job can do without its pieces and votes.
-    pub fn is_excluded(&self, context: &JobContext, peer: PartyId) -> bool {
+    pub(crate) fn is_excluded(&self, context: &JobContext, peer: PartyId) -> bool {
         let parties = context.get_responsive_parties();
         !self.needs_all_parties
             && (context.engine.faults.select_excluded_parties(parties)).contains(peer)
@@ -97,7 +97,7 @@ impl CatchUp {
 
     /// Requests the missing pieces, or the values from `first_layer` on. Returns a peer's later
     /// attempt instead if this one has stalled.
-    pub fn request_layers(
+    pub(crate) fn request_layers(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -156,7 +156,7 @@ impl CatchUp {
 
     /// Requests the certificate of `pending_layer` once it is overdue. Returns a peer's later attempt
     /// instead if this one has stalled.
-    pub fn request_certificate(
+    pub(crate) fn request_certificate(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -203,7 +203,7 @@ fn repeat_request(
 }
 
 /// Sends `body`, which requests a value or a snapshot, to one of `sources` if the budget allows it.
-pub fn request_item(
+pub(crate) fn request_item(
     context: &mut JobContext,
     job: &JobView,
     body: Body,

@@ -17,7 +17,7 @@ use crate::ids::{PartyId, PartySet};
 
 /// The checks of one attempt. The maps are keyed by the first layer after the stage.
 #[derive(Default)]
-pub struct Certifier {
+pub(crate) struct Certifier {
     /// The latest certificate. It covers all earlier stages too.
     certificate: Option<Certificate>,
     /// The votes for later stages.
@@ -34,18 +34,18 @@ struct OwnStage {
 }
 
 impl Certifier {
-    pub fn get_certified_layer(&self) -> u32 {
+    pub(crate) fn get_certified_layer(&self) -> u32 {
         (self.certificate.as_ref()).map_or(0, |certificate| certificate.claim.layer)
     }
 
     /// Returns the earliest stage that this party has run and that is not certified.
-    pub fn get_pending_layer(&self) -> Option<u32> {
+    pub(crate) fn get_pending_layer(&self) -> Option<u32> {
         let mut stages = self.own_stages.range(self.get_certified_layer() + 1..);
         stages.next().map(|(&layer, _)| layer)
     }
 
     /// Takes a `certificate` that is known to be valid.
-    pub fn set_certificate(&mut self, certificate: Certificate) {
+    pub(crate) fn set_certificate(&mut self, certificate: Certificate) {
         let layer = certificate.claim.layer;
         if layer > self.get_certified_layer() {
             self.tallies.retain(|&tally_layer, _| tally_layer > layer);
@@ -55,7 +55,12 @@ impl Certifier {
     }
 
     /// Takes a peer's certificate if it is valid.
-    pub fn add_certificate(&mut self, context: &JobContext, channel: Channel, other: Certificate) {
+    pub(crate) fn add_certificate(
+        &mut self,
+        context: &JobContext,
+        channel: Channel,
+        other: Certificate,
+    ) {
         if other.claim.layer > self.get_certified_layer()
             && other.is_valid(channel.plan, channel.attempt, &context.engine.roster)
         {
@@ -64,7 +69,12 @@ impl Certifier {
     }
 
     /// Computes this party's vote for `stage`.
-    pub fn start_check(&mut self, context: &mut JobContext, job: &JobView, stage: CompletedStage) {
+    pub(crate) fn start_check(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+        stage: CompletedStage,
+    ) {
         let Channel { plan, attempt, .. } = job.channel;
         let claim = CheckClaim {
             layer: stage.snapshot.position.layer,
@@ -93,7 +103,7 @@ impl Certifier {
         }
     }
 
-    pub fn set_own_vote(&mut self, layer: u32, vote: Withheld<CheckVote>) {
+    pub(crate) fn set_own_vote(&mut self, layer: u32, vote: Withheld<CheckVote>) {
         if let Some(stage) = self.own_stages.get_mut(&layer) {
             stage.unsent_vote = Some(vote);
         }
@@ -101,7 +111,7 @@ impl Certifier {
 
     /// Adds a vote. Fails if its claim has 2t+1 votes that do not pass the check, or if t+1 parties
     /// contradict this party's claim.
-    pub fn add_vote(
+    pub(crate) fn add_vote(
         &mut self,
         context: &JobContext,
         Channel { plan, attempt, .. }: Channel,
@@ -135,7 +145,13 @@ impl Certifier {
     }
 
     /// Sends the certificate if it covers `layer`, and otherwise this party's vote.
-    pub fn serve_layer(&self, context: &mut JobContext, job: &JobView, peer: PartyId, layer: u32) {
+    pub(crate) fn serve_layer(
+        &self,
+        context: &mut JobContext,
+        job: &JobView,
+        peer: PartyId,
+        layer: u32,
+    ) {
         let receivers = PartySet::from_iter([peer]);
         if let Some(certificate) = &self.certificate
             && certificate.claim.layer >= layer
@@ -150,7 +166,7 @@ impl Certifier {
 
     /// Sends the vote whose previous stage is certified, and passes a certified snapshot on to be
     /// committed.
-    pub fn advance_state(
+    pub(crate) fn advance_state(
         &mut self,
         context: &mut JobContext,
         job: &JobView,

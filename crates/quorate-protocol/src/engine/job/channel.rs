@@ -14,7 +14,7 @@ use crate::ids::{Digest, PartyId, PartySet};
 
 /// A job's address and its position in the job order, at the time of one event.
 #[derive(Clone, Copy)]
-pub struct Channel {
+pub(crate) struct Channel {
     pub plan: Digest,
     pub attempt: Attempt,
     /// The virtual deadline of layer 0, in microseconds.
@@ -28,22 +28,22 @@ pub struct Channel {
 
 impl Channel {
     /// Returns the position of the current stage in the order that all parties share.
-    pub fn get_rank(self) -> u64 {
+    pub(crate) fn get_rank(self) -> u64 {
         self.get_layer_rank(self.base_layer)
     }
 
     /// Returns the virtual deadline of `layer`. Jobs that are due together advance together, which
     /// keeps the links busy until the last of them ends.
-    pub fn get_layer_rank(self, layer: u32) -> u64 {
+    pub(crate) fn get_layer_rank(self, layer: u32) -> u64 {
         (self.first_rank).saturating_add(u64::from(layer) * self.rank_per_layer)
     }
 
-    pub fn with_next_layer(self, next_layer: u32) -> Self {
+    pub(crate) fn with_next_layer(self, next_layer: u32) -> Self {
         Self { next_layer, ..self }
     }
 
     /// Runs a computation at the rank of the next layer.
-    pub fn spawn_task(
+    pub(crate) fn spawn_task(
         self,
         context: &mut Context,
         run: impl FnOnce() -> JobOutput + Send + 'static,
@@ -53,11 +53,11 @@ impl Channel {
         });
     }
 
-    pub fn send_control(self, context: &mut Context, receivers: PartySet, body: Body) {
+    pub(crate) fn send_control(self, context: &mut Context, receivers: PartySet, body: Body) {
         (self.build_message(body, Bytes::new())).send_to(context, receivers, Delivery::Control);
     }
 
-    pub fn send_piece(self, context: &mut Context, receivers: PartySet, piece: Piece) {
+    pub(crate) fn send_piece(self, context: &mut Context, receivers: PartySet, piece: Piece) {
         let is_first_hop = matches!(piece.kind, PieceKind::SymbolShares(_));
         let delivery = Delivery::Bulk {
             class: TrafficClass::Live,
@@ -72,11 +72,16 @@ impl Channel {
     }
 
     /// Returns the sequence number of the first-hop pieces of `layer`. Its other pieces have the next.
-    pub fn get_sequence(self, layer: u32) -> u64 {
+    pub(crate) fn get_sequence(self, layer: u32) -> u64 {
         u64::from(self.attempt.0) << 33 | u64::from(layer) << 1
     }
 
-    pub fn cancel_pieces(self, context: &mut Context, receivers: PartySet, sequences: Range<u64>) {
+    pub(crate) fn cancel_pieces(
+        self,
+        context: &mut Context,
+        receivers: PartySet,
+        sequences: Range<u64>,
+    ) {
         context.outbox.push_action(Action::CancelSends {
             receivers,
             group: self.plan.to_prefix(),
@@ -85,7 +90,7 @@ impl Channel {
     }
 
     /// Answers a lagging party. A snapshot after `layer` cancels the answer.
-    pub fn send_catch_up(
+    pub(crate) fn send_catch_up(
         self,
         context: &mut JobContext,
         receiver: PartyId,
@@ -107,7 +112,7 @@ impl Channel {
     }
 
     /// Drops the queued values and snapshots that the snapshot before `layer` supersedes.
-    pub fn cancel_catch_up(self, context: &mut Context, layer: u32) {
+    pub(crate) fn cancel_catch_up(self, context: &mut Context, layer: u32) {
         context.outbox.push_action(Action::CancelSends {
             receivers: context.peers,
             group: !self.plan.to_prefix(),

@@ -23,13 +23,13 @@ fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
 }
 
 /// Returns whether faults have left at most one sender of `layer` beyond the quorum.
-pub fn is_degraded(context: &JobContext, job: &JobView, layer: u32) -> bool {
+pub(crate) fn is_degraded(context: &JobContext, job: &JobView, layer: u32) -> bool {
     let sender_count = find_senders(context, job, layer).len();
     sender_count < (context.engine.committee_size).min(context.parameters.get_quorum_size() + 2)
 }
 
 /// Records that `layer` is next, and returns how this party sends its shares of it.
-pub fn choose_coding(
+pub(crate) fn choose_coding(
     context: &mut JobContext,
     job: &JobView,
     layer: u32,

@@ -27,7 +27,7 @@ const STALE_JOB_AGE: Duration = Duration::from_secs(3);
 const LISTEN_DURATION: Duration = Duration::from_millis(400);
 
 /// One party's view of a job's committee.
-pub struct Committee {
+pub(crate) struct Committee {
     party: PartyId,
     /// The number of members that should be serving.
     size: usize,
@@ -47,7 +47,7 @@ pub struct Committee {
 }
 
 impl Committee {
-    pub fn new(context: &JobContext, assignment: &Assignment) -> Self {
+    pub(crate) fn new(context: &JobContext, assignment: &Assignment) -> Self {
         let party_count = context.parameters.party_count;
         let is_stale = context.get_wall_time() - assignment.due_at > STALE_JOB_AGE;
         let size = match &*assignment.program {
@@ -86,27 +86,27 @@ impl Committee {
         }
     }
 
-    pub fn is_member(&self) -> bool {
+    pub(crate) fn is_member(&self) -> bool {
         self.joined_at[self.party.to_index()].is_some()
     }
 
-    pub fn get_receivers(&self) -> PartySet {
+    pub(crate) fn get_receivers(&self) -> PartySet {
         self.receivers
     }
 
-    pub fn get_serving_members(&self) -> PartySet {
+    pub(crate) fn get_serving_members(&self) -> PartySet {
         self.serving_members
     }
 
-    pub fn get_own_handoff_count(&self) -> u32 {
+    pub(crate) fn get_own_handoff_count(&self) -> u32 {
         self.handoff_counts[self.party.to_index()]
     }
 
-    pub fn get_handoff_counts(&self) -> Vec<u32> {
+    pub(crate) fn get_handoff_counts(&self) -> Vec<u32> {
         self.handoff_counts.clone()
     }
 
-    pub fn restore_history(&mut self, members: PartySet, handoff_counts: &[u32]) {
+    pub(crate) fn restore_history(&mut self, members: PartySet, handoff_counts: &[u32]) {
         self.serving_members = members;
         self.handoff_counts
             .iter_mut()
@@ -115,19 +115,19 @@ impl Committee {
     }
 
     /// Records the parties that certified the result, which were members whatever they announced.
-    pub fn add_final_voters(&mut self, voters: PartySet) {
+    pub(crate) fn add_final_voters(&mut self, voters: PartySet) {
         self.serving_members = self.serving_members | voters;
     }
 
     /// Counts that this party continues from a peer's checkpoint.
-    pub fn count_handoff(&mut self, context: &mut JobContext) {
+    pub(crate) fn count_handoff(&mut self, context: &mut JobContext) {
         if !std::mem::take(&mut self.is_handoff_counted) {
             self.handoff_counts[self.party.to_index()] += 1;
             context.engine.statistics.handoff_count += 1;
         }
     }
 
-    pub fn record_progress(&mut self, now: Timestamp, sender: PartyId, progress: &Progress) {
+    pub(crate) fn record_progress(&mut self, now: Timestamp, sender: PartyId, progress: &Progress) {
         let joined_at = &mut self.joined_at[sender.to_index()];
         *joined_at = progress.is_member.then(|| joined_at.unwrap_or(now));
         let count = &mut self.handoff_counts[sender.to_index()];
@@ -146,7 +146,7 @@ impl Committee {
     }
 
     /// Joins the committee if it has a vacancy that is this party's to fill.
-    pub fn update_members(
+    pub(crate) fn update_members(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -269,7 +269,7 @@ impl Committee {
 
 /// The effects of [`Committee::update_members`].
 #[derive(Default)]
-pub struct CommitteeChange {
+pub(crate) struct CommitteeChange {
     /// Whether this party has joined a job that others have begun.
     pub is_takeover: bool,
     /// The peers that have not had this party's pieces so far.

@@ -22,7 +22,7 @@ const PREPARATION_PROGRESS_LIFETIME: std::time::Duration = std::time::Duration::
 impl Job {
     /// Applies the progress of `peer`. Returns whether it needs this party's progress, which an idle
     /// job does not announce by itself.
-    pub fn handle_progress(
+    pub(crate) fn handle_progress(
         &mut self,
         context: &mut JobContext,
         peer: PartyId,
@@ -64,7 +64,7 @@ impl Job {
         self.is_idle(context) && (!is_settled || is_behind)
     }
 
-    pub fn handle_message(
+    pub(crate) fn handle_message(
         &mut self,
         context: &mut JobContext,
         sender: PartyId,
@@ -92,7 +92,12 @@ impl Job {
     }
 
     /// Applies the output of a task that was started in `attempt`.
-    pub fn handle_output(&mut self, context: &mut JobContext, attempt: Attempt, output: JobOutput) {
+    pub(crate) fn handle_output(
+        &mut self,
+        context: &mut JobContext,
+        attempt: Attempt,
+        output: JobOutput,
+    ) {
         match output {
             _ if self.state.outcome.get_failure().is_some() => {}
             JobOutput::Recovery(output) => {
@@ -122,14 +127,19 @@ impl Job {
         }
     }
 
-    pub fn handle_read(&mut self, context: &mut JobContext, slot: usize, result: ReadResult) {
+    pub(crate) fn handle_read(
+        &mut self,
+        context: &mut JobContext,
+        slot: usize,
+        result: ReadResult,
+    ) {
         if self.state.commit.record_read(slot, &result) {
             let data = result.unwrap_or_default();
             self.verify_snapshot(context, SnapshotSource::Disk(slot), data);
         }
     }
 
-    pub fn handle_written(
+    pub(crate) fn handle_written(
         &mut self,
         context: &mut JobContext,
         id: WriteId,
@@ -148,7 +158,7 @@ impl Job {
     }
 
     /// Repeats what `peer` may have lost, and prepares for what this party may have lost.
-    pub fn handle_link_reset(&mut self, context: &mut JobContext, peer: PartyId) {
+    pub(crate) fn handle_link_reset(&mut self, context: &mut JobContext, peer: PartyId) {
         if let Some(pool) = self.mode.get_pool() {
             pool.request_lost_corrections(context, peer);
         }
@@ -159,14 +169,19 @@ impl Job {
     }
 
     /// Sends `peer` the pieces of the unopened layers.
-    pub fn handle_peer_returned(&mut self, context: &mut JobContext, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, context: &mut JobContext, peer: PartyId) {
         if let (job, Some(run), ..) = self.state.borrow_components(context) {
             (run.openings).repeat_pieces(context, &job, PartySet::from_iter([peer]));
         }
     }
 
     /// Runs the timers. `is_first` tells whether no running job ranks before this one.
-    pub fn handle_tick(&mut self, context: &mut JobContext, healthy: PartySet, is_first: bool) {
+    pub(crate) fn handle_tick(
+        &mut self,
+        context: &mut JobContext,
+        healthy: PartySet,
+        is_first: bool,
+    ) {
         let (now, party, state) = (context.now, context.party, &mut self.state);
         if state.outcome.get_failure().is_some() {
             return;
@@ -190,7 +205,12 @@ impl Job {
     }
 
     /// Updates the committee, and sends its new members what they have missed.
-    pub fn update_members(&mut self, context: &mut JobContext, healthy: PartySet, is_first: bool) {
+    pub(crate) fn update_members(
+        &mut self,
+        context: &mut JobContext,
+        healthy: PartySet,
+        is_first: bool,
+    ) {
         if !self.mode.has_peer_result(context, &self.state)
             && let (job, Some(run), _, committee) = self.state.borrow_components(context)
         {
@@ -208,7 +228,7 @@ impl Job {
     }
 
     /// Starts everything that the last event has made possible.
-    pub fn advance_state(&mut self, context: &mut JobContext) {
+    pub(crate) fn advance_state(&mut self, context: &mut JobContext) {
         if self.state.outcome.get_failure().is_some() {
             return;
         }

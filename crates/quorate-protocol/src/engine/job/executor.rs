@@ -24,7 +24,7 @@ use crate::engine::wire_form::LayerDemand;
 use crate::evaluation::{InputShares, JobRandomness, StageEvaluator};
 
 /// The evaluation of the stage that follows `base`.
-pub struct Executor {
+pub(crate) struct Executor {
     id: ExecutionId,
     base: Arc<Snapshot>,
     compiled: Option<CompiledStage>,
@@ -47,7 +47,7 @@ enum Phase {
 }
 
 /// A stage whose layers are all opened, and whose check is still to be computed.
-pub struct CompletedStage {
+pub(crate) struct CompletedStage {
     pub first_layer: u32,
     pub field: Field,
     pub snapshot: Arc<Snapshot>,
@@ -55,7 +55,7 @@ pub struct CompletedStage {
 }
 
 impl Executor {
-    pub fn new(context: &mut JobContext, base: Arc<Snapshot>) -> Self {
+    pub(crate) fn new(context: &mut JobContext, base: Arc<Snapshot>) -> Self {
         Self {
             id: context.engine.allocate_execution_id(),
             base,
@@ -67,30 +67,30 @@ impl Executor {
         }
     }
 
-    pub fn get_base(&self) -> &Arc<Snapshot> {
+    pub(crate) fn get_base(&self) -> &Arc<Snapshot> {
         &self.base
     }
 
     /// Replaces the state before the first layer, which must not have been evaluated.
-    pub fn set_base(&mut self, base: Snapshot) {
+    pub(crate) fn set_base(&mut self, base: Snapshot) {
         self.base = Arc::new(base);
     }
 
-    pub fn get_base_layer(&self) -> u32 {
+    pub(crate) fn get_base_layer(&self) -> u32 {
         self.base.position.layer
     }
 
-    pub fn get_stage(&self) -> Option<&Arc<Stage>> {
+    pub(crate) fn get_stage(&self) -> Option<&Arc<Stage>> {
         Some(&self.compiled.as_ref()?.stage)
     }
 
     /// Returns the size of all values of the stage, or zero until the stage is built.
-    pub fn get_stage_size_bytes(&self) -> usize {
+    pub(crate) fn get_stage_size_bytes(&self) -> usize {
         self.compiled.as_ref().map_or(0, |stage| stage.size_bytes)
     }
 
     /// Returns the peak memory of the remaining rounds, once the stage is built.
-    pub fn get_memory_bytes(&self) -> Option<usize> {
+    pub(crate) fn get_memory_bytes(&self) -> Option<usize> {
         self.compiled
             .as_ref()?
             .memory_bytes
@@ -99,7 +99,7 @@ impl Executor {
     }
 
     /// Returns the rank and size of `layer`, if it belongs to the stage.
-    pub fn get_demand(&self, channel: Channel, layer: u32) -> Option<LayerDemand> {
+    pub(crate) fn get_demand(&self, channel: Channel, layer: u32) -> Option<LayerDemand> {
         let stage = self.get_stage()?;
         let round = layer.checked_sub(self.get_base_layer())? as usize;
         (round < stage.get_round_count()).then(|| LayerDemand {
@@ -109,26 +109,26 @@ impl Executor {
     }
 
     /// Returns whether the stage is admitted and waits for its inputs or its randomness.
-    pub fn is_loading(&self) -> bool {
+    pub(crate) fn is_loading(&self) -> bool {
         matches!(self.phase, Phase::Loading(_))
     }
 
     /// Returns whether the evaluator of the stage exists or is being created.
-    pub fn is_evaluating(&self) -> bool {
+    pub(crate) fn is_evaluating(&self) -> bool {
         self.compiled.is_some() && matches!(self.phase, Phase::Computing | Phase::Waiting(_))
     }
 
-    pub fn has_randomness(&self) -> bool {
+    pub(crate) fn has_randomness(&self) -> bool {
         self.randomness.is_some()
     }
 
-    pub fn set_randomness(&mut self, segment: SegmentId, randomness: JobRandomness) {
+    pub(crate) fn set_randomness(&mut self, segment: SegmentId, randomness: JobRandomness) {
         self.segment = Some(segment);
         self.randomness = Some(Arc::new(randomness));
     }
 
     /// Frees the evaluator. The opened values are replayed when the stage is admitted again.
-    pub fn preempt_stage(&mut self, context: &mut JobContext) {
+    pub(crate) fn preempt_stage(&mut self, context: &mut JobContext) {
         if self.compiled.is_some() {
             context.engine.statistics.preemption_count += u64::from(self.is_evaluating());
             self.id = context.engine.allocate_execution_id();
@@ -137,14 +137,14 @@ impl Executor {
     }
 
     /// Accepts an input that an [`EngineEvent::InputNeeded`] asked for.
-    pub fn provide_input(&mut self, input: InputId, shares: Arc<InputShares>) {
+    pub(crate) fn provide_input(&mut self, input: InputId, shares: Arc<InputShares>) {
         if let Phase::Loading(inputs) = &mut self.phase {
             inputs.entry(input).and_modify(|slot| *slot = Some(shares));
         }
     }
 
     /// Starts the next task, if there is one. Returns the shares that have become sendable.
-    pub fn advance_state(
+    pub(crate) fn advance_state(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -198,7 +198,7 @@ impl Executor {
     }
 
     /// Applies the output of a task. At the end of the stage, moves to the next one.
-    pub fn handle_output(
+    pub(crate) fn handle_output(
         &mut self,
         context: &mut JobContext,
         id: ExecutionId,

@@ -11,7 +11,7 @@ use crate::engine::opening::Opening;
 use crate::ids::{PartyId, PartySet};
 
 /// The openings since the last certified snapshot.
-pub struct Layers {
+pub(crate) struct Layers {
     openings: BTreeMap<u32, Opening>,
     /// Openings whose header differs from the one in `openings`, because either is corrupted.
     conflicting_openings: VecDeque<Opening>,
@@ -21,7 +21,7 @@ pub struct Layers {
 }
 
 impl Layers {
-    pub fn new(first_layer: u32) -> Self {
+    pub(crate) fn new(first_layer: u32) -> Self {
         Self {
             openings: BTreeMap::new(),
             conflicting_openings: VecDeque::new(),
@@ -30,41 +30,44 @@ impl Layers {
         }
     }
 
-    pub fn get_opened_count(&self) -> u32 {
+    pub(crate) fn get_opened_count(&self) -> u32 {
         self.opened_count
     }
 
-    pub fn get_opening(&self, layer: u32) -> Option<&Opening> {
+    pub(crate) fn get_opening(&self, layer: u32) -> Option<&Opening> {
         self.openings.get(&layer)
     }
 
-    pub fn get_opening_mut(&mut self, layer: u32) -> Option<&mut Opening> {
+    pub(crate) fn get_opening_mut(&mut self, layer: u32) -> Option<&mut Opening> {
         self.openings.get_mut(&layer)
     }
 
     /// Returns the layer of the last certified snapshot.
-    pub fn get_first_layer(&self) -> u32 {
+    pub(crate) fn get_first_layer(&self) -> u32 {
         self.first_layer
     }
 
-    pub fn iter_openings(&self, layers: Range<u32>) -> impl Iterator<Item = (u32, &Opening)> {
+    pub(crate) fn iter_openings(
+        &self,
+        layers: Range<u32>,
+    ) -> impl Iterator<Item = (u32, &Opening)> {
         (self.openings.range(layers)).map(|(&layer, opening)| (layer, opening))
     }
 
-    pub fn get_value(&self, layer: u32) -> Option<(LayerHeader, Bytes)> {
+    pub(crate) fn get_value(&self, layer: u32) -> Option<(LayerHeader, Bytes)> {
         let opening = self.openings.get(&layer)?;
         Some((opening.header, opening.get_value()?.clone()))
     }
 
     /// Returns whether a value is known after the first unknown one, which proves a gap.
-    pub fn has_gap(&self) -> bool {
+    pub(crate) fn has_gap(&self) -> bool {
         self.openings
             .range(self.opened_count..)
             .any(|(_, opening)| opening.get_value().is_some())
     }
 
     /// Drops the layers that a snapshot at `layer` supersedes.
-    pub fn discard_before(&mut self, layer: u32) {
+    pub(crate) fn discard_before(&mut self, layer: u32) {
         self.openings = self.openings.split_off(&layer);
         (self.conflicting_openings).retain(|opening| opening.header.layer >= layer);
         self.first_layer = self.first_layer.max(layer);
@@ -73,7 +76,11 @@ impl Layers {
     }
 
     /// Removes the opening with `header`, or creates it.
-    pub fn take_opening(&mut self, header: LayerHeader, parameters: SharingParameters) -> Opening {
+    pub(crate) fn take_opening(
+        &mut self,
+        header: LayerHeader,
+        parameters: SharingParameters,
+    ) -> Opening {
         let has_header = |opening: &Opening| opening.header == header;
         let opening = match self.conflicting_openings.iter().position(has_header) {
             Some(index) => self.conflicting_openings.remove(index),
@@ -87,7 +94,7 @@ impl Layers {
 
     /// Inserts `opening`. Among those of its layer, the one with a value is used, or else the one
     /// with the shares of `party`, which is this party.
-    pub fn insert_opening(
+    pub(crate) fn insert_opening(
         &mut self,
         mut opening: Opening,
         party: PartyId,
@@ -114,7 +121,7 @@ impl Layers {
     }
 
     /// Returns whether more than `threshold` parties sent `layer` with another header than `party`.
-    pub fn is_contradicted(&self, layer: u32, party: PartyId, threshold: usize) -> bool {
+    pub(crate) fn is_contradicted(&self, layer: u32, party: PartyId, threshold: usize) -> bool {
         let other_senders: PartySet = (self.conflicting_openings.iter())
             .filter(|opening| opening.header.layer == layer)
             .flat_map(|opening| opening.get_share_senders().iter())
@@ -123,7 +130,7 @@ impl Layers {
             && (self.get_opening(layer)).is_some_and(|own| own.get_share_senders().contains(party))
     }
 
-    pub fn update_opened_count(&mut self) {
+    pub(crate) fn update_opened_count(&mut self) {
         while self
             .get_opening(self.opened_count)
             .is_some_and(|opening| opening.get_value().is_some())

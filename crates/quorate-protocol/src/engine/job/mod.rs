@@ -21,9 +21,10 @@ mod transitions;
 
 use quorate_circuit::Phase;
 
-pub use self::commit::{Summary, get_summary_key, list_snapshot_names};
-pub use self::preparation::PreparationGrant;
-pub use self::state::JobState;
+pub use self::commit::list_snapshot_names;
+pub(crate) use self::commit::{Summary, get_summary_key};
+pub(crate) use self::preparation::PreparationGrant;
+pub(crate) use self::state::JobState;
 use super::memory::MemoryDemand;
 use super::mode::RandomnessMode;
 use super::progress::Progress;
@@ -35,14 +36,14 @@ use crate::ids::PartySet;
 use crate::preparation::AttemptState;
 
 /// One plan or one preparation.
-pub struct Job {
+pub(crate) struct Job {
     pub state: JobState,
     pub mode: Box<dyn RandomnessMode>,
 }
 
 impl Job {
     /// Creates a job that starts from its inputs.
-    pub fn new(context: &mut JobContext, assignment: Assignment) -> Self {
+    pub(crate) fn new(context: &mut JobContext, assignment: Assignment) -> Self {
         Self {
             mode: super::mode::create_mode(&assignment.randomness),
             state: JobState::new(context, assignment),
@@ -50,12 +51,12 @@ impl Job {
     }
 
     /// Returns what the peers are told about this job.
-    pub fn get_progress(&self) -> Progress {
+    pub(crate) fn get_progress(&self) -> Progress {
         (self.state).get_progress(self.mode.get_readiness(&self.state))
     }
 
     /// Returns this party's view of the job.
-    pub fn get_status(&self, peers: PartySet, has_quorum: bool) -> RunStatus {
+    pub(crate) fn get_status(&self, peers: PartySet, has_quorum: bool) -> RunStatus {
         let (state, finished_at) = (&self.state, self.state.commit.get_finished_at());
         let leading_layer = state.reports.get_leading_layer(peers, self.get_progress());
         let possible_bases = (state.list_own_positions()).filter(|_| self.mode.lacks_base());
@@ -75,7 +76,7 @@ impl Job {
     }
 
     /// Returns whether the job needs neither ticks nor periodic announcements.
-    pub fn is_idle(&self, context: &Context) -> bool {
+    pub(crate) fn is_idle(&self, context: &Context) -> bool {
         let state = &self.state;
         if state.outcome.get_failure().is_some() {
             return !state.commit.has_pending_write();
@@ -88,20 +89,20 @@ impl Job {
 
     /// Returns whether the job needs `layer` now or next. Faster members send the next layer before
     /// this party has opened the current one.
-    pub fn is_waiting_for(&self, layer: u32) -> bool {
+    pub(crate) fn is_waiting_for(&self, layer: u32) -> bool {
         let run = self.state.phase.get_run();
         self.state.is_admitted
             && run.is_some_and(|run| layer.wrapping_sub(run.get_opened_count()) <= 1)
     }
 
     /// Returns the size of the retained pieces, values and corrections.
-    pub fn get_buffered_bytes(&self) -> usize {
+    pub(crate) fn get_buffered_bytes(&self) -> usize {
         (self.state.phase.get_run()).map_or(0, |run| run.openings.get_size_bytes())
             + (self.mode.get_pool()).map_or(0, |pool| pool.get_sizes_bytes().1)
     }
 
     /// Returns the memory that the job needs to compute, or `None` if it has nothing to compute.
-    pub fn get_memory_demand(&self, context: &Context) -> Option<MemoryDemand> {
+    pub(crate) fn get_memory_demand(&self, context: &Context) -> Option<MemoryDemand> {
         let (state, run) = (&self.state, self.state.phase.get_run()?);
         let lacks_preparation = state.assignment.program_context.phase == Phase::Remainder
             && run.executor.get_base_layer() == 0
@@ -118,7 +119,7 @@ impl Job {
     }
 
     /// Admits or preempts the job.
-    pub fn set_admitted(&mut self, context: &mut JobContext, is_admitted: bool) {
+    pub(crate) fn set_admitted(&mut self, context: &mut JobContext, is_admitted: bool) {
         self.state.is_admitted = is_admitted;
         let (channel, mut demand) = (self.state.get_channel(), None);
         match self.state.phase.get_run_mut() {
@@ -132,7 +133,7 @@ impl Job {
     }
 
     /// Returns where this due job stands, unless it has no further use for a preparation.
-    pub fn get_attempt_state(&self, context: &Context) -> Option<AttemptState> {
+    pub(crate) fn get_attempt_state(&self, context: &Context) -> Option<AttemptState> {
         let (state, base) = (&self.state, self.state.phase.get_run()?.executor.get_base());
         let is_shuffled = |base: &Snapshot| base.position.layer > 0 && !base.needs_dealers;
         let is_certified = (state.commit.get_cache()).is_some_and(|own| is_shuffled(&own.snapshot));

@@ -16,7 +16,7 @@ use crate::time::Timestamp;
 const ALL_LAYERS: Range<u32> = 0..u32::MAX;
 
 /// The layers since the last certified snapshot, and their traffic.
-pub struct Openings {
+pub(crate) struct Openings {
     layers: Layers,
     /// The last layer for which this party sent its shares, and when.
     last_sent: Option<(u32, Timestamp)>,
@@ -25,7 +25,7 @@ pub struct Openings {
 }
 
 impl Openings {
-    pub fn new(first_layer: u32) -> Self {
+    pub(crate) fn new(first_layer: u32) -> Self {
         Self {
             layers: Layers::new(first_layer),
             last_sent: None,
@@ -33,23 +33,23 @@ impl Openings {
         }
     }
 
-    pub fn get_layers(&self) -> &Layers {
+    pub(crate) fn get_layers(&self) -> &Layers {
         &self.layers
     }
 
     /// Returns the size of the retained pieces and values.
-    pub fn get_size_bytes(&self) -> usize {
+    pub(crate) fn get_size_bytes(&self) -> usize {
         let openings = self.layers.iter_openings(ALL_LAYERS);
         openings.map(|(_, opening)| opening.get_size_bytes()).sum()
     }
 
     /// Drops the layers that a snapshot at `layer` supersedes.
-    pub fn discard_before(&mut self, layer: u32) {
+    pub(crate) fn discard_before(&mut self, layer: u32) {
         self.layers.discard_before(layer);
     }
 
     /// Adds a piece of `sender`, which may be this party, and starts the work that it allows.
-    pub fn add_piece(
+    pub(crate) fn add_piece(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -99,7 +99,7 @@ impl Openings {
     }
 
     /// Adds a symbol or a value that this party has opened, and broadcasts a symbol.
-    pub fn add_own_piece(
+    pub(crate) fn add_own_piece(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -118,7 +118,7 @@ impl Openings {
 
     /// Sends this party's shares of a layer to the responsive members. The others get them when they
     /// return, if the layer is still unopened.
-    pub fn send_shares(
+    pub(crate) fn send_shares(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -145,18 +145,30 @@ impl Openings {
     }
 
     /// Sends the pieces of all unopened layers to those of `peers` that get pieces without a request.
-    pub fn repeat_pieces(&self, context: &mut JobContext, job: &JobView, peers: PartySet) {
+    pub(crate) fn repeat_pieces(&self, context: &mut JobContext, job: &JobView, peers: PartySet) {
         let receivers = peers & self.get_receivers(context, job);
         self.resend_pieces(context, job, receivers, ALL_LAYERS);
     }
 
     /// Answers a blocked party, also through a relay.
-    pub fn serve_pieces(&self, context: &mut JobContext, job: &JobView, peer: PartyId, layer: u32) {
+    pub(crate) fn serve_pieces(
+        &self,
+        context: &mut JobContext,
+        job: &JobView,
+        peer: PartyId,
+        layer: u32,
+    ) {
         let receivers = PartySet::from_iter([peer]);
         self.resend_pieces(context, job, receivers, layer..layer.saturating_add(1));
     }
 
-    pub fn serve_value(&self, context: &mut JobContext, job: &JobView, peer: PartyId, layer: u32) {
+    pub(crate) fn serve_value(
+        &self,
+        context: &mut JobContext,
+        job: &JobView,
+        peer: PartyId,
+        layer: u32,
+    ) {
         if let Some((header, value)) = self.layers.get_value(layer) {
             let body = Body::Piece(header, PieceKind::Value);
             (job.channel).send_catch_up(context, peer, Some(layer), body, value);
@@ -166,7 +178,12 @@ impl Openings {
     /// Sends pieces through relays only while the job has no quorum without them. A congested link
     /// delays heartbeats and then looks like a cut one, and a relay would feed the same queue. A
     /// member without the pieces pulls the opened values, at the rate that its link allows.
-    pub fn update_relaying(&mut self, context: &mut JobContext, job: &JobView, healthy: PartySet) {
+    pub(crate) fn update_relaying(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+        healthy: PartySet,
+    ) {
         let relaying = context.peer_view.relaying;
         // The first layer starts before the members have announced themselves.
         let members = match job.get_leading_layer(context.responsive_peers) {

@@ -8,7 +8,7 @@ use crate::evaluation::{Checkpoint, JobRandomness, PreparedMasks};
 use crate::preparation::{Preparation, PreparationId};
 
 /// A preparation, and what one plan may do with it.
-pub struct PreparationGrant {
+pub(crate) struct PreparationGrant {
     /// The preparation.
     pub preparation: Arc<Preparation>,
     /// Whether no other plan can ever use it. Until then the plan computes, but sends no share.
@@ -16,13 +16,13 @@ pub struct PreparationGrant {
 }
 
 /// What a preparation gives to its due job.
-pub struct PreparedState {
+pub(crate) struct PreparedState {
     pub checkpoint: Checkpoint,
     pub masks: Option<Arc<PreparedMasks>>,
 }
 
 /// What the stages of one attempt read besides the inputs and their checkpoints.
-pub struct AttemptSource {
+pub(crate) struct AttemptSource {
     preparation: Option<PreparationId>,
     /// With PRSS, the randomness of all stages.
     randomness: Option<Arc<JobRandomness>>,
@@ -33,7 +33,7 @@ pub struct AttemptSource {
 }
 
 impl AttemptSource {
-    pub fn new(assignment: &Assignment, base: &Snapshot) -> Self {
+    pub(crate) fn new(assignment: &Assignment, base: &Snapshot) -> Self {
         let is_known = base.preparation.is_some() || !assignment.needs_dealers;
         let randomness = is_known.then(|| assignment.derive_randomness(base));
         Self {
@@ -44,12 +44,12 @@ impl AttemptSource {
         }
     }
 
-    pub fn get_randomness(&self) -> Option<Arc<JobRandomness>> {
+    pub(crate) fn get_randomness(&self) -> Option<Arc<JobRandomness>> {
         self.randomness.clone()
     }
 
     /// Returns the state that the stage after `base` starts from.
-    pub fn get_checkpoint<'a>(&'a self, base: &'a Snapshot) -> &'a Checkpoint {
+    pub(crate) fn get_checkpoint<'a>(&'a self, base: &'a Snapshot) -> &'a Checkpoint {
         (self
             .prepared_state
             .as_ref()
@@ -57,24 +57,29 @@ impl AttemptSource {
         .unwrap_or(&base.checkpoint)
     }
 
-    pub fn get_preparation(&self) -> Option<PreparationId> {
+    pub(crate) fn get_preparation(&self) -> Option<PreparationId> {
         self.preparation
     }
 
     /// Follows the preparation of `base`. After the first stage, the prepared state is kept only
     /// while the job `has_grant`.
-    pub fn update_base(&mut self, assignment: &Assignment, base: &Snapshot, has_grant: bool) {
+    pub(crate) fn update_base(
+        &mut self,
+        assignment: &Assignment,
+        base: &Snapshot,
+        has_grant: bool,
+    ) {
         if self.preparation != base.preparation {
             *self = Self::new(assignment, base);
         }
         (self.prepared_state).take_if(|_| !has_grant && base.position.layer > 0);
     }
 
-    pub fn has_prepared_state(&self) -> bool {
+    pub(crate) fn has_prepared_state(&self) -> bool {
         self.prepared_state.is_some()
     }
 
-    pub fn set_prepared_state(&mut self, state: PreparedState) {
+    pub(crate) fn set_prepared_state(&mut self, state: PreparedState) {
         self.prepared_state = Some(state.checkpoint);
         if let Some((randomness, masks)) = self.randomness.as_ref().zip(state.masks) {
             randomness.set_prepared_masks(masks);
@@ -82,12 +87,12 @@ impl AttemptSource {
     }
 
     /// Returns the prepared variables that a peer may omit from a snapshot.
-    pub fn get_omittable_state(&self) -> Option<&Checkpoint> {
+    pub(crate) fn get_omittable_state(&self) -> Option<&Checkpoint> {
         (self.prepared_state.as_ref()).filter(|_| !self.needs_whole_snapshots)
     }
 
     /// Fetches snapshots whole from now on, because the prepared state may be corrupted.
-    pub fn require_whole_snapshots(&mut self) {
+    pub(crate) fn require_whole_snapshots(&mut self) {
         self.needs_whole_snapshots = true;
     }
 }

@@ -12,7 +12,7 @@ use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
 
 /// The last report of each peer.
-pub struct PeerReports {
+pub(crate) struct PeerReports {
     parameters: SharingParameters,
     numbering: AttemptNumbering,
     reports: Vec<Report>,
@@ -29,7 +29,7 @@ struct Report {
 }
 
 impl PeerReports {
-    pub fn new(parameters: SharingParameters, numbering: AttemptNumbering) -> Self {
+    pub(crate) fn new(parameters: SharingParameters, numbering: AttemptNumbering) -> Self {
         Self {
             parameters,
             numbering,
@@ -39,7 +39,7 @@ impl PeerReports {
     }
 
     /// Replaces the report of `peer`, and returns the previous one.
-    pub fn record_progress(
+    pub(crate) fn record_progress(
         &mut self,
         now: Timestamp,
         peer: PartyId,
@@ -54,31 +54,38 @@ impl PeerReports {
         previous
     }
 
-    pub fn expire_reports(&mut self, now: Timestamp, lifetime: Duration) {
+    pub(crate) fn expire_reports(&mut self, now: Timestamp, lifetime: Duration) {
         for report in &mut self.reports {
             (report.progress).take_if(|_| now - report.received_at > lifetime);
         }
     }
 
-    pub fn set_unhealthy_peers(&mut self, peers: PartySet) {
+    pub(crate) fn set_unhealthy_peers(&mut self, peers: PartySet) {
         self.unhealthy_peers = peers;
     }
 
-    pub fn get_progress(&self, peer: PartyId) -> Option<Progress> {
+    pub(crate) fn get_progress(&self, peer: PartyId) -> Option<Progress> {
         self.reports[peer.to_index()].progress
     }
 
-    pub fn iter_progress(&self, peers: PartySet) -> impl Iterator<Item = (PartyId, Progress)> {
+    pub(crate) fn iter_progress(
+        &self,
+        peers: PartySet,
+    ) -> impl Iterator<Item = (PartyId, Progress)> {
         (peers.iter()).filter_map(|peer| Some((peer, self.get_progress(peer)?)))
     }
 
-    pub fn find_peers(&self, peers: PartySet, predicate: impl Fn(&Progress) -> bool) -> PartySet {
+    pub(crate) fn find_peers(
+        &self,
+        peers: PartySet,
+        predicate: impl Fn(&Progress) -> bool,
+    ) -> PartySet {
         let is_selected = |(peer, progress)| predicate(&progress).then_some(peer);
         self.iter_progress(peers).filter_map(is_selected).collect()
     }
 
     /// Returns the responsive parties whose progress satisfies `predicate`. This party has `own`.
-    pub fn find_parties(
+    pub(crate) fn find_parties(
         &self,
         context: &Context,
         own: Progress,
@@ -89,21 +96,21 @@ impl PeerReports {
     }
 
     /// Returns the greatest layer that `own` or one of `peers` has reached in the attempt of `own`.
-    pub fn get_leading_layer(&self, peers: PartySet, own: Progress) -> u32 {
+    pub(crate) fn get_leading_layer(&self, peers: PartySet, own: Progress) -> u32 {
         self.iter_progress(peers)
             .filter_map(|(_, peer)| (peer.attempt == own.attempt).then_some(peer.layer))
             .fold(own.layer, u32::max)
     }
 
     /// Returns whether `peer` reports that the last attempt has failed.
-    pub fn is_exhausted(&self, peer: &Progress) -> bool {
+    pub(crate) fn is_exhausted(&self, peer: &Progress) -> bool {
         let last_retry = self.numbering.get_last_retry();
         peer.has_failed && self.numbering.is_same_retry(peer.attempt, last_retry)
     }
 
     /// Returns the attempt that `progress` asks the others to move to, which is the one after the
     /// last if that has failed. A number out of range counts as the first attempt.
-    pub fn read_attempt(&self, progress: Option<Progress>) -> Attempt {
+    pub(crate) fn read_attempt(&self, progress: Option<Progress>) -> Attempt {
         match progress {
             Some(peer) if self.is_exhausted(&peer) => self.numbering.get_end(),
             Some(peer) if peer.attempt < self.numbering.get_end() => peer.attempt,
@@ -112,7 +119,7 @@ impl PeerReports {
     }
 
     /// Returns the latest attempt that t+1 peers report, or that the quorum can only be formed in.
-    pub fn find_corroborated_attempt(&self, context: &Context, own: Progress) -> Attempt {
+    pub(crate) fn find_corroborated_attempt(&self, context: &Context, own: Progress) -> Attempt {
         let is_later = |&(_, attempt): &(_, Attempt)| attempt > own.attempt;
         let reports =
             (context.peers.iter()).map(|peer| (peer, self.read_attempt(self.get_progress(peer))));
@@ -129,7 +136,7 @@ impl PeerReports {
 
     /// Returns the next epoch or retry that any peer is in. Only a stall of `attempt` justifies
     /// moving there.
-    pub fn find_next_attempt(&self, context: &Context, attempt: Attempt) -> Option<Attempt> {
+    pub(crate) fn find_next_attempt(&self, context: &Context, attempt: Attempt) -> Option<Attempt> {
         let end = (self.numbering).get_next_retry(self.numbering.get_next_retry(attempt));
         self.iter_repeated_attempts(context)
             .filter_map(|(_, other)| (attempt < other && other < end).then_some(other))
@@ -139,7 +146,7 @@ impl PeerReports {
 
     /// Returns the latest of the peers' snapshots with `predicate` that this party may wait for
     /// instead of computing.
-    pub fn find_corroborated_position(
+    pub(crate) fn find_corroborated_position(
         &self,
         context: &Context,
         predicate: impl Fn(&Position) -> bool,

@@ -21,7 +21,7 @@ use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::ids::{PartyId, PartySet};
 
 /// The volatile state of one attempt.
-pub struct Run {
+pub(crate) struct Run {
     pub source: AttemptSource,
     pub executor: Executor,
     pub(super) openings: Openings,
@@ -30,7 +30,11 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(context: &mut JobContext, job: &Assignment, base: Arc<Snapshot>) -> Box<Self> {
+    pub(crate) fn new(
+        context: &mut JobContext,
+        job: &Assignment,
+        base: Arc<Snapshot>,
+    ) -> Box<Self> {
         Box::new(Self {
             source: AttemptSource::new(job, &base),
             openings: Openings::new(base.position.layer),
@@ -40,17 +44,21 @@ impl Run {
         })
     }
 
-    pub fn from_inputs(context: &mut JobContext, job: &Assignment, attempt: Attempt) -> Box<Self> {
+    pub(crate) fn from_inputs(
+        context: &mut JobContext,
+        job: &Assignment,
+        attempt: Attempt,
+    ) -> Box<Self> {
         Self::new(context, job, Arc::new(Snapshot::with_no_layers(attempt)))
     }
 
     /// Returns the first layer whose value is unknown.
-    pub fn get_opened_count(&self) -> u32 {
+    pub(crate) fn get_opened_count(&self) -> u32 {
         self.openings.get_layers().get_opened_count()
     }
 
     /// Returns whether this party lacks something to reach the snapshot at `position` by itself.
-    pub fn is_behind(&self, position: Position) -> bool {
+    pub(crate) fn is_behind(&self, position: Position) -> bool {
         if self.executor.get_base_layer() < position.layer {
             self.get_opened_count() < position.layer || !self.executor.is_evaluating()
         } else {
@@ -59,7 +67,7 @@ impl Run {
     }
 
     /// Applies a peer's message about this attempt.
-    pub fn handle_message(
+    pub(crate) fn handle_message(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -86,7 +94,7 @@ impl Run {
     }
 
     /// Sends `peer` this party's pending vote and its pieces of the unopened layers.
-    pub fn repeat_messages(&self, context: &mut JobContext, job: &JobView, peer: PartyId) {
+    pub(crate) fn repeat_messages(&self, context: &mut JobContext, job: &JobView, peer: PartyId) {
         if let Some(layer) = self.certifier.get_pending_layer() {
             self.certifier.serve_layer(context, job, peer, layer);
         }
@@ -94,7 +102,7 @@ impl Run {
     }
 
     /// Advances the executor, and sends the shares that it yields.
-    pub fn advance_execution(
+    pub(crate) fn advance_execution(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -111,7 +119,7 @@ impl Run {
     }
 
     /// Drops what `certified` supersedes. Returns whether that includes the current stage.
-    pub fn skip_to_snapshot(
+    pub(crate) fn skip_to_snapshot(
         &mut self,
         context: &mut JobContext,
         job: &JobView,

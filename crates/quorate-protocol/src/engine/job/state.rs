@@ -25,7 +25,7 @@ use crate::ids::{Digest, PartySet};
 const RANK_BYTES_PER_LAYER: u64 = 1 << 20;
 
 /// Where the computation of a job stands at this party.
-pub enum RunPhase {
+pub(crate) enum RunPhase {
     /// The current attempt computes, or waits for something that it needs.
     Running(Box<Run>),
     /// The result is certified. [`Commit`] knows where it is stored.
@@ -38,7 +38,7 @@ pub enum RunPhase {
 
 /// The part of a job that is the same in every randomness mode. Only [`super::Job`] changes
 /// `attempt` and `phase`.
-pub struct JobState {
+pub(crate) struct JobState {
     pub assignment: Assignment,
     pub numbering: AttemptNumbering,
     pub attempt: Attempt,
@@ -57,7 +57,7 @@ pub struct JobState {
 }
 
 /// What a component may read about the rest of its job.
-pub struct JobView<'a> {
+pub(crate) struct JobView<'a> {
     pub assignment: &'a Assignment,
     pub reports: &'a PeerReports,
     pub grant: Option<&'a PreparationGrant>,
@@ -74,14 +74,14 @@ pub struct JobView<'a> {
 }
 
 impl RunPhase {
-    pub fn get_run(&self) -> Option<&Run> {
+    pub(crate) fn get_run(&self) -> Option<&Run> {
         match self {
             Self::Running(run) => Some(run),
             _ => None,
         }
     }
 
-    pub fn get_run_mut(&mut self) -> Option<&mut Run> {
+    pub(crate) fn get_run_mut(&mut self) -> Option<&mut Run> {
         match self {
             Self::Running(run) => Some(run),
             _ => None,
@@ -91,14 +91,14 @@ impl RunPhase {
 
 impl JobView<'_> {
     /// Returns the greatest layer that this party or one of `peers` has reached in this attempt.
-    pub fn get_leading_layer(&self, peers: PartySet) -> u32 {
+    pub(crate) fn get_leading_layer(&self, peers: PartySet) -> u32 {
         self.reports.get_leading_layer(peers, self.progress)
     }
 }
 
 impl JobState {
     /// Creates the state of a job that starts from its inputs.
-    pub fn new(context: &mut JobContext, assignment: Assignment) -> Self {
+    pub(crate) fn new(context: &mut JobContext, assignment: Assignment) -> Self {
         let (mode, attempt) = (context.engine.mode, Attempt::default());
         let has_epochs = mode.has_private_masks || assignment.needs_dealers;
         let numbering = AttemptNumbering::new(has_epochs, !assignment.is_preparation());
@@ -120,7 +120,7 @@ impl JobState {
     }
 
     /// Returns the current view, and the components that may change while it is read.
-    pub fn borrow_components(
+    pub(crate) fn borrow_components(
         &mut self,
         context: &JobContext,
     ) -> (JobView<'_>, Option<&mut Run>, &mut Commit, &mut Committee) {
@@ -146,7 +146,7 @@ impl JobState {
         (view, run, &mut self.commit, &mut self.committee)
     }
 
-    pub fn get_channel(&self) -> Channel {
+    pub(crate) fn get_channel(&self) -> Channel {
         let run = self.phase.get_run();
         let stage_bytes = run.map_or(0, |run| run.executor.get_stage_size_bytes() as u64);
         let size_rank = stage_bytes * self.rank_per_layer / RANK_BYTES_PER_LAYER;
@@ -160,7 +160,7 @@ impl JobState {
         }
     }
 
-    pub fn get_progress(&self, readiness: Readiness) -> Progress {
+    pub(crate) fn get_progress(&self, readiness: Readiness) -> Progress {
         let certified = self.commit.get_certified();
         let may_report = self.assignment.is_preparation() || self.outcome.may_report_failure();
         Progress {
@@ -181,37 +181,37 @@ impl JobState {
     }
 
     /// Returns each snapshot that this party has in memory or on disk, once.
-    pub fn list_own_positions(&self) -> impl Iterator<Item = Position> + use<> {
+    pub(crate) fn list_own_positions(&self) -> impl Iterator<Item = Position> + use<> {
         self.get_progress(Readiness::Ready).list_positions()
     }
 
     /// Returns the snapshots of all responsive parties, once for each party that has them.
-    pub fn list_all_positions(&self, context: &Context) -> impl Iterator<Item = Position> {
+    pub(crate) fn list_all_positions(&self, context: &Context) -> impl Iterator<Item = Position> {
         let peers = self.reports.iter_progress(context.responsive_peers);
         (peers.flat_map(|(_, peer)| peer.list_positions())).chain(self.list_own_positions())
     }
 
-    pub fn is_running(&self) -> bool {
+    pub(crate) fn is_running(&self) -> bool {
         matches!(self.phase, RunPhase::Running(_))
     }
 
-    pub fn has_failed(&self) -> bool {
+    pub(crate) fn has_failed(&self) -> bool {
         matches!(self.phase, RunPhase::Failed(_))
     }
 
     /// Returns whether this is a preparation that no due job waits for.
-    pub fn is_background(&self) -> bool {
+    pub(crate) fn is_background(&self) -> bool {
         self.assignment.is_preparation() && self.dependent.is_none()
     }
 
     /// Returns whether the attempt needs a preparation and has none yet.
-    pub fn lacks_dealers(&self) -> bool {
+    pub(crate) fn lacks_dealers(&self) -> bool {
         let base = self.phase.get_run().map(|run| run.executor.get_base());
         base.is_some_and(|base| self.assignment.lacks_dealers(base))
     }
 
     /// Returns whether the admitted job waits for bundles of its granted preparation.
-    pub fn lacks_bundles(&self) -> bool {
+    pub(crate) fn lacks_bundles(&self) -> bool {
         let is_waiting =
             |run: &Run| run.executor.is_loading() && run.executor.get_base().needs_dealers;
         self.is_admitted
@@ -220,7 +220,7 @@ impl JobState {
     }
 
     /// Returns whether taking the snapshot at `position` is faster than computing it.
-    pub fn is_snapshot_needed(&self, position: Position) -> bool {
+    pub(crate) fn is_snapshot_needed(&self, position: Position) -> bool {
         match self.phase.get_run() {
             Some(run) if position.attempt == self.attempt => {
                 run.is_behind(position) && (position.is_result || self.committee.is_member())
@@ -230,7 +230,7 @@ impl JobState {
     }
 
     /// Returns the digest of the granted preparation, if the attempt reads its result and lacks it.
-    pub fn get_awaited_preparation(&self) -> Option<Digest> {
+    pub(crate) fn get_awaited_preparation(&self) -> Option<Digest> {
         let (run, id) = (self.phase.get_run()?, self.grant.as_ref()?.preparation.id);
         let is_awaited = self.assignment.program_context.phase == Phase::Remainder
             && run.source.get_preparation() == Some(id)
@@ -240,7 +240,7 @@ impl JobState {
 
     /// Returns the state that this preparation has produced, or why it has none. Returns `None`
     /// while it runs.
-    pub fn get_preparation_outcome(&self) -> Option<Result<PreparedState, AttemptError>> {
+    pub(crate) fn get_preparation_outcome(&self) -> Option<Result<PreparedState, AttemptError>> {
         match &self.phase {
             RunPhase::Failed(cause) => Some(Err(cause.clone())),
             RunPhase::Prepared(masks) => Some(Ok(PreparedState {
@@ -252,7 +252,7 @@ impl JobState {
     }
 
     /// Panics if the components contradict each other.
-    pub fn check_invariants(&self) {
+    pub(crate) fn check_invariants(&self) {
         let (plan, certified) = (self.assignment.plan, self.commit.get_certified());
         let check = |condition: bool, rule: &str| assert!(condition, "plan {plan:?}: {rule}");
         match self.assignment.decided_plan {

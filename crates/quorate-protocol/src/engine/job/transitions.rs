@@ -18,7 +18,7 @@ use crate::ids::PartySet;
 
 impl Job {
     /// Restores a job whose result was committed before the party started.
-    pub fn restore_summary(&mut self, summary: &Summary) {
+    pub(crate) fn restore_summary(&mut self, summary: &Summary) {
         let state = &mut self.state;
         (state.phase, state.attempt) = (RunPhase::Finished, summary.position.attempt);
         state.commit.restore_summary(summary);
@@ -26,7 +26,7 @@ impl Job {
     }
 
     /// Releases the job's share of the queues and budgets.
-    pub fn cancel_traffic(&self, context: &mut JobContext) {
+    pub(crate) fn cancel_traffic(&self, context: &mut JobContext) {
         let (plan, peers) = (self.state.assignment.plan, context.peers);
         context.engine.link_load.set_layer(plan, None);
         (self.state.get_channel()).cancel_pieces(context, peers, 0..u64::MAX);
@@ -34,13 +34,13 @@ impl Job {
     }
 
     /// Passes `event` to the mode, and applies the transition that it asks for.
-    pub fn notify_mode(&mut self, context: &mut JobContext, event: ModeEvent) {
+    pub(crate) fn notify_mode(&mut self, context: &mut JobContext, event: ModeEvent) {
         if let Some(transition) = self.mode.handle_event(context, &mut self.state, event) {
             self.apply_transition(context, transition);
         }
     }
 
-    pub fn apply_transition(&mut self, context: &mut JobContext, transition: Transition) {
+    pub(crate) fn apply_transition(&mut self, context: &mut JobContext, transition: Transition) {
         match transition {
             Transition::Adopt(source, snapshot) => self.adopt_snapshot(context, source, *snapshot),
             Transition::Follow(attempt) if attempt <= self.state.attempt => {}
@@ -62,7 +62,7 @@ impl Job {
     }
 
     /// Fails if the job waits for an input of `banks`, and no peer has a later snapshot.
-    pub fn handle_lost_inputs(&mut self, context: &mut JobContext, banks: PartySet) {
+    pub(crate) fn handle_lost_inputs(&mut self, context: &mut JobContext, banks: PartySet) {
         let (reports, certified) = (&self.state.reports, self.state.commit.get_certified());
         let is_lost = |input: &InputId| {
             (banks.iter()).any(|bank| *input == InputId::from_bank(bank.to_index(), input.part))
@@ -81,7 +81,7 @@ impl Job {
     }
 
     /// Applies the decision of the job's outcome register.
-    pub fn apply_outcome(&mut self, context: &mut JobContext, outcome: Outcome) {
+    pub(crate) fn apply_outcome(&mut self, context: &mut JobContext, outcome: Outcome) {
         if matches!(outcome, Outcome::Failed(_)) {
             self.cancel_traffic(context);
             if !self.state.has_failed() {

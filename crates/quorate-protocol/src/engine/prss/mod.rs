@@ -13,7 +13,7 @@ use super::task::SnapshotSource;
 use crate::context::Context;
 use crate::ids::PartySet;
 
-pub const PROPERTIES: ModeProperties = ModeProperties {
+pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     has_private_masks: false,
     interleaves_jobs: true,
     layer_announcement_interval: Duration::ZERO,
@@ -21,7 +21,7 @@ pub const PROPERTIES: ModeProperties = ModeProperties {
 };
 
 /// The mode has no state of its own.
-pub struct PrssMode;
+pub(crate) struct PrssMode;
 
 impl RandomnessMode for PrssMode {
     fn handle_event(

@@ -63,7 +63,7 @@ pub(super) enum Message {
 }
 
 impl Message {
-    pub fn select_delivery(&self) -> Delivery {
+    pub(crate) fn select_delivery(&self) -> Delivery {
         match self {
             Self::Votes { endorsements, .. }
             | Self::Answer {
@@ -111,7 +111,7 @@ pub(super) struct Continuity {
 
 impl Continuity {
     /// Creates the component. [`Self::start_incarnation`] must follow.
-    pub fn new(context: &Context, quorums: Quorums, entropy: Entropy) -> Self {
+    pub(crate) fn new(context: &Context, quorums: Quorums, entropy: Entropy) -> Self {
         Self {
             state: ContinuityState::new(context.party, quorums, Incarnation::default()),
             quorums,
@@ -127,25 +127,25 @@ impl Continuity {
         }
     }
 
-    pub fn get_value(&self) -> Option<ContinuityValue> {
+    pub(crate) fn get_value(&self) -> Option<ContinuityValue> {
         self.state.get_held_value()
     }
 
     /// Discards the value, and starts to recover it as `incarnation`.
-    pub fn start_incarnation(&mut self, context: &Context, incarnation: Incarnation) {
+    pub(crate) fn start_incarnation(&mut self, context: &Context, incarnation: Incarnation) {
         self.state = ContinuityState::new(context.party, self.quorums, incarnation);
         self.messages.clear();
         self.handle_state_change(context);
     }
 
     /// Stops counting the messages of the earlier incarnations of `peer`.
-    pub fn discard_peer(&mut self, peer: PartyId) {
+    pub(crate) fn discard_peer(&mut self, peer: PartyId) {
         self.state.discard_peer(peer);
         self.send_requests(PartySet::from_iter([peer]));
     }
 
     /// Works toward binding the job of `group` to `plan`. Returns the held value once it is bound.
-    pub fn bind_plan(
+    pub(crate) fn bind_plan(
         &mut self,
         group: &[u8],
         plan: Digest,
@@ -171,12 +171,12 @@ impl Continuity {
     }
 
     /// Stops working toward a binding of the job of `group`. Its endorsement remains.
-    pub fn cancel_binding(&mut self, group: &[u8]) {
+    pub(crate) fn cancel_binding(&mut self, group: &[u8]) {
         self.pending_bindings.remove(&compute_job_key(group));
     }
 
     /// Handles a message from `incarnation`, which is the latest known one of `peer`.
-    pub fn handle_message(
+    pub(crate) fn handle_message(
         &mut self,
         context: &Context,
         (peer, incarnation): (PartyId, Incarnation),
@@ -222,14 +222,14 @@ impl Continuity {
     }
 
     /// Repeats what `peer` may have missed.
-    pub fn handle_peer_returned(&mut self, peer: PartyId) {
+    pub(crate) fn handle_peer_returned(&mut self, peer: PartyId) {
         let receivers = PartySet::from_iter([peer]);
         self.send_requests(receivers);
         self.send_queries(receivers, |_| true);
     }
 
     /// Runs the timers. `vector` has the latest known incarnation of each party.
-    pub fn handle_tick(&mut self, context: &Context, vector: &IncarnationVector) {
+    pub(crate) fn handle_tick(&mut self, context: &Context, vector: &IncarnationVector) {
         let (now, peers) = (context.now, context.responsive_peers);
         if self.poll_renewal(context) {
             self.state
@@ -255,12 +255,12 @@ impl Continuity {
         }
     }
 
-    pub fn poll_event(&mut self) -> Option<RegisterEvent> {
+    pub(crate) fn poll_event(&mut self) -> Option<RegisterEvent> {
         self.events.pop_front()
     }
 
     /// Returns the next message and its receivers.
-    pub fn poll_message(&mut self, context: &Context) -> Option<(PartySet, Message)> {
+    pub(crate) fn poll_message(&mut self, context: &Context) -> Option<(PartySet, Message)> {
         if !self.unsent_endorsements.is_empty() {
             self.last_endorsed_at = context.now;
             let endorsements = std::mem::take(&mut self.unsent_endorsements);

@@ -29,18 +29,18 @@ impl ContinuityValue {
 
 /// The creation of a value.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Origin {
+pub(crate) struct Origin {
     pub value: ContinuityValue,
     /// Incarnations that started before `value` was drawn, and so have forgotten nothing about it.
     pub founders: IncarnationVector,
 }
 
 /// A hash of a job's register group. A collision only causes a renewal of the value.
-pub type JobKey = u64;
+pub(crate) type JobKey = u64;
 
 /// What one party says about one job under one value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Endorsement {
+pub(crate) enum Endorsement {
     /// The only plan that the party supports.
     Plan(Digest),
     /// An earlier incarnation may have supported any of several plans.
@@ -50,7 +50,7 @@ pub enum Endorsement {
 }
 
 impl Endorsement {
-    pub fn get_plan(self) -> Option<Digest> {
+    pub(crate) fn get_plan(self) -> Option<Digest> {
         match self {
             Self::Plan(plan) | Self::Bound(plan) => Some(plan),
             Self::Abstention => None,
@@ -66,7 +66,7 @@ impl Endorsement {
     }
 }
 
-pub type Endorsements = BTreeMap<JobKey, Endorsement>;
+pub(crate) type Endorsements = BTreeMap<JobKey, Endorsement>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
@@ -95,7 +95,7 @@ impl Default for Phase {
 
 /// One party's value and endorsements. None of it is ever written to disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct ContinuityState {
+pub(crate) struct ContinuityState {
     party: PartyId,
     quorums: Quorums,
     incarnation: Incarnation,
@@ -106,7 +106,7 @@ pub struct ContinuityState {
 }
 
 impl ContinuityState {
-    pub fn new(party: PartyId, quorums: Quorums, incarnation: Incarnation) -> Self {
+    pub(crate) fn new(party: PartyId, quorums: Quorums, incarnation: Incarnation) -> Self {
         Self {
             party,
             quorums,
@@ -117,34 +117,34 @@ impl ContinuityState {
         }
     }
 
-    pub fn get_incarnation(&self) -> Incarnation {
+    pub(crate) fn get_incarnation(&self) -> Incarnation {
         self.incarnation
     }
 
-    pub fn get_origin(&self) -> Option<&Origin> {
+    pub(crate) fn get_origin(&self) -> Option<&Origin> {
         self.origin.as_ref()
     }
 
     /// Returns the greatest known value, which the party may not hold yet.
-    pub fn get_known_value(&self) -> Option<ContinuityValue> {
+    pub(crate) fn get_known_value(&self) -> Option<ContinuityValue> {
         self.origin.as_ref().map(|origin| origin.value)
     }
 
-    pub fn get_held_value(&self) -> Option<ContinuityValue> {
+    pub(crate) fn get_held_value(&self) -> Option<ContinuityValue> {
         (self.get_known_value()).filter(|_| matches!(self.phase, Phase::Holding { .. }))
     }
 
     /// Returns all endorsements, if the party holds the value.
-    pub fn get_endorsements(&self) -> Option<&Endorsements> {
+    pub(crate) fn get_endorsements(&self) -> Option<&Endorsements> {
         self.get_held_value().map(|_| &self.endorsements)
     }
 
-    pub fn get_endorsement(&self, job: JobKey) -> Option<Endorsement> {
+    pub(crate) fn get_endorsement(&self, job: JobKey) -> Option<Endorsement> {
         self.get_endorsements()?.get(&job).copied()
     }
 
     /// Returns the responders and the holders among them, until the party holds the value.
-    pub fn get_recovery_progress(&self) -> Option<(PartySet, PartySet)> {
+    pub(crate) fn get_recovery_progress(&self) -> Option<(PartySet, PartySet)> {
         match self.phase {
             Phase::Recovering {
                 responders,
@@ -155,7 +155,7 @@ impl ContinuityState {
     }
 
     /// Creates and holds a value above all known ones. This is safe at any time.
-    pub fn renew_value(&mut self, random_bytes: [u8; 16], founders: IncarnationVector) {
+    pub(crate) fn renew_value(&mut self, random_bytes: [u8; 16], founders: IncarnationVector) {
         let known = self.get_known_value();
         let value = ContinuityValue {
             round: known.map_or(0, |value| value.round.saturating_add(1)),
@@ -165,7 +165,7 @@ impl ContinuityState {
     }
 
     /// Moves to the value of `origin` if it is greater, and returns whether it is.
-    pub fn learn_origin(&mut self, origin: Origin) -> bool {
+    pub(crate) fn learn_origin(&mut self, origin: Origin) -> bool {
         let is_greater = Some(origin.value) > self.get_known_value();
         if is_greater {
             *self = Self::new(self.party, self.quorums, self.incarnation);
@@ -178,7 +178,7 @@ impl ContinuityState {
     }
 
     /// Counts the answer of `peer`, which has `endorsements` if it holds the known value.
-    pub fn record_answer(&mut self, peer: PartyId, endorsements: Option<&Endorsements>) {
+    pub(crate) fn record_answer(&mut self, peer: PartyId, endorsements: Option<&Endorsements>) {
         let Phase::Recovering {
             responders,
             holders,
@@ -200,7 +200,7 @@ impl ContinuityState {
     }
 
     /// Stops counting the answer and the votes of `peer`, which has a new incarnation.
-    pub fn discard_peer(&mut self, peer: PartyId) {
+    pub(crate) fn discard_peer(&mut self, peer: PartyId) {
         match &mut self.phase {
             Phase::Recovering {
                 responders,
@@ -219,7 +219,7 @@ impl ContinuityState {
 
     /// Endorses `plan` unless `job` has an endorsement. Returns the endorsement in force, or `None`
     /// if the party holds no value.
-    pub fn endorse_plan(&mut self, job: JobKey, plan: Digest) -> Option<Endorsement> {
+    pub(crate) fn endorse_plan(&mut self, job: JobKey, plan: Digest) -> Option<Endorsement> {
         self.get_held_value()?;
         let endorsement = self.endorsements.entry(job);
         if let Endorsement::Plan(plan) = *endorsement.or_insert(Endorsement::Plan(plan)) {
@@ -229,7 +229,7 @@ impl ContinuityState {
     }
 
     /// Counts that `party` supports `plan` under the held value.
-    pub fn record_vote(&mut self, party: PartyId, job: JobKey, plan: Digest) {
+    pub(crate) fn record_vote(&mut self, party: PartyId, job: JobKey, plan: Digest) {
         let is_bound = matches!(self.get_endorsement(job), Some(Endorsement::Bound(_)));
         if !is_bound && let Phase::Holding { votes } = &mut self.phase {
             let job_votes = votes.entry(job).or_default();
@@ -241,7 +241,7 @@ impl ContinuityState {
     }
 
     /// Records that 2t+1 parties have supported `plan` under the held value.
-    pub fn record_binding(&mut self, job: JobKey, plan: Digest) {
+    pub(crate) fn record_binding(&mut self, job: JobKey, plan: Digest) {
         if let Phase::Holding { votes } = &mut self.phase {
             votes.remove(&job);
             self.endorsements.insert(job, Endorsement::Bound(plan));

@@ -15,20 +15,20 @@ use crate::register::{Message, RegisterEvent, RegisterKey, Registers};
 use crate::storage::{DiskCondition, RecordKey, StoredState, WriteError, WriteId};
 use crate::time::Timestamp;
 
-pub const HOP_MS: u64 = 50;
-pub const WRITE_MS: u64 = 2;
+pub(crate) const HOP_MS: u64 = 50;
+pub(crate) const WRITE_MS: u64 = 2;
 const TICK_MS: u64 = 20;
 
-pub const INPUT: Bytes = Bytes::from_static(b"input");
-pub const OTHER_INPUT: Bytes = Bytes::from_static(b"other input");
-pub const ABSENT: Bytes = Bytes::from_static(b"absent");
+pub(crate) const INPUT: Bytes = Bytes::from_static(b"input");
+pub(crate) const OTHER_INPUT: Bytes = Bytes::from_static(b"other input");
+pub(crate) const ABSENT: Bytes = Bytes::from_static(b"absent");
 
-pub fn build_key(index: u32) -> RegisterKey {
+pub(crate) fn build_key(index: u32) -> RegisterKey {
     RegisterKey::new(b"job", index)
 }
 
 #[derive(Default)]
-pub struct Node {
+pub(crate) struct Node {
     pub registers: Option<Registers>,
     pub disk: StoredState,
     pub is_disk_full: bool,
@@ -49,7 +49,7 @@ enum Event {
     Write(WriteId, Vec<(RecordKey, Option<Bytes>)>),
 }
 
-pub struct Cluster {
+pub(crate) struct Cluster {
     pub nodes: Vec<Node>,
     pub now_ms: u64,
     pub rng: ChaCha8Rng,
@@ -68,7 +68,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Creates a cluster whose parties have never started.
-    pub fn new(party_count: usize, threshold: usize, seed: u64) -> Self {
+    pub(crate) fn new(party_count: usize, threshold: usize, seed: u64) -> Self {
         Self {
             nodes: (0..party_count).map(|_| Node::default()).collect(),
             now_ms: 0,
@@ -85,7 +85,7 @@ impl Cluster {
     }
 
     /// Creates a cluster whose parties are synced and idle.
-    pub fn start_cluster(party_count: usize, threshold: usize) -> Self {
+    pub(crate) fn start_cluster(party_count: usize, threshold: usize) -> Self {
         let mut cluster = Self::new(party_count, threshold, 0);
         cluster.start_parties(0..party_count);
         cluster.run_for(1000);
@@ -93,23 +93,23 @@ impl Cluster {
         cluster
     }
 
-    pub fn reset_counters(&mut self) {
+    pub(crate) fn reset_counters(&mut self) {
         for node in &mut self.nodes {
             (node.write_count, node.sent_message_count, node.sent_bytes) = (0, 0, 0);
         }
     }
 
-    pub fn get_registers(&self, party: usize) -> &Registers {
+    pub(crate) fn get_registers(&self, party: usize) -> &Registers {
         self.nodes[party].registers.as_ref().unwrap()
     }
 
     /// Iterates over the registers of the running parties.
-    pub fn iter_running(&self) -> impl Iterator<Item = &Registers> {
+    pub(crate) fn iter_running(&self) -> impl Iterator<Item = &Registers> {
         self.nodes.iter().filter_map(|node| node.registers.as_ref())
     }
 
     /// Starts or restarts `parties`.
-    pub fn start_parties(&mut self, parties: impl IntoIterator<Item = usize>) {
+    pub(crate) fn start_parties(&mut self, parties: impl IntoIterator<Item = usize>) {
         for party in parties {
             self.crash_parties([party]);
             self.nodes[party].disk.incarnation += 1;
@@ -127,7 +127,7 @@ impl Cluster {
     }
 
     /// Kills `parties`. Their unfinished writes are lost, and their messages stay in flight.
-    pub fn crash_parties(&mut self, parties: impl IntoIterator<Item = usize>) {
+    pub(crate) fn crash_parties(&mut self, parties: impl IntoIterator<Item = usize>) {
         for party in parties {
             self.nodes[party].registers = None;
             self.nodes[party].events.clear();
@@ -137,7 +137,7 @@ impl Cluster {
     }
 
     /// Kills `parties` and empties their disks.
-    pub fn wipe_parties(&mut self, parties: impl IntoIterator<Item = usize>) {
+    pub(crate) fn wipe_parties(&mut self, parties: impl IntoIterator<Item = usize>) {
         for party in parties {
             self.crash_parties([party]);
             self.nodes[party].disk.records.clear();
@@ -146,7 +146,7 @@ impl Cluster {
     }
 
     /// Cuts all links between `side` and the other parties, and restores all others.
-    pub fn partition_network(&mut self, side: impl IntoIterator<Item = usize>) {
+    pub(crate) fn partition_network(&mut self, side: impl IntoIterator<Item = usize>) {
         let side: PartySet = side.into_iter().map(|party| PartyId(party as u8)).collect();
         let others = PartySet::with_all(self.nodes.len()) - side;
         for (party, node) in self.nodes.iter_mut().enumerate() {
@@ -155,19 +155,19 @@ impl Cluster {
         }
     }
 
-    pub fn heal_links(&mut self) {
+    pub(crate) fn heal_links(&mut self) {
         self.partition_network([]);
     }
 
     /// Drops all broadcast votes, except those for `receivers`.
-    pub fn restrict_votes(&mut self, receivers: PartySet) {
+    pub(crate) fn restrict_votes(&mut self, receivers: PartySet) {
         let others = PartySet::with_all(self.nodes.len()) - receivers;
         for node in &mut self.nodes {
             node.vote_cut_links = others;
         }
     }
 
-    pub fn propose_value(
+    pub(crate) fn propose_value(
         &mut self,
         parties: impl IntoIterator<Item = usize>,
         index: u32,
@@ -180,14 +180,14 @@ impl Cluster {
         });
     }
 
-    pub fn pass_deadline(&mut self, parties: impl IntoIterator<Item = usize>, index: u32) {
+    pub(crate) fn pass_deadline(&mut self, parties: impl IntoIterator<Item = usize>, index: u32) {
         self.call_parties(parties, |registers| {
             registers.propose_default(build_key(index), ABSENT).unwrap();
         });
     }
 
     /// Runs `call` as one handler at each of `parties` that is running.
-    pub fn call_parties(
+    pub(crate) fn call_parties(
         &mut self,
         parties: impl IntoIterator<Item = usize>,
         mut call: impl FnMut(&mut Registers),
@@ -197,7 +197,7 @@ impl Cluster {
         }
     }
 
-    pub fn run_for(&mut self, duration_ms: u64) {
+    pub(crate) fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             self.now_ms += 1;
             while let Some(entry) = self.queue.first_entry()
@@ -216,7 +216,7 @@ impl Cluster {
 
     /// Returns the milliseconds until `condition` holds at all running parties.
     #[track_caller]
-    pub fn wait_until(&mut self, condition: impl Fn(&Registers) -> bool) -> u64 {
+    pub(crate) fn wait_until(&mut self, condition: impl Fn(&Registers) -> bool) -> u64 {
         let start_ms = self.now_ms;
         while !self.iter_running().all(&condition) {
             assert!(self.now_ms - start_ms < 60_000, "timeout");
@@ -227,7 +227,7 @@ impl Cluster {
 
     /// Returns the milliseconds until all running parties have decided register `index`.
     #[track_caller]
-    pub fn wait_for_decision(&mut self, index: u32) -> u64 {
+    pub(crate) fn wait_for_decision(&mut self, index: u32) -> u64 {
         let key = build_key(index);
         self.wait_until(|registers| registers.get_decision(&key).is_some())
     }

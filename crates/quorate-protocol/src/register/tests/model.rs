@@ -13,9 +13,9 @@ use crate::register::instance::Instance;
 use crate::register::quorums::Quorums;
 use crate::register::vote::{Proposal, Vote};
 
-pub const AGREEMENT: &str = "at most one value is decided";
-pub const DEADLINE: &str = "a default is decided only after enough deadlines have passed";
-pub const PROGRESS: &str = "a value is decided after all faults and ballots";
+pub(crate) const AGREEMENT: &str = "at most one value is decided";
+pub(crate) const DEADLINE: &str = "a default is decided only after enough deadlines have passed";
+pub(crate) const PROGRESS: &str = "a value is decided after all faults and ballots";
 
 const MAX_PARTY_COUNT: usize = 4;
 
@@ -23,7 +23,7 @@ const MAX_PARTY_COUNT: usize = 4;
 type Vector = [u8; MAX_PARTY_COUNT];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
+pub(crate) enum Fault {
     /// A restart with an intact disk.
     Restart,
     /// A restart with an empty disk, which the party detects.
@@ -33,7 +33,7 @@ pub enum Fault {
 }
 
 #[derive(Clone)]
-pub struct RegisterModel {
+pub(crate) struct RegisterModel {
     pub quorums: Quorums,
     /// The number of deadlines that the `DEADLINE` property requires.
     pub min_deadline_count: usize,
@@ -58,14 +58,14 @@ struct PartyState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
+pub(crate) struct State {
     parties: Vec<PartyState>,
     ballot_count: usize,
     fault_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Step {
+pub(crate) enum Step {
     CastVote {
         party: usize,
         vote: Vote,

@@ -3,8 +3,9 @@
 use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, build_key};
 use crate::ids::{PartyId, PartySet};
 use crate::register::log::{Entry, Subject};
+use crate::register::records::RECORD_PREFIX;
 use crate::register::vote::EndorsementState;
-use crate::register::{RECORD_PREFIX, RegisterKey, Registers};
+use crate::register::{RegisterKey, Registers};
 use crate::storage::DiskCondition;
 
 const SYNC_MS: u64 = 2 * HOP_MS + WRITE_MS;

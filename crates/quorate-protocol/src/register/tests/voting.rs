@@ -3,11 +3,10 @@
 use bytes::Bytes;
 
 use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, build_key};
+use crate::register::key::{MAX_GROUP_BYTES, MAX_VALUE_BYTES};
 use crate::register::message::PAGE_BYTES;
 use crate::register::vote::{Ballot, Choice, Vote};
-use crate::register::{
-    MAX_GROUP_BYTES, MAX_UNDECIDED_COUNT, MAX_VALUE_BYTES, ProposeError, RegisterEvent, RegisterKey,
-};
+use crate::register::{MAX_UNDECIDED_COUNT, ProposeError, RegisterEvent, RegisterKey};
 
 const STEP_MS: u64 = HOP_MS + WRITE_MS;
 

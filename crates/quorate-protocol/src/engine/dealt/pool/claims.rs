@@ -18,11 +18,11 @@ use crate::register::ContinuityValue;
 /// decide the claims of generation `number`, by stage.
 const REGISTER_STRIDE: u32 = 1 << 16;
 /// The most stages that have registers. The directory uses bits 12 to 15 of an index.
-pub const MAX_STAGE_COUNT: u32 = (1 << 12) - 1;
+pub(crate) const MAX_STAGE_COUNT: u32 = (1 << 12) - 1;
 
 /// The decision about one generation of one stage.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
+pub(crate) struct Claim {
     /// The only attempt that may consume the segment.
     pub attempt: Attempt,
     pub demand: Demand,
@@ -33,7 +33,7 @@ pub struct Claim {
 /// The value of one of a job's registers. The variant index is the format version. The
 /// proposer's continuity value follows its encoding, except in decisions of release 0.1.0.
 #[derive(Serialize, Deserialize)]
-pub enum Decision {
+pub(crate) enum Decision {
     /// The attempt starts from the inputs, or in release 0.1.0 from the snapshot at `position`.
     Base {
         attempt: Attempt,
@@ -61,7 +61,7 @@ impl Decision {
         }
     }
 
-    pub fn get_attempt(&self) -> Attempt {
+    pub(crate) fn get_attempt(&self) -> Attempt {
         match self {
             Self::Base { attempt, .. } | Self::NamedBase { attempt, .. } => *attempt,
             Self::Claim { claim, .. } => claim.attempt,
@@ -69,7 +69,7 @@ impl Decision {
     }
 
     /// Returns the event that proposes this value for its register of `job`.
-    pub fn to_proposal(&self, job: Digest, continuity: ContinuityValue) -> EngineEvent {
+    pub(crate) fn to_proposal(&self, job: Digest, continuity: ContinuityValue) -> EngineEvent {
         let index = match *self {
             Self::Base { attempt, .. } | Self::NamedBase { attempt, .. } => {
                 attempt.0 * REGISTER_STRIDE
@@ -91,18 +91,18 @@ pub(super) struct Claims(BTreeMap<(u32, u32), (Claim, Option<ContinuityValue>)>)
 
 impl Claims {
     /// Returns whether the stage and generation of `id` have a claim, which may be of another segment.
-    pub fn is_decided(&self, id: SegmentId) -> bool {
+    pub(crate) fn is_decided(&self, id: SegmentId) -> bool {
         self.0.contains_key(&(id.stage_index, id.generation))
     }
 
     /// Returns the claim of exactly the segment `id`.
-    pub fn get_claim(&self, id: SegmentId) -> Option<Claim> {
+    pub(crate) fn get_claim(&self, id: SegmentId) -> Option<Claim> {
         let &(claim, continuity) = self.0.get(&(id.stage_index, id.generation))?;
         (claim.demand == id.demand && continuity == Some(id.continuity)).then_some(claim)
     }
 
     /// Returns the dealers of `id`, if it is claimed.
-    pub fn find_dealers(&self, id: SegmentId) -> Option<PartySet> {
+    pub(crate) fn find_dealers(&self, id: SegmentId) -> Option<PartySet> {
         Some(self.get_claim(id)?.dealers)
     }
 }

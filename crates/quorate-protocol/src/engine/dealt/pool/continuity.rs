@@ -19,30 +19,30 @@ pub(super) struct ContinuityGuard {
 }
 
 impl ContinuityGuard {
-    pub fn get_value(&self) -> Option<ContinuityValue> {
+    pub(crate) fn get_value(&self) -> Option<ContinuityValue> {
         self.value
     }
 
-    pub fn set_value(&mut self, value: Option<ContinuityValue>) {
+    pub(crate) fn set_value(&mut self, value: Option<ContinuityValue>) {
         if self.value != value {
             (self.value, self.bound_plan) = (value, None);
         }
     }
 
     /// Records that the base or a claim of `attempt` names `value`.
-    pub fn record_decision(&mut self, attempt: Attempt, value: Option<ContinuityValue>) {
+    pub(crate) fn record_decision(&mut self, attempt: Attempt, value: Option<ContinuityValue>) {
         let common_value = self.attempts.entry(attempt).or_insert(value);
         common_value.take_if(|known| Some(*known) != value);
     }
 
-    pub fn record_binding(&mut self, plan: Digest, value: ContinuityValue) {
+    pub(crate) fn record_binding(&mut self, plan: Digest, value: ContinuityValue) {
         if self.value == Some(value) {
             self.bound_plan = Some(plan);
         }
     }
 
     /// Returns whether the job has a decision under the value, but no binding.
-    pub fn needs_binding(&self) -> bool {
+    pub(crate) fn needs_binding(&self) -> bool {
         self.bound_plan.is_none()
             && self
                 .attempts
@@ -51,18 +51,18 @@ impl ContinuityGuard {
     }
 
     /// Returns whether every decision about `attempt` names the value.
-    pub fn is_current(&self, attempt: Attempt) -> bool {
+    pub(crate) fn is_current(&self, attempt: Attempt) -> bool {
         self.value.is_some()
             && (self.attempts.get(&attempt)).is_none_or(|value| *value == self.value)
     }
 
     /// Returns whether a decision about `attempt` names another value. That one may be greater,
     /// because the order of the values starts anew when all parties restart.
-    pub fn is_outdated(&self, attempt: Attempt) -> bool {
+    pub(crate) fn is_outdated(&self, attempt: Attempt) -> bool {
         self.value.is_some() && !self.is_current(attempt)
     }
 
-    pub fn may_consume(&self, plan: Digest, attempt: Attempt) -> bool {
+    pub(crate) fn may_consume(&self, plan: Digest, attempt: Attempt) -> bool {
         self.bound_plan == Some(plan) && self.is_current(attempt)
     }
 }

@@ -20,7 +20,7 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(12);
 
 impl SegmentPool {
     /// Asks `peer` for the corrections that may have been lost on its link.
-    pub fn request_lost_corrections(&self, context: &mut Context, peer: PartyId) {
+    pub(crate) fn request_lost_corrections(&self, context: &mut Context, peer: PartyId) {
         for (&id, entry) in &self.entries {
             if entry.has_received()
                 && (entry.dealers.unwrap_or(context.peers) - entry.held).contains(peer)

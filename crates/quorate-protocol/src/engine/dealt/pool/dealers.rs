@@ -31,12 +31,12 @@ pub(super) struct Selection {
 }
 
 impl Selection {
-    pub fn clear_holdings(&mut self) {
+    pub(crate) fn clear_holdings(&mut self) {
         self.holdings.clear();
     }
 
     /// Ends the backoff of requests, and allows another proposal.
-    pub fn restart_timers(&mut self) {
+    pub(crate) fn restart_timers(&mut self) {
         (self.waiting_since, self.request_count) = (None, 0);
         self.is_proposed = false;
     }

@@ -11,7 +11,7 @@ use crate::dealing::{PairwiseKeys, Segment, SegmentId};
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
 
-pub struct Entry {
+pub(crate) struct Entry {
     /// The dealers in the segment's claim.
     pub(super) dealers: Option<PartySet>,
     /// The dealers whose corrections have arrived or are not needed.
@@ -59,7 +59,7 @@ impl Entry {
     }
 
     /// Returns whether the decided dealers that this party lacks are all responsive.
-    pub fn is_obtainable(&self, context: &Context) -> bool {
+    pub(crate) fn is_obtainable(&self, context: &Context) -> bool {
         let missing = self.dealers.unwrap_or_default() - self.held;
         (missing.without_party(context.party) - context.responsive_peers).is_empty()
     }

@@ -17,7 +17,7 @@ const MAX_MARGIN_FACTOR: usize = 32;
 
 /// The expected shape of one stage.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Forecast {
+pub(crate) struct Forecast {
     pub demand: Demand,
     pub layer_count: usize,
     /// Whether the plan and all reveals that the stage depends on are known.
@@ -26,7 +26,7 @@ pub struct Forecast {
 
 impl Forecast {
     /// Returns the exact forecast of `stage`.
-    pub fn from_stage(stage: &Stage) -> Self {
+    pub(crate) fn from_stage(stage: &Stage) -> Self {
         Self {
             demand: SegmentLayout::new(stage).demand,
             layer_count: stage.get_round_count(),
@@ -37,7 +37,7 @@ impl Forecast {
 
 /// Returns the forecasts, by stage index, of the stages after those with the outputs `revealed`.
 /// They are exact up to the next reveal.
-pub fn forecast_stages(
+pub(crate) fn forecast_stages(
     program: &Program,
     context: &ProgramContext,
     mut revealed: Vec<Bytes>,
@@ -97,12 +97,12 @@ fn estimate_stages(
 
 impl SegmentPool {
     /// Returns whether `stage_index` has an exact forecast.
-    pub fn is_forecast_exact(&self, stage_index: u32) -> bool {
+    pub(crate) fn is_forecast_exact(&self, stage_index: u32) -> bool {
         (self.forecasts.get(&stage_index)).is_some_and(|forecast| forecast.is_exact)
     }
 
     /// Runs `forecast`, whose output replaces all forecasts.
-    pub fn start_forecast(
+    pub(crate) fn start_forecast(
         &mut self,
         context: &mut Context,
         forecast: impl FnOnce() -> Vec<(u32, Forecast)> + Send + 'static,
@@ -113,7 +113,7 @@ impl SegmentPool {
     }
 
     /// Replaces the forecast of one stage. [`Self::advance_state`] must follow.
-    pub fn set_forecast(&mut self, stage_index: u32, forecast: Forecast) {
+    pub(crate) fn set_forecast(&mut self, stage_index: u32, forecast: Forecast) {
         self.is_changed |= self.forecasts.insert(stage_index, forecast) != Some(forecast);
     }
 

@@ -20,11 +20,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::claims::{Claim, Claims};
-pub use self::claims::{Decision, MAX_STAGE_COUNT};
+pub(crate) use self::claims::{Decision, MAX_STAGE_COUNT};
 use self::continuity::ContinuityGuard;
 use self::entry::Entry;
-pub use self::forecast::{Forecast, forecast_stages};
-pub use self::open_jobs::OpenJobs;
+pub(crate) use self::forecast::{Forecast, forecast_stages};
+pub(crate) use self::open_jobs::OpenJobs;
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::dealing::{Demand, PairwiseKeys, Segment, SegmentId};
@@ -65,7 +65,7 @@ pub enum PoolBody {
 }
 
 /// The output of a task.
-pub enum PoolOutput {
+pub(crate) enum PoolOutput {
     /// The value of `SegmentPool::forecast_count` at the start, and the forecasts by stage index.
     Forecasts(u64, Vec<(u32, Forecast)>),
     /// Each correction with its CRC-32.
@@ -75,7 +75,7 @@ pub enum PoolOutput {
 
 /// The state of the job that consumes a pool.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Consumer {
+pub(crate) struct Consumer {
     pub attempt: Attempt,
     /// The stage that the job is in. Earlier segments are dropped.
     pub stage_index: u32,
@@ -96,7 +96,7 @@ pub struct Consumer {
 }
 
 /// The segments of one job.
-pub struct SegmentPool {
+pub(crate) struct SegmentPool {
     /// The digest of the job.
     pub job: Digest,
     keys: Arc<PairwiseKeys>,
@@ -123,7 +123,7 @@ pub struct SegmentPool {
 
 impl SegmentPool {
     /// Creates the empty pool of the job with the digest `job`.
-    pub fn new(job: Digest, keys: Arc<PairwiseKeys>) -> Self {
+    pub(crate) fn new(job: Digest, keys: Arc<PairwiseKeys>) -> Self {
         Self {
             job,
             keys,
@@ -143,28 +143,28 @@ impl SegmentPool {
         }
     }
 
-    pub fn get_continuity(&self) -> Option<ContinuityValue> {
+    pub(crate) fn get_continuity(&self) -> Option<ContinuityValue> {
         self.continuity.get_value()
     }
 
-    pub fn get_keys(&self) -> &Arc<PairwiseKeys> {
+    pub(crate) fn get_keys(&self) -> &Arc<PairwiseKeys> {
         &self.keys
     }
 
-    pub fn is_admitted(&self) -> bool {
+    pub(crate) fn is_admitted(&self) -> bool {
         self.consumer.is_admitted
     }
 
-    pub fn get_reserved_bytes(&self) -> usize {
+    pub(crate) fn get_reserved_bytes(&self) -> usize {
         self.reserved_bytes
     }
 
-    pub fn get_active_time(&self) -> Timestamp {
+    pub(crate) fn get_active_time(&self) -> Timestamp {
         self.active_at
     }
 
     /// Returns the size of the segments that are ready, and that of the corrections.
-    pub fn get_sizes_bytes(&self) -> (usize, usize) {
+    pub(crate) fn get_sizes_bytes(&self) -> (usize, usize) {
         let entries = self.entries.iter();
         let ready = entries.filter(|(_, entry)| entry.segment.is_some());
         let corrections = (self.entries.values()).flat_map(|entry| entry.corrections.values());
@@ -176,7 +176,7 @@ impl SegmentPool {
 
     /// Returns the segment that `stage_index` consumes in the current attempt, once it is ready.
     /// `demand` must be that of the stage in the decided plan.
-    pub fn find_segment(
+    pub(crate) fn find_segment(
         &self,
         stage_index: u32,
         demand: Demand,
@@ -186,12 +186,12 @@ impl SegmentPool {
     }
 
     /// Returns whether `plan` may consume the segments of the current attempt.
-    pub fn may_consume(&self, plan: Digest) -> bool {
+    pub(crate) fn may_consume(&self, plan: Digest) -> bool {
         self.continuity.may_consume(plan, self.consumer.attempt)
     }
 
     /// Returns the latest segment that the current attempt has claimed for `stage_index`.
-    pub fn find_claimed_entry(&self, stage_index: u32) -> Option<(SegmentId, &Entry)> {
+    pub(crate) fn find_claimed_entry(&self, stage_index: u32) -> Option<(SegmentId, &Entry)> {
         let mut claims = self.list_own_claims(stage_index..stage_index + 1);
         let id = claims.next_back()?;
         Some((id, self.entries.get(&id)?))
@@ -199,7 +199,7 @@ impl SegmentPool {
 
     /// Returns whether the current stage's segment lacks a correction of an unresponsive dealer, or
     /// the attempt began under an earlier continuity value.
-    pub fn is_blocked(&self, context: &Context) -> bool {
+    pub(crate) fn is_blocked(&self, context: &Context) -> bool {
         let claimed = self.find_claimed_entry(self.consumer.stage_index);
         let entry = match self.window.first() {
             Some(id) => self.entries.get(id),
@@ -210,7 +210,7 @@ impl SegmentPool {
     }
 
     /// Applies the state of the job, and starts everything that has become possible.
-    pub fn advance_state(&mut self, context: &mut JobContext, consumer: Consumer) {
+    pub(crate) fn advance_state(&mut self, context: &mut JobContext, consumer: Consumer) {
         if !std::mem::take(&mut self.is_changed) && consumer == self.consumer {
             return;
         }
@@ -231,13 +231,13 @@ impl SegmentPool {
     }
 
     /// Runs the timers. [`Self::advance_state`] must follow.
-    pub fn handle_tick(&mut self, context: &mut JobContext) {
+    pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
         self.select_dealers(context);
         self.request_corrections(context);
     }
 
     /// Applies a peer's message. [`Self::advance_state`] must follow.
-    pub fn handle_message(
+    pub(crate) fn handle_message(
         &mut self,
         context: &JobContext,
         sender: PartyId,
@@ -256,7 +256,7 @@ impl SegmentPool {
     }
 
     /// Applies the output of a task. [`Self::advance_state`] must follow.
-    pub fn handle_output(&mut self, context: &mut JobContext, output: PoolOutput) {
+    pub(crate) fn handle_output(&mut self, context: &mut JobContext, output: PoolOutput) {
         self.is_changed = true;
         match output {
             PoolOutput::Forecasts(count, forecasts) => self.set_forecasts(count, forecasts),
@@ -274,7 +274,7 @@ impl SegmentPool {
     }
 
     /// Drops all segments and cancels their queued corrections. The claims remain.
-    pub fn clear(&mut self, context: &mut Context) {
+    pub(crate) fn clear(&mut self, context: &mut Context) {
         if !(self.entries.is_empty() && self.forecasts.is_empty()) {
             self.cancel_sends(context, context.peers, 0..u64::MAX);
         }

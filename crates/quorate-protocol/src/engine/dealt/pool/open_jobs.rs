@@ -15,7 +15,7 @@ use crate::register::ContinuityValue;
 
 /// Where the pool of each job is, by the digest of the job.
 #[derive(Default)]
-pub struct OpenJobs {
+pub(crate) struct OpenJobs {
     /// The pools of the jobs that have no plan in the engine.
     pools: BTreeMap<Digest, (OpenJob, SegmentPool)>,
     /// The plan that has each other pool.
@@ -26,13 +26,13 @@ pub struct OpenJobs {
 
 impl OpenJobs {
     /// Returns the size of the segments that are ready.
-    pub fn get_pool_bytes(&self) -> usize {
+    pub(crate) fn get_pool_bytes(&self) -> usize {
         let pools = self.pools.values();
         pools.map(|(_, pool)| pool.get_sizes_bytes().0).sum()
     }
 
     /// Replaces the empty `pool` of the new `plan` with that of its job. Returns the job's digest.
-    pub fn hand_over_pool(&mut self, pool: &mut SegmentPool, plan: Digest) -> Digest {
+    pub(crate) fn hand_over_pool(&mut self, pool: &mut SegmentPool, plan: Digest) -> Digest {
         if let Some((open_job, filled_pool)) = self.pools.remove(&pool.job) {
             self.plans.insert(pool.job, (open_job, plan));
             *pool = filled_pool;
@@ -41,7 +41,7 @@ impl OpenJobs {
     }
 
     /// Takes the pool of a plan that was removed, for the next plan of its job.
-    pub fn return_pool(&mut self, pool: &mut SegmentPool) {
+    pub(crate) fn return_pool(&mut self, pool: &mut SegmentPool) {
         if let Some((open_job, _)) = self.plans.remove(&pool.job) {
             let pool = std::mem::replace(pool, SegmentPool::new(pool.job, pool.keys.clone()));
             self.pools.insert(pool.job, (open_job, pool));
@@ -52,7 +52,7 @@ impl OpenJobs {
 impl Engine {
     /// Creates the pool of a job, which is filled before the job is due if memory allows. With
     /// dealt randomness, one call must precede [`Self::start_job`].
-    pub fn open_stock(&mut self, open_job: OpenJob) {
+    pub(crate) fn open_stock(&mut self, open_job: OpenJob) {
         let mut pool = SegmentPool::new(open_job.job, open_job.keys.clone());
         pool.consumer.limit_bytes = Some(0);
         pool.continuity.set_value(self.open_jobs.continuity);
@@ -60,7 +60,7 @@ impl Engine {
     }
 
     /// Discards the pool of a job that has no plan in the engine and will get none.
-    pub fn discard_stock(&mut self, context: &mut Context, job: Digest) {
+    pub(crate) fn discard_stock(&mut self, context: &mut Context, job: Digest) {
         if let Some((_, mut pool)) = self.open_jobs.pools.remove(&job) {
             pool.clear(context);
         }
@@ -68,7 +68,7 @@ impl Engine {
 
     /// Applies the decision of one of the registers of `job`. Every decision must be passed, in any
     /// order, and again after [`Self::start_job`] with a decided plan.
-    pub fn handle_decision(&mut self, context: &mut Context, job: Digest, value: &[u8]) {
+    pub(crate) fn handle_decision(&mut self, context: &mut Context, job: Digest, value: &[u8]) {
         let Ok((decision, continuity)) = Decision::decode_value(value) else {
             return tracing::error!(?job, "a register value does not decode");
         };
@@ -83,7 +83,7 @@ impl Engine {
     }
 
     /// Moves all pools to `value`. Returns the jobs that then need [`Self::record_binding`].
-    pub fn set_continuity(&mut self, value: ContinuityValue) -> Vec<Digest> {
+    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<Digest> {
         self.open_jobs.continuity = Some(value);
         let OpenJobs { pools, plans, .. } = &self.open_jobs;
         let mut jobs = Vec::from_iter(pools.keys().chain(plans.keys()).copied());
@@ -98,12 +98,17 @@ impl Engine {
     }
 
     /// Returns whether `job` has segments that no plan may consume before [`Self::record_binding`].
-    pub fn needs_binding(&mut self, job: Digest) -> bool {
+    pub(crate) fn needs_binding(&mut self, job: Digest) -> bool {
         (self.find_pool(job)).is_some_and(|pool| pool.continuity.needs_binding())
     }
 
     /// Lets `plan` consume the segments that its job has under `value`.
-    pub fn record_binding(&mut self, context: &mut Context, plan: Digest, value: ContinuityValue) {
+    pub(crate) fn record_binding(
+        &mut self,
+        context: &mut Context,
+        plan: Digest,
+        value: ContinuityValue,
+    ) {
         self.update_job(context, plan, |job, _| {
             if let Some(pool) = job.mode.get_pool_mut() {
                 pool.continuity.record_binding(plan, value);

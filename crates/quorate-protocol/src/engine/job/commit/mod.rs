@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use self::slots::Slots;
 pub use self::slots::list_snapshot_names;
-pub use self::summary::{Summary, get_summary_key};
+pub(crate) use self::summary::{Summary, get_summary_key};
 use crate::engine::progress::Position;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::ids::PartyId;
@@ -22,7 +22,7 @@ const MAX_FAILED_READ_COUNT: u32 = 5;
 
 /// The certified snapshot of a job, in memory and on disk.
 #[derive(Default)]
-pub struct Commit {
+pub(crate) struct Commit {
     /// `None` with a stored result means that the result is read on demand.
     cache: Option<Arc<CertifiedSnapshot>>,
     last_used_at: Timestamp,
@@ -46,29 +46,29 @@ pub struct Commit {
 }
 
 impl Commit {
-    pub fn new(has_private_masks: bool) -> Self {
+    pub(crate) fn new(has_private_masks: bool) -> Self {
         Self {
             slots: has_private_masks.then(Slots::default),
             ..Self::default()
         }
     }
 
-    pub fn get_cache(&self) -> Option<&Arc<CertifiedSnapshot>> {
+    pub(crate) fn get_cache(&self) -> Option<&Arc<CertifiedSnapshot>> {
         self.cache.as_ref()
     }
 
     /// Returns the snapshot in memory, and postpones its eviction.
-    pub fn use_cache(&mut self, now: Timestamp) -> Option<Arc<CertifiedSnapshot>> {
+    pub(crate) fn use_cache(&mut self, now: Timestamp) -> Option<Arc<CertifiedSnapshot>> {
         self.last_used_at = now;
         self.cache.clone()
     }
 
-    pub fn get_retained(&self) -> Option<Position> {
+    pub(crate) fn get_retained(&self) -> Option<Position> {
         self.slots.as_ref()?.get_other_position(self.stored)
     }
 
     /// Returns whether the snapshot at `position` needs no write.
-    pub fn is_on_disk(&self, position: Position) -> bool {
+    pub(crate) fn is_on_disk(&self, position: Position) -> bool {
         self.slots
             .as_ref()
             .map_or(self.stored >= Some(position), |slots| {
@@ -76,11 +76,11 @@ impl Commit {
             })
     }
 
-    pub fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
+    pub(crate) fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
         (self.slots.as_mut()).map_or_else(Vec::new, Slots::take_loaded_snapshots)
     }
 
-    pub fn get_certified(&self) -> Option<Position> {
+    pub(crate) fn get_certified(&self) -> Option<Position> {
         let cached = self
             .cache
             .as_ref()
@@ -91,23 +91,23 @@ impl Commit {
             .filter(|position| position.is_result && is_final))
     }
 
-    pub fn get_stored(&self) -> Option<Position> {
+    pub(crate) fn get_stored(&self) -> Option<Position> {
         self.stored
     }
 
-    pub fn get_committed_layer(&self) -> u32 {
+    pub(crate) fn get_committed_layer(&self) -> u32 {
         self.committed.map_or(0, |position| position.layer)
     }
 
-    pub fn get_finished_at(&self) -> Option<Timestamp> {
+    pub(crate) fn get_finished_at(&self) -> Option<Timestamp> {
         self.finished_at
     }
 
-    pub fn has_pending_write(&self) -> bool {
+    pub(crate) fn has_pending_write(&self) -> bool {
         self.write.is_some()
     }
 
-    pub fn is_reading(&self) -> bool {
+    pub(crate) fn is_reading(&self) -> bool {
         self.is_reading
     }
 
@@ -117,7 +117,7 @@ impl Commit {
     }
 
     /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.
-    pub fn is_result_committed(&self) -> bool {
+    pub(crate) fn is_result_committed(&self) -> bool {
         let is_committed = match self.slots {
             Some(_) => self.committed == self.stored,
             None => self.committed >= self.stored,
@@ -126,12 +126,12 @@ impl Commit {
     }
 
     /// Returns whether the result is committed and no longer in use.
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.is_result_committed() && self.cache.is_none() && !self.is_reading
     }
 
     /// Drops the snapshot of an attempt that has stopped.
-    pub fn discard_snapshot(&mut self) {
+    pub(crate) fn discard_snapshot(&mut self) {
         self.cache = None;
     }
 }

@@ -13,7 +13,7 @@ use crate::time::Timestamp;
 
 /// What a job learns from reading its disk.
 #[derive(Default)]
-pub struct DiskContent {
+pub(crate) struct DiskContent {
     /// Whether the stored result is gone, so that the job has to run again.
     pub is_result_lost: bool,
     /// The latest attempt with private masks on the disk.
@@ -22,18 +22,18 @@ pub struct DiskContent {
 
 impl Commit {
     /// Restores a result that was committed before the party started.
-    pub fn restore_summary(&mut self, summary: &Summary) {
+    pub(crate) fn restore_summary(&mut self, summary: &Summary) {
         (self.stored, self.committed) = (Some(summary.position), Some(summary.position));
         self.finished_at = Some(summary.finished_at);
     }
 
     /// Returns whether the first read of the disk after a start is in progress.
-    pub fn is_restoring(&self) -> bool {
+    pub(crate) fn is_restoring(&self) -> bool {
         (self.is_reading || self.has_unreadable_snapshot()) && self.stored.is_none()
     }
 
     /// Reads the snapshots on this party's disk.
-    pub fn start_read(&mut self, context: &mut Context, plan: Digest) {
+    pub(crate) fn start_read(&mut self, context: &mut Context, plan: Digest) {
         if !std::mem::replace(&mut self.is_reading, true) {
             let slots = self.slots.as_mut();
             for name in slots.map_or(vec![plan], |slots| slots.start_read(plan).to_vec()) {
@@ -43,7 +43,7 @@ impl Commit {
     }
 
     /// Returns whether `result` ends the read of `slot`. A failed read is followed by further results.
-    pub fn record_read(&mut self, slot: usize, result: &ReadResult) -> bool {
+    pub(crate) fn record_read(&mut self, slot: usize, result: &ReadResult) -> bool {
         let failure_count = &mut self.failed_read_counts[slot];
         *failure_count = match result {
             Err(ReadError::Failed(_)) => failure_count.saturating_add(1),
@@ -53,7 +53,7 @@ impl Commit {
     }
 
     /// Applies the verified content of `slot`, which is `None` if it is missing or corrupted.
-    pub fn finish_read(
+    pub(crate) fn finish_read(
         &mut self,
         context: &mut Context,
         plan: Digest,
@@ -80,7 +80,7 @@ impl Commit {
     }
 
     /// Replaces the snapshot in memory. Without `used_at`, a result is evicted once it is committed.
-    pub fn set_cache(&mut self, certified: CertifiedSnapshot, used_at: Option<Timestamp>) {
+    pub(crate) fn set_cache(&mut self, certified: CertifiedSnapshot, used_at: Option<Timestamp>) {
         self.cache = Some(Arc::new(certified));
         self.last_used_at = used_at.unwrap_or(self.last_used_at);
     }

@@ -20,7 +20,7 @@ pub fn list_snapshot_names(plan: Digest) -> [Digest; 2] {
 
 /// What is known about the slots.
 #[derive(Default)]
-pub struct Slots {
+pub(crate) struct Slots {
     positions: [Option<Position>; 2],
     /// The slot of the write in progress.
     written_slot: usize,
@@ -30,12 +30,12 @@ pub struct Slots {
 }
 
 impl Slots {
-    pub fn contains(&self, position: Position) -> bool {
+    pub(crate) fn contains(&self, position: Position) -> bool {
         self.positions.contains(&Some(position))
     }
 
     /// Returns the position in the slot that does not hold `stored`.
-    pub fn get_other_position(&self, stored: Option<Position>) -> Option<Position> {
+    pub(crate) fn get_other_position(&self, stored: Option<Position>) -> Option<Position> {
         self.positions
             .into_iter()
             .filter(|&position| position != stored)
@@ -44,13 +44,13 @@ impl Slots {
     }
 
     /// Returns the names to read.
-    pub fn start_read(&mut self, plan: Digest) -> [Digest; 2] {
+    pub(crate) fn start_read(&mut self, plan: Digest) -> [Digest; 2] {
         self.unread_count = self.positions.len();
         list_snapshot_names(plan)
     }
 
     /// Returns the name to write, which is not that of `committed`.
-    pub fn start_write(&mut self, plan: Digest, committed: Option<Position>) -> Digest {
+    pub(crate) fn start_write(&mut self, plan: Digest, committed: Option<Position>) -> Digest {
         let [first, second] = self
             .positions
             .map(|position| (position.is_some() && position == committed, position));
@@ -59,12 +59,12 @@ impl Slots {
         list_snapshot_names(plan)[self.written_slot]
     }
 
-    pub fn finish_write(&mut self, position: Position) {
+    pub(crate) fn finish_write(&mut self, position: Position) {
         self.positions[self.written_slot] = Some(position);
     }
 
     /// Deletes the snapshot beside a committed `result`.
-    pub fn delete_other(&mut self, context: &mut Context, plan: Digest, result: Position) {
+    pub(crate) fn delete_other(&mut self, context: &mut Context, plan: Digest, result: Position) {
         for (position, name) in self.positions.iter_mut().zip(list_snapshot_names(plan)) {
             if position.take_if(|position| *position != result).is_some() {
                 context
@@ -76,7 +76,7 @@ impl Slots {
 
     /// Records the content of `slot`, which is `None` if it is missing or corrupted. Returns the
     /// positions in both slots once both have been read.
-    pub fn finish_read(
+    pub(crate) fn finish_read(
         &mut self,
         slot: usize,
         certified: Option<&CertifiedSnapshot>,
@@ -90,7 +90,7 @@ impl Slots {
         (self.unread_count == 0).then_some(self.positions)
     }
 
-    pub fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
+    pub(crate) fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
         std::mem::take(&mut self.loaded)
     }
 }

@@ -8,13 +8,13 @@ use crate::storage::RecordKey;
 use crate::time::Timestamp;
 
 /// Returns the key of a job's [`Summary`]: the module's prefix, the format version and the plan.
-pub fn get_summary_key(plan: Digest) -> RecordKey {
+pub(crate) fn get_summary_key(plan: Digest) -> RecordKey {
     [&[b'e', 1], &plan.0[..]].concat()
 }
 
 /// The record of a job whose result is committed. It lets a party start without reading results.
 #[derive(Serialize, Deserialize)]
-pub struct Summary {
+pub(crate) struct Summary {
     pub position: Position,
     pub finished_at: Timestamp,
     pub committee: PartySet,

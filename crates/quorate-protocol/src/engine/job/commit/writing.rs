@@ -24,35 +24,35 @@ const CACHE_DURATION: Duration = Duration::from_secs(3);
 
 impl Commit {
     /// Queues a release for the time at which the result is durable here.
-    pub fn queue_release(&mut self, view: usize, token: u64) {
+    pub(crate) fn queue_release(&mut self, view: usize, token: u64) {
         self.waiting_releases.push((view, token));
     }
 
     /// Queues a failed release again, for the result from the disk.
-    pub fn repeat_release(&mut self, now: Timestamp, view: usize, token: u64) {
+    pub(crate) fn repeat_release(&mut self, now: Timestamp, view: usize, token: u64) {
         let result = self.stored.filter(|stored| stored.is_result);
         (self.cache).take_if(|cache| Some(cache.snapshot.position) == result);
         self.queue_release(view, token);
         self.next_release_at = now + RETRY_DELAY;
     }
 
-    pub fn queue_peer(&mut self, peer: PartyId, has_preparation: bool) {
+    pub(crate) fn queue_peer(&mut self, peer: PartyId, has_preparation: bool) {
         if self.get_certified().is_some() {
             self.waiting_peers.insert(peer, has_preparation);
         }
     }
 
-    pub fn is_writing(&self, id: WriteId) -> bool {
+    pub(crate) fn is_writing(&self, id: WriteId) -> bool {
         self.write.is_some_and(|(own_id, ..)| own_id == id)
     }
 
-    pub fn is_disk_slow(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_disk_slow(&self, now: Timestamp) -> bool {
         self.next_write_at > now
             || (self.write).is_some_and(|(.., started_at)| now - started_at > SLOW_WRITE_DURATION)
     }
 
     /// Ends the write. Returns the position for [`Self::set_stored`] if the snapshot `is_durable`.
-    pub fn finish_write(&mut self, now: Timestamp, is_durable: bool) -> Option<Position> {
+    pub(crate) fn finish_write(&mut self, now: Timestamp, is_durable: bool) -> Option<Position> {
         let (_, position, _) = self.write.take()?;
         if !is_durable {
             self.next_write_at = now + RETRY_DELAY;
@@ -63,7 +63,12 @@ impl Commit {
     }
 
     /// Writes the latest snapshot, skipping those that it superseded, and answers waiting requests.
-    pub fn advance_state(&mut self, context: &mut JobContext, job: &JobView, members: &Committee) {
+    pub(crate) fn advance_state(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+        members: &Committee,
+    ) {
         let (now, plan) = (context.now, job.channel.plan);
         let Some(certified) = self.cache.clone() else {
             let is_requested = !self.waiting_peers.is_empty() || !self.waiting_releases.is_empty();
@@ -116,7 +121,7 @@ impl Commit {
     }
 
     /// Records that the snapshot at `position` is on the disk.
-    pub fn set_stored(
+    pub(crate) fn set_stored(
         &mut self,
         context: &mut JobContext,
         job: &JobView,
@@ -135,7 +140,12 @@ impl Commit {
     }
 
     /// Updates the committed snapshot from what the parties have stored.
-    pub fn count_copies(&mut self, context: &mut JobContext, job: &JobView, members: &Committee) {
+    pub(crate) fn count_copies(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+        members: &Committee,
+    ) {
         let list_peers = || job.reports.iter_progress(context.peers);
         let stored = list_peers().filter_map(|(_, peer)| peer.stored);
         let mut positions = Vec::from_iter(stored.chain(self.stored));
