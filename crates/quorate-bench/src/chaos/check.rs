@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quorate_sim::checker::{Property, check_history, measure_job_times};
+use quorate_sim::checker::{Property, check_history, find_due_causes, measure_job_times};
 use quorate_sim::history::{DealingFault, EventKind, History, InputSeed, SubmitOutcome};
 use quorate_types::ids::PartyId;
 
-use super::programs::{FIRST_PROGRAM_CLASS, ShapeOracle};
+use super::no_fault_times::NoFaultTimes;
+use super::programs::ShapeOracle;
 use super::recording::Recording;
 use crate::measurement::Measurement;
 
@@ -70,34 +71,23 @@ pub fn check_recording(mut recording: Recording) -> Measurement {
     }
     measurement.add_to_maximum(
         "max_no_fault_seconds",
-        no_fault_times.values().map(Duration::as_secs_f64),
+        no_fault_times.iter_times().map(|time| time.as_secs_f64()),
     );
     measurement
 }
 
-/// A job's no-fault time is that of the slowest job of its class that ended before the first fault.
-fn assign_no_fault_times(recording: &mut Recording) -> BTreeMap<usize, Duration> {
+/// Gives each job its no-fault time, from the jobs that ended before the first fault.
+fn assign_no_fault_times(recording: &mut Recording) -> NoFaultTimes {
     let mut prefix = recording.history.clone();
     let is_fault = |kind: &_| matches!(kind, EventKind::FaultStarted { .. });
     let fault_index = (prefix.events.iter()).position(|event| is_fault(&event.kind));
     prefix.events.truncate(fault_index.unwrap_or(usize::MAX));
     let get_class = |job: &String| recording.shapes.get(job).map(|shape| shape.get_class());
-    let deadline_jobs = find_deadline_jobs(&prefix);
-    let (mut times, mut deadline_times) = (BTreeMap::new(), BTreeMap::new());
+    let causes = find_due_causes(&recording.history);
+    let mut times = NoFaultTimes::default();
     for (job, time) in measure_job_times(&prefix) {
         if let Some(class) = get_class(&job) {
-            record_slowest_time(&mut times, class, time);
-            if deadline_jobs.contains(&job) {
-                record_slowest_time(&mut deadline_times, class, time);
-            }
-        }
-    }
-    // A class of programs may have a single sample, and a short program may end before its last
-    // submission returns. A deadline is an exact due time, and more rounds are never faster.
-    for (class, time) in times.split_off(&FIRST_PROGRAM_CLASS) {
-        let shorter_classes = deadline_times.range(FIRST_PROGRAM_CLASS..=class);
-        if let Some(&lower_bound) = shorter_classes.map(|(_, time)| time).max() {
-            times.insert(class, time.max(lower_bound));
+            times.add_sample(class, causes[&job], time);
         }
     }
     for event in &mut recording.history.events {
@@ -105,29 +95,10 @@ fn assign_no_fault_times(recording: &mut Recording) -> BTreeMap<usize, Duration>
             job, no_fault_time, ..
         } = &mut event.kind
         {
-            *no_fault_time = get_class(job).and_then(|class| times.get(&class).copied());
+            *no_fault_time = get_class(job).and_then(|class| times.find_time(class, causes[job]));
         }
     }
     times
-}
-
-fn record_slowest_time(times: &mut BTreeMap<usize, Duration>, class: usize, time: Duration) {
-    let slowest = times.entry(class).or_default();
-    *slowest = time.max(*slowest);
-}
-
-/// Returns the jobs whose result lacks a bank, so that their deadline made them due.
-fn find_deadline_jobs(history: &History) -> BTreeSet<&String> {
-    let events = history.events.iter();
-    (events.filter_map(|event| match &event.kind {
-        EventKind::ResultReceived {
-            job,
-            included_banks,
-            ..
-        } if included_banks.len() < history.parameters.party_count => Some(job),
-        _ => None,
-    }))
-    .collect()
 }
 
 /// What the clients of one bank sent to one job so far.

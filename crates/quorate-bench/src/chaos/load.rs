@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use quorate_api::refusal::Refusal;
 use quorate_circuit::Program;
 use quorate_client::{ClientError, Job, JobId, JobParameters, JobState, NetworkClient};
+use quorate_sim::checker::DueCause;
 use quorate_sim::history::EventKind;
 use quorate_sim::report_set::fetch_reports;
 use quorate_types::ids::{MemberId, PartyId};
@@ -17,7 +18,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
-use super::programs::{JobShape, is_first_of_size};
+use super::programs::{JobShape, get_required_due_cause};
 use super::submissions::Submitter;
 use super::{RETENTION, Run};
 
@@ -118,16 +119,16 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
     }
 
     let banks = Vec::from_iter(run.testbed.cluster.get_parties().iter());
-    let absent_count = match random.random_bool(ABSENT_BANK_PROBABILITY) {
-        // A job starts before its last submission returns, so only a deadline gives the whole
-        // no-fault time.
-        _ if is_first_of_size(number) => 1,
-        true => random.random_range(1..=banks.len() * 2 / 3),
-        false => 0,
+    let due_cause = get_required_due_cause(number);
+    let absent_count = match (due_cause, random.random_bool(ABSENT_BANK_PROBABILITY)) {
+        (Some(DueCause::Deadline), _) => 1,
+        (None, true) => random.random_range(1..=banks.len() * 2 / 3),
+        _ => 0,
     };
+    let is_punctual = due_cause == Some(DueCause::LastInput);
     for &bank in banks.choose_multiple(random, banks.len() - absent_count) {
         let submitter = Submitter::new(run.clone(), job.clone(), bank, random.random());
-        run.tasks.spawn(submitter.submit_inputs());
+        run.tasks.spawn(submitter.submit_inputs(is_punctual));
     }
     if random.random_bool(IRREGULAR_PROBABILITY) {
         let (run, job) = (run.clone(), job.clone());

@@ -7,6 +7,7 @@ mod episodes;
 mod gate;
 mod injector;
 mod load;
+mod no_fault_times;
 mod options;
 mod programs;
 mod recording;

@@ -7,7 +7,7 @@ use quorate_api::job_id::JobId;
 use quorate_circuit::{Program, ProgramContext};
 use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
-use quorate_sim::checker::Oracle;
+use quorate_sim::checker::{DueCause, Oracle};
 use quorate_sim::history::InputSeed;
 use quorate_sim::oracle::generate_amounts;
 use quorate_sim::planted::{PLANTED_AMOUNT, PLANTED_BITS};
@@ -40,10 +40,13 @@ pub enum JobShape {
     Set(GeneratedSet),
 }
 
-/// Returns whether the job with this `number` is the first report of its size.
-pub fn is_first_of_size(number: u64) -> bool {
-    let size = get_report_size(number);
-    size.is_some() && (0..number).all(|earlier| get_report_size(earlier) != size)
+/// Returns how the job with this `number` must become due. The first two reports of each size give
+/// the no-fault times of both causes.
+pub fn get_required_due_cause(number: u64) -> Option<DueCause> {
+    let size = get_report_size(number)?;
+    let earlier_jobs = (0..number).filter(|&earlier| get_report_size(earlier) == Some(size));
+    let causes = [DueCause::Deadline, DueCause::LastInput];
+    causes.get(earlier_jobs.take(causes.len()).count()).copied()
 }
 
 /// Returns the unscaled counterparty count of the job with this `number`, unless it is a program.

@@ -37,21 +37,22 @@ impl Submitter {
         }
     }
 
-    /// Draws the bank's behaviour and performs it.
-    pub async fn submit_inputs(self) {
-        if let Err(error) = self.perform_behaviour().await {
+    /// Draws the bank's behaviour and performs it. With `is_punctual`, it submits once, in time.
+    pub async fn submit_inputs(self, is_punctual: bool) {
+        if let Err(error) = self.perform_behaviour(is_punctual).await {
             let description = format!("{}, {}: {error:#}", self.job.job.get_id(), self.bank);
             self.run.recorder.report_anomaly(description);
         }
     }
 
-    async fn perform_behaviour(&self) -> anyhow::Result<()> {
+    async fn perform_behaviour(&self, is_punctual: bool) -> anyhow::Result<()> {
         let random = &mut ChaCha8Rng::seed_from_u64(self.seed);
         let client = self.run.testbed.get_bank(self.bank.to_index())?;
         let [first, second] = [self.seed, self.seed.wrapping_add(1)].map(InputSeed);
         let submit = |input, is_replacement| self.submit_input(client, input, is_replacement);
         sleep(draw_duration(MAX_SUBMISSION_DELAY, random)).await;
         match random.random_range(0..100) {
+            _ if is_punctual => submit(first, false).await,
             0..3 => {
                 self.submit_and_die(first, false, random).await?;
                 submit(first, false).await

@@ -52,12 +52,17 @@ impl JobRecord<'_> {
 
     /// Returns when the job was both due and awaited, if it was created.
     pub fn get_due_time(&self, bank_count: usize) -> Option<Duration> {
-        let saved_times = self.get_saved_times();
-        let due_at = match saved_times.values().max() {
-            Some(&last) if saved_times.len() == bank_count => last.min(self.deadline),
-            _ => self.deadline,
-        };
+        let due_at = self
+            .get_completion_time(bank_count)
+            .unwrap_or(self.deadline);
         Some(due_at.max(self.created_at?))
+    }
+
+    /// Returns when the last of `bank_count` inputs was saved, if that was before the deadline.
+    fn get_completion_time(&self, bank_count: usize) -> Option<Duration> {
+        let saved_times = self.get_saved_times();
+        let last = saved_times.values().copied().max();
+        last.filter(|&last| saved_times.len() == bank_count && last < self.deadline)
     }
 }
 
@@ -128,6 +133,26 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
         }
     }
     jobs
+}
+
+/// What made a job due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DueCause {
+    /// The last bank was told that its input is saved. The parties start about three hops earlier.
+    LastInput,
+    /// The deadline passed.
+    Deadline,
+}
+
+/// Returns what made each job due, or will make it due without further submissions.
+pub fn find_due_causes(history: &History) -> BTreeMap<String, DueCause> {
+    let get_cause = |job: JobRecord| match job.get_completion_time(history.parameters.party_count) {
+        Some(_) => DueCause::LastInput,
+        None => DueCause::Deadline,
+    };
+    let jobs = collect_jobs(history).into_iter();
+    jobs.map(|(id, job)| (id.to_owned(), get_cause(job)))
+        .collect()
 }
 
 /// Returns the time from due to result of each job that has a result.

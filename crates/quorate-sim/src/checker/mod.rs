@@ -16,7 +16,7 @@ use quorate_types::ids::{Digest, PartyId};
 use serde::Serialize;
 
 use crate::history::{History, InputSeed};
-pub use job_record::measure_job_times;
+pub use job_record::{DueCause, find_due_causes, measure_job_times};
 pub use resumption::RESUME_TIMEOUT;
 
 /// Computes results in cleartext, independently of the product.

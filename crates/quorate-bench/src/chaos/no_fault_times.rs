@@ -1,0 +1,100 @@
+//! The times of the jobs before the first fault, with which P3 compares the later ones.
+
+use std::time::Duration;
+
+use quorate_sim::checker::DueCause;
+
+use super::programs::FIRST_PROGRAM_CLASS;
+
+/// A short program can end before its last submission returns, so one sample can be zero.
+const MIN_PROGRAM_SAMPLE_COUNT: usize = 3;
+
+struct Sample {
+    class: usize,
+    cause: DueCause,
+    time: Duration,
+}
+
+/// The samples of all classes of jobs.
+#[derive(Default)]
+pub struct NoFaultTimes(Vec<Sample>);
+
+impl NoFaultTimes {
+    pub fn add_sample(&mut self, class: usize, cause: DueCause, time: Duration) {
+        self.0.push(Sample { class, cause, time });
+    }
+
+    pub fn iter_times(&self) -> impl Iterator<Item = Duration> {
+        self.0.iter().map(|sample| sample.time)
+    }
+
+    /// Returns the slowest sample of `class` that became due by `cause`. For a program, the samples
+    /// with fewer rounds count too, because more rounds are never faster.
+    pub fn find_time(&self, class: usize, cause: DueCause) -> Option<Duration> {
+        let classes = class.min(FIRST_PROGRAM_CLASS)..=class;
+        let samples = Vec::from_iter(
+            (self.0.iter())
+                .filter(|sample| classes.contains(&sample.class) && sample.cause == cause),
+        );
+        let slowest = samples.iter().map(|sample| sample.time).max();
+        match cause {
+            // A job that is due by its deadline is never faster than one that is due by its last input.
+            DueCause::Deadline => {
+                let own_samples = self.0.iter().filter(|sample| sample.class == class);
+                Some(slowest?.max(own_samples.map(|sample| sample.time).max()?))
+            }
+            DueCause::LastInput
+                if samples.iter().any(|sample| sample.class == class)
+                    && (class < FIRST_PROGRAM_CLASS
+                        || samples.len() >= MIN_PROGRAM_SAMPLE_COUNT) =>
+            {
+                slowest
+            }
+            DueCause::LastInput => self.find_time(class, DueCause::Deadline),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_sim::checker::DueCause::{Deadline, LastInput};
+
+    use super::*;
+
+    /// Returns the no-fault times of `class`, in milliseconds, for `LastInput` and `Deadline`.
+    fn find_times_ms(samples: &[(usize, DueCause, u64)], class: usize) -> [Option<u128>; 2] {
+        let mut times = NoFaultTimes::default();
+        for &(class, cause, time_ms) in samples {
+            times.add_sample(class, cause, Duration::from_millis(time_ms));
+        }
+        [LastInput, Deadline].map(|cause| Some(times.find_time(class, cause)?.as_millis()))
+    }
+
+    #[test]
+    fn a_report_is_compared_with_those_of_its_size_and_due_cause() {
+        let samples = [
+            (1, LastInput, 200),
+            (1, LastInput, 300),
+            (1, Deadline, 700),
+            (40, Deadline, 2000),
+        ];
+        assert_eq!(find_times_ms(&samples, 1), [Some(300), Some(700)]);
+        assert_eq!(find_times_ms(&samples, 40), [Some(2000); 2]);
+        assert_eq!(find_times_ms(&samples, 300), [None; 2]);
+    }
+
+    #[test]
+    fn a_program_is_compared_with_those_of_no_more_rounds() {
+        let [short, long] = [1, 2].map(|round_count| FIRST_PROGRAM_CLASS + round_count);
+        let samples = [
+            (1, Deadline, 9000),
+            (short, LastInput, 0),
+            (short, LastInput, 150),
+            (short, Deadline, 500),
+            (long, LastInput, 100),
+        ];
+        assert_eq!(find_times_ms(&samples, short), [Some(500); 2]);
+        assert_eq!(find_times_ms(&samples, long), [Some(150), Some(500)]);
+        assert_eq!(find_times_ms(&samples, long + 1), [None; 2]);
+    }
+}
