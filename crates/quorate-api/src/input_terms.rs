@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_circuit::Program;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, JobDigest, PartyId};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
@@ -21,7 +21,7 @@ pub struct InputTerms {
     /// The digest of the input's header.
     pub header: Digest,
     /// The digest of the job that the input was submitted to.
-    pub job: Digest,
+    pub job: JobDigest,
     /// Its rows, if that job has a counterparty list.
     pub rows: Option<InputRows>,
     /// The bank's policy at that time.
@@ -76,7 +76,7 @@ impl InputRecord {
     }
 
     /// Returns the digest of the job that this input of the plan of `job` was submitted to.
-    pub fn get_source_digest(&self, job: &JobInstance) -> Digest {
+    pub fn get_source_digest(&self, job: &JobInstance) -> JobDigest {
         (self.get_terms()).map_or_else(
             || job.compute_occurrence_digest(self.occurrence),
             |terms| terms.job,
@@ -228,7 +228,7 @@ mod tests {
     fn stored_terms_keep_their_encoding() {
         let terms = InputTerms {
             header: Digest([1; 32]),
-            job: Digest([2; 32]),
+            job: JobDigest(Digest([2; 32])),
             rows: None,
             policy: Policy::default(),
         };

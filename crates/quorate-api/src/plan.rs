@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use quorate_circuit::InputPart;
 use quorate_math::SharingParameters;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -184,8 +184,8 @@ pub enum JobFailure {
 
 impl Plan {
     /// Returns the digest that names the plan in the engine and in certificates.
-    pub fn compute_digest(&self) -> Digest {
-        Digest::from_value("quorate v1 plan", self)
+    pub fn compute_digest(&self) -> PlanDigest {
+        PlanDigest(Digest::from_value("quorate v1 plan", self))
     }
 
     /// Returns the participation of each bank.
@@ -232,7 +232,7 @@ impl Plan {
 
     /// Returns the preparation that version 0.1 computed for this plan, whose masks its stored
     /// result can have: the plan without its last input, if the others came 750 ms earlier.
-    pub fn find_v1_preparation(&self, threshold: usize) -> Option<Digest> {
+    pub fn find_v1_preparation(&self, threshold: usize) -> Option<PlanDigest> {
         let mut early_banks = self.find_banks(&[Participation::Fresh]);
         let get_time = |&bank: &usize| self.inputs[bank].as_ref().map(|input| input.committed_at);
         early_banks.sort_by_key(get_time);
@@ -246,7 +246,7 @@ impl Plan {
                     .collect(),
                 ..self.clone()
             };
-            Digest::from_value("quorate v1 preparation", &plan)
+            PlanDigest(Digest::from_value("quorate v1 preparation", &plan))
         })
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_math::Field;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::sealing::Sealed;
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
@@ -215,7 +215,7 @@ pub struct ResultShare {
 impl ResultShare {
     /// Binds a sealed share to its plan, attempt, view and sender.
     pub fn compute_sealing_context(
-        plan: Digest,
+        plan: PlanDigest,
         attempt: u32,
         view: usize,
         party: PartyId,
@@ -262,7 +262,7 @@ pub struct JobView {
     /// Why it failed.
     pub failure: Option<JobFailure>,
     /// The digest of the decided plan.
-    pub plan: Option<Digest>,
+    pub plan: Option<PlanDigest>,
     /// The number of layers that the party has computed.
     pub layer: u32,
     /// The number of layers that are durable at 2t+1 parties.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_circuit::report::ReportView;
-use quorate_types::ids::{Digest, MemberId, PartySet};
+use quorate_types::ids::{Digest, JobDigest, MemberId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::encoding::EncodedSpecification;
 pub use self::origin::{Amendment, Origin, Restatement};
-pub use self::reports::{decode_table, derive_report_digest, get_table_id};
+pub use self::reports::{decode_table, get_table_id};
 use self::series::Alignment;
 pub use self::series::Series;
 use crate::content_id::ContentId;
@@ -360,13 +360,16 @@ impl JobInstance {
     }
 
     /// Returns the digest that inputs are bound to.
-    pub fn compute_digest(&self) -> Digest {
+    pub fn compute_digest(&self) -> JobDigest {
         self.compute_occurrence_digest(self.occurrence)
     }
 
     /// Returns the digest of another `occurrence` of the same series.
-    pub fn compute_occurrence_digest(&self, occurrence: Option<u32>) -> Digest {
-        Digest::from_value("quorate v1 job", &(&self.definition, occurrence))
+    pub fn compute_occurrence_digest(&self, occurrence: Option<u32>) -> JobDigest {
+        JobDigest(Digest::from_value(
+            "quorate v1 job",
+            &(&self.definition, occurrence),
+        ))
     }
 
     /// Returns when the job starts to accept inputs.

@@ -1,7 +1,7 @@
 //! What parties sign, and the audit documents that collect the signatures.
 
 use quorate_types::identity::{Identity, Signature};
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use quorate_types::roster::{Roster, SignatureError};
 use quorate_types::signed::Signable;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::specification::JobInstance;
 #[derive(Serialize)]
 pub struct BundleStored<'a> {
     /// [`JobInstance::compute_digest`].
-    pub job: Digest,
+    pub job: JobDigest,
     /// The bank that uploaded it.
     pub bank: PartyId,
     /// The bundle.
@@ -24,7 +24,7 @@ pub struct BundleStored<'a> {
 #[derive(Serialize)]
 pub struct InputSaved<'a> {
     /// [`JobInstance::compute_digest`].
-    pub job: Digest,
+    pub job: JobDigest,
     /// The bank that owns the slot.
     pub bank: PartyId,
     /// The zero-based revision.
@@ -37,7 +37,7 @@ pub struct InputSaved<'a> {
 #[derive(Serialize)]
 pub struct PlanFinished {
     /// [`Plan::compute_digest`].
-    pub plan: Digest,
+    pub plan: PlanDigest,
 }
 
 impl Signable for BundleStored<'_> {

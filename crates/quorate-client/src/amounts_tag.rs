@@ -3,7 +3,7 @@
 use std::fmt;
 
 use quorate_types::identity::Identity;
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, JobDigest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -16,13 +16,13 @@ const SALT_BYTES: usize = 16;
 pub(crate) struct AmountsFingerprint(Zeroizing<[u8; 32]>);
 
 impl AmountsFingerprint {
-    pub(crate) fn new(identity: &Identity, job: Digest, values: &[i64]) -> Self {
+    pub(crate) fn new(identity: &Identity, job: JobDigest, values: &[i64]) -> Self {
         let mut bytes = Zeroizing::new(Vec::with_capacity(size_of_val(values)));
         bytes.extend(values.iter().flat_map(|value| value.to_le_bytes()));
         let mut hasher = blake3::Hasher::new_derive_key("quorate v1 amounts tag");
         hasher
             .update(identity.to_secret_bytes().as_ref())
-            .update(&job.0)
+            .update(&job.0.0)
             .update(&bytes);
         Self(Zeroizing::new(hasher.finalize().into()))
     }
@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn a_cached_seed_gives_other_masks_in_another_roster() {
         let identity = Identity::generate_keys(&mut ChaCha20Rng::from_seed([0; 32]));
-        let fingerprint = AmountsFingerprint::new(&identity, Digest::default(), &[1, 2]);
+        let fingerprint = AmountsFingerprint::new(&identity, JobDigest::default(), &[1, 2]);
         let [first, repeated, other] =
             [1, 1, 2].map(|byte| fingerprint.create_generator(Digest([byte; 32]), &[7; 32]));
         assert_eq!(first, repeated);

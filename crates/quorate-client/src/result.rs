@@ -10,12 +10,12 @@ use quorate_api::list_change::ListChange;
 use quorate_api::plan::{Participation, Plan};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
-use quorate_api::specification::{JobInstance, derive_report_digest};
+use quorate_api::specification::JobInstance;
 use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify_statement};
 use quorate_files::StaleInput;
 use quorate_math::Field;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 use zeroize::Zeroizing;
 
@@ -68,7 +68,7 @@ impl fmt::Debug for JobResult {
 /// Only shares with equal keys are combined.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct ShareKey {
-    plan: Digest,
+    plan: PlanDigest,
     attempt: u32,
     field: Field,
     size_bytes: usize,
@@ -245,7 +245,7 @@ impl<E: Environment> Client<E> {
         )
         .ok()?;
         let context = ResultShare::compute_sealing_context(
-            derive_report_digest(plan, report),
+            plan.derive_report(report),
             share.attempt,
             view,
             party,

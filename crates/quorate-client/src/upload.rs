@@ -17,7 +17,7 @@ use quorate_api::transfer::{
     BundleData, Output, Sender, StorageOutcome, Strategy, TransferId, TransferRange, TransferStatus,
 };
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{JobDigest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
 use crate::client::Client;
@@ -65,7 +65,7 @@ pub(crate) struct Upload<'a, E: Environment> {
     client: &'a Client<E>,
     channel: E::Channel,
     id: TransferId,
-    job: Digest,
+    job: JobDigest,
     bundle: BundleId,
     /// One for all parties, or one for each.
     payloads: Vec<Bytes>,

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{JobDigest, PartyId};
 use zeroize::Zeroizing;
 
 use crate::disk_cache::DiskCache;
@@ -32,7 +32,7 @@ impl UploadSeeds {
     }
 
     /// Returns the seed of the unfinished upload, or else keeps and returns `new_seed`.
-    pub(crate) fn get_or_insert(&self, job: Digest, bank: PartyId, new_seed: Seed) -> Seed {
+    pub(crate) fn get_or_insert(&self, job: JobDigest, bank: PartyId, new_seed: Seed) -> Seed {
         let (name, mut seeds) = (format_name(job, bank), self.lock_seeds());
         let read_seed = || self.disk.as_ref()?.read_file(&name)?.try_into().ok();
         if let Some(seed) = seeds
@@ -52,7 +52,7 @@ impl UploadSeeds {
         new_seed
     }
 
-    pub(crate) fn remove_seed(&self, job: Digest, bank: PartyId) {
+    pub(crate) fn remove_seed(&self, job: JobDigest, bank: PartyId) {
         let name = format_name(job, bank);
         self.lock_seeds().remove(&name);
         if let Some(disk) = &self.disk {
@@ -65,6 +65,6 @@ impl UploadSeeds {
     }
 }
 
-fn format_name(job: Digest, bank: PartyId) -> String {
+fn format_name(job: JobDigest, bank: PartyId) -> String {
     format!("{job}-{}", bank.0)
 }

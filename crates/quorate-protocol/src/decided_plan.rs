@@ -5,30 +5,30 @@ mod slot;
 use std::sync::Arc;
 
 use quorate_api::plan::{Closing, Plan};
-use quorate_api::specification::{JobInstance, derive_report_digest};
+use quorate_api::specification::JobInstance;
 
 pub(crate) use self::slot::{Candidate, Certainty, ProposalState, Slot};
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 
 /// Names a plan whose closing and slots are all decided. No other plan of its job can be decided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DecidedPlan(Digest);
+pub struct DecidedPlan(PlanDigest);
 
 impl DecidedPlan {
     /// Takes the digest of a plan that has a certificate, whose votes each needed the decision, or
     /// that of a preparation whose claim is decided.
-    pub(crate) fn from_decided_digest(digest: Digest) -> Self {
+    pub(crate) fn from_decided_digest(digest: PlanDigest) -> Self {
         Self(digest)
     }
 
     /// Returns a value for a test that has no registers.
     #[cfg(test)]
-    pub(crate) fn from_test_digest(digest: Digest) -> Self {
+    pub(crate) fn from_test_digest(digest: PlanDigest) -> Self {
         Self(digest)
     }
 
     /// Returns the digest of the plan.
-    pub(crate) fn get_digest(&self) -> Digest {
+    pub(crate) fn get_digest(&self) -> PlanDigest {
         self.0
     }
 }
@@ -36,7 +36,7 @@ impl DecidedPlan {
 /// A probable or decided plan.
 #[derive(Clone)]
 pub(crate) struct HashedPlan {
-    pub digest: Digest,
+    pub digest: PlanDigest,
     pub value: Arc<Plan>,
     pub decision: Option<DecidedPlan>,
 }
@@ -44,7 +44,7 @@ pub(crate) struct HashedPlan {
 impl HashedPlan {
     /// Returns the plan of the report with `index`, from that of its set.
     pub(crate) fn derive_report(&self, index: Option<u8>) -> Self {
-        let digest = derive_report_digest(self.digest, index);
+        let digest = self.digest.derive_report(index);
         Self {
             digest,
             value: self.value.clone(),

@@ -175,12 +175,12 @@ impl Message {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::Digest;
+    use crate::ids::{Digest, PlanDigest};
 
     #[test]
     fn frame_matches_snapshot_and_carries_the_payload() {
         let message = Message::Engine(engine::Message::Job {
-            plan: Digest([7; 32]),
+            plan: PlanDigest(Digest([7; 32])),
             attempt: engine::Attempt(2),
             body: engine::Body::Snapshot,
             payload: Bytes::from_static(b"data"),

@@ -20,7 +20,7 @@ use crate::directory::{DirectoryConfig, Request};
 use crate::engine::{EngineConfig, EngineStatistics};
 use crate::entropy::Entropy;
 use crate::identity::Identity;
-use crate::ids::{ClientId, Digest, PartyId, PartySet};
+use crate::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
 use crate::message::{Forward, Message};
 use crate::peers::Router;
 use crate::peers::timeouts::FREEZE_GRACE_PERIOD;
@@ -267,17 +267,17 @@ impl Party {
     }
 
     /// Returns the current attempt of `plan`, and the dealt segment that it has consumed last.
-    pub fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
+    pub fn get_consumed_segment(&self, plan: PlanDigest) -> Option<(u32, SegmentId)> {
         (self.components.resources.engine).get_consumed_segment(plan)
     }
 
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
-    pub fn get_used_preparation(&self, plan: Digest, attempt: u32) -> Option<Digest> {
+    pub fn get_used_preparation(&self, plan: PlanDigest, attempt: u32) -> Option<PlanDigest> {
         (self.components.resources.engine).get_used_preparation(plan, attempt)
     }
 
     /// Returns the public digest of the PRSS keys with which this party computes `plan`.
-    pub fn get_key_digest(&self, plan: Digest) -> Option<Digest> {
+    pub fn get_key_digest(&self, plan: PlanDigest) -> Option<Digest> {
         self.components.resources.engine.get_key_digest(plan)
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 pub use quorate_api::write_error::WriteError;
 
-use crate::ids::Digest;
+use crate::ids::{Digest, PlanDigest};
 
 /// Identifies a write until `Party::handle_written` reports its outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,7 +23,7 @@ pub enum BlobName {
     /// Immutable content whose [`Digest::from_bytes`] is the name.
     Content(Digest),
     /// The latest certified checkpoint of the plan with this digest; replaced atomically.
-    Checkpoint(Digest),
+    Checkpoint(PlanDigest),
 }
 
 /// What the party finds on its disk at start.

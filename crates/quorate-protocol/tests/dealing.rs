@@ -12,7 +12,7 @@ use quorate_math::{Field, SharingParameters, check_degree, reconstruct_checked, 
 use quorate_protocol::dealing::{Demand, Section, Segment, SegmentId, ShareRecovery};
 use quorate_protocol::register::ContinuityValue;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -105,7 +105,7 @@ fn build_id(field: Field) -> SegmentId {
         zero_bytes: 48,
     };
     SegmentId {
-        job: Digest([1; 32]),
+        job: JobDigest(Digest([1; 32])),
         continuity: ContinuityValue::from_bytes([1; 16]),
         generation: 0,
         stage_index: 0,
@@ -166,7 +166,7 @@ fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
     assert_eq!(open_prefix(id), open_prefix(id));
     for other in [
         SegmentId {
-            job: Digest([2; 32]),
+            job: JobDigest(Digest([2; 32])),
             ..id
         },
         SegmentId {

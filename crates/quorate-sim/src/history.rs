@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use serde::{Deserialize, Serialize};
 
 /// Everything that the checkers know about one run.
@@ -79,7 +79,7 @@ pub enum EventKind {
         /// The job ID.
         job: String,
         /// The digest of the plan.
-        plan: Digest,
+        plan: PlanDigest,
     },
     /// A client accepted a result.
     ResultReceived {
@@ -149,16 +149,16 @@ pub enum EventKind {
         /// The ID of the segment.
         segment: String,
         /// The plan of the shares.
-        plan: Digest,
+        plan: PlanDigest,
         /// Their attempt.
         attempt: u32,
     },
     /// A party sent shares that depend on the masks, the sample or the permutation of a preparation.
     PreparationUsed {
         /// The digest of the preparation.
-        preparation: Digest,
+        preparation: PlanDigest,
         /// The plan of the shares.
-        plan: Digest,
+        plan: PlanDigest,
     },
     /// A party's statistics have shown a fault of dealing.
     DealingFaultSeen {

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use quorate_api::dealt_bundle::DealtHeader;
 use quorate_api::plan::JobFailure;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
-use quorate_api::specification::derive_report_digest;
 use quorate_api::transfer::BundleData;
 use quorate_math::{Field, reconstruct_vector};
 use quorate_protocol::dealing::SegmentId;
@@ -14,7 +13,7 @@ use quorate_protocol::engine::{self, Body, PieceKind, PoolBody, list_snapshot_na
 use quorate_protocol::message::Message;
 use quorate_protocol::storage::{BlobName, DiskCondition};
 use quorate_protocol::transfer::Assembly;
-use quorate_types::ids::{ClientId, Digest, PartyId, PartySet};
+use quorate_types::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use crate::config::PlantedBug;
@@ -24,7 +23,7 @@ use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
 
 /// A plan, an attempt, and the preparation that it uses.
-type AttemptKey = (Digest, u32, Option<Digest>);
+type AttemptKey = (PlanDigest, u32, Option<PlanDigest>);
 
 #[derive(Default)]
 pub struct Observer {
@@ -37,9 +36,9 @@ pub struct Observer {
     /// The transcripts under which a party has sent its own shares.
     share_transcripts: BTreeSet<Digest>,
     /// Each dealt segment with each plan and attempt that has consumed it.
-    consumed_segments: BTreeSet<(SegmentId, Digest, u32)>,
+    consumed_segments: BTreeSet<(SegmentId, PlanDigest, u32)>,
     /// Each preparation with each plan that has used it.
-    used_preparations: BTreeSet<(Digest, Digest)>,
+    used_preparations: BTreeSet<(PlanDigest, PlanDigest)>,
     /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
     first_shares: BTreeMap<AttemptKey, BTreeMap<usize, [u8; 16]>>,
     /// Each uploaded header and its job, until a party reports the input as saved.
@@ -49,7 +48,7 @@ pub struct Observer {
     first_parts: Option<Vec<(usize, Bytes)>>,
     /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
     required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
-    reported_plans: BTreeSet<Digest>,
+    reported_plans: BTreeSet<PlanDigest>,
     ended_jobs: BTreeSet<String>,
 }
 
@@ -267,10 +266,9 @@ impl Simulation {
                 let job = share.plan.job.get_id().to_string();
                 let script = self.oracle.0.get(&job);
                 for report in script.map_or(vec![None], |script| script.list_reports()) {
-                    blobs.insert(BlobName::Checkpoint(derive_report_digest(
-                        share.plan.compute_digest(),
-                        report,
-                    )));
+                    blobs.insert(BlobName::Checkpoint(
+                        share.plan.compute_digest().derive_report(report),
+                    ));
                 }
                 self.observer.ended_jobs.insert(job.clone());
                 self.observer.required_blobs.insert(job, blobs);
@@ -334,9 +332,9 @@ impl Simulation {
     fn observe_used_preparation(
         &mut self,
         sender: PartyId,
-        plan: Digest,
+        plan: PlanDigest,
         attempt: u32,
-    ) -> Option<Digest> {
+    ) -> Option<PlanDigest> {
         let party = self.machines[sender.to_index()].party.as_ref()?;
         let preparation = party.get_used_preparation(plan, attempt)?;
         if self.observer.used_preparations.insert((preparation, plan)) {
@@ -345,7 +343,7 @@ impl Simulation {
         Some(preparation)
     }
 
-    fn observe_consumed_segment(&mut self, sender: PartyId, plan: Digest) {
+    fn observe_consumed_segment(&mut self, sender: PartyId, plan: PlanDigest) {
         if let Some(party) = &self.machines[sender.to_index()].party
             && let Some((attempt, id)) = party.get_consumed_segment(plan)
             && self.observer.consumed_segments.insert((id, plan, attempt))

@@ -8,7 +8,7 @@ use quorate_sim::checker::{Oracle, Property, check_history};
 use quorate_sim::history::{
     Event, EventKind, FaultKind, History, InputSeed, Submission, SubmitOutcome,
 };
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 
 const JOB: &str = "job";
 
@@ -223,7 +223,7 @@ fn a_job_without_a_no_fault_time_may_outlast_the_timeout_only_while_it_advances(
 fn a_segment_has_one_plan_and_one_attempt() {
     let check_consumers = |consumers: [(u8, u32); 2]| {
         let events = consumers.map(|(plan, attempt)| {
-            let (segment, plan) = ("segment".to_owned(), Digest([plan; 32]));
+            let (segment, plan) = ("segment".to_owned(), PlanDigest(Digest([plan; 32])));
             (
                 2,
                 EventKind::SegmentConsumed {

@@ -183,6 +183,45 @@ impl fmt::Debug for Digest {
     }
 }
 
+/// Defines a type that is encoded and formatted as the [`Digest`] that it wraps.
+macro_rules! define_digest {
+    ($(#[$documentation:meta])* $name:ident) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub Digest);
+
+        impl $name {
+            /// Returns the digest of the report with `index` in the set that `self` names.
+            pub fn derive_report(self, index: Option<u8>) -> Self {
+                let context = "quorate v1 report of a set";
+                index.map_or(self, |index| Self(Digest::from_value(context, &(self, index))))
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_digest! {
+    /// The digest of a job's definition and occurrence. It is known before the job has a plan.
+    JobDigest
+}
+
+define_digest! {
+    /// The digest of a plan. It names one computation in messages, snapshots and certificates.
+    PlanDigest
+}
+
 /// Encodes `value` with postcard.
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("protocol types have sequences of known length")

@@ -8,13 +8,6 @@ use crate::content_id::ContentId;
 use quorate_types::ids::Digest;
 use quorate_types::roster::Roster;
 
-/// Returns the job or plan digest of the report with `index`, from that of its set.
-pub fn derive_report_digest(digest: Digest, index: Option<u8>) -> Digest {
-    index.map_or(digest, |index| {
-        Digest::from_value("quorate v1 report of a set", &(digest, index))
-    })
-}
-
 /// Returns the blob with the rows and limits of `report`.
 pub fn get_table_id(report: &SetReport) -> ContentId {
     ContentId {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PlanDigest};
 
 use super::error::{StorageError, WithPath, to_write_error};
 use super::{FORMAT_VERSION, StorageConfig, StorageStatistics, files};
@@ -30,7 +30,9 @@ impl BlobFiles {
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, BTreeSet<BlobName>), StorageError> {
         let mut names = BTreeSet::new();
-        for to_name in [BlobName::Content, BlobName::Checkpoint] {
+        for to_name in [BlobName::Content, |digest| {
+            BlobName::Checkpoint(PlanDigest(digest))
+        }] {
             let directory = config
                 .data_directory
                 .join(split_name(to_name(Digest::default())).0);
@@ -211,7 +213,7 @@ impl BlobFiles {
 fn split_name(name: BlobName) -> (&'static str, Digest) {
     match name {
         BlobName::Content(digest) => ("content", digest),
-        BlobName::Checkpoint(digest) => ("checkpoints", digest),
+        BlobName::Checkpoint(digest) => ("checkpoints", digest.0),
     }
 }
 
@@ -249,7 +251,7 @@ fn verify_content(name: BlobName, content: &Bytes) -> Option<Bytes> {
 fn compute_checksum(name: BlobName, data: &[u8]) -> Digest {
     match name {
         BlobName::Content(_) => Digest::from_bytes(data),
-        BlobName::Checkpoint(plan) => Digest(blake3::keyed_hash(&plan.0, data).into()),
+        BlobName::Checkpoint(plan) => Digest(blake3::keyed_hash(&plan.0.0, data).into()),
     }
 }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{PairwiseKeys, Section};
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{Digest, JobDigest, PartyId, PartySet};
 use crate::register::ContinuityValue;
 
 /// The sections of a segment. The index of a section is the stream of its keystreams.
@@ -71,7 +71,7 @@ impl Demand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SegmentId {
     /// The digest of the job.
-    pub job: Digest,
+    pub job: JobDigest,
     /// Makes the segments after a rollback of the disks differ from those before it.
     pub continuity: ContinuityValue,
     /// The zero-based index of the stage.

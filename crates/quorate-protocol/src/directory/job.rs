@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
-use quorate_api::specification::{JobInstance, derive_report_digest, get_table_id};
+use quorate_api::specification::{JobInstance, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportSet, SetReport};
 
@@ -14,7 +14,7 @@ use super::JobRegister;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
 use crate::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
-use crate::ids::{Digest, MemberId, PartyId};
+use crate::ids::{Digest, JobDigest, MemberId, PartyId};
 use crate::preparation::{Claim, PreparedProgram};
 use crate::time::Timestamp;
 
@@ -42,7 +42,7 @@ pub(super) struct Defaults {
 
 pub(crate) struct Job {
     pub instance: JobInstance,
-    pub digest: Digest,
+    pub digest: JobDigest,
     /// Whether an amendment may still replace the job. Until then, it takes no input and does not close.
     pub(super) is_amendable: bool,
     /// The index and the definition of a report of a set. Such a job has no slots.
@@ -95,7 +95,7 @@ impl Job {
     ) -> Option<Self> {
         let report = self.get_report_set()?.reports.get(usize::from(index))?;
         let mut job = Self {
-            digest: derive_report_digest(self.digest, Some(index)),
+            digest: self.digest.derive_report(Some(index)),
             report: Some((index, report.clone())),
             program: previous
                 .filter(|job| job.get_report() == Some(report))

@@ -11,12 +11,12 @@ use quorate_circuit::Program;
 use super::Job;
 use crate::action::CLIENT_PRIORITY;
 use crate::context::Context;
-use crate::ids::{Digest, encode_value};
+use crate::ids::{Digest, JobDigest, encode_value};
 use crate::roster::Roster;
 
 /// The program of the jobs with these IDs and digests, or why it is invalid.
 pub struct DecodedProgram(
-    pub(super) Vec<(JobId, Digest)>,
+    pub(super) Vec<(JobId, JobDigest)>,
     pub(super) Result<Arc<Program>, String>,
 );
 

@@ -10,7 +10,7 @@ use super::{Directory, Job, JobRegisters};
 use crate::action::Delivery;
 use crate::content::Content;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, encode_value};
+use crate::ids::{PartyId, PlanDigest, encode_value};
 use crate::peers::ClockOffset;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
@@ -41,7 +41,7 @@ pub(crate) struct Retention {
     clock_offset: ClockOffset,
     has_pinned_stored_blobs: bool,
     /// The plans that had a checkpoint at start, until the first scan.
-    stored_plans: BTreeSet<Digest>,
+    stored_plans: BTreeSet<PlanDigest>,
     /// The register groups that each peer last reported as expired.
     announcements: BTreeMap<PartyId, (Timestamp, BTreeSet<Vec<u8>>)>,
 }
@@ -130,7 +130,7 @@ impl Retention {
     }
 
     /// Returns the checkpoints that were on disk at start, on the first call.
-    pub(crate) fn take_stored_plans(&mut self) -> BTreeSet<Digest> {
+    pub(crate) fn take_stored_plans(&mut self) -> BTreeSet<PlanDigest> {
         std::mem::take(&mut self.stored_plans)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::progress::Progress;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{PartySet, PlanDigest};
 use crate::time::Timestamp;
 
 /// Changes are announced on the next tick; everything is repeated at this interval.
@@ -13,7 +13,7 @@ const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// What this party has announced last.
 #[derive(Default)]
 pub(crate) struct Announcer {
-    progress: BTreeMap<Digest, Progress>,
+    progress: BTreeMap<PlanDigest, Progress>,
     suspects: PartySet,
     next_full_at: Timestamp,
     next_layer_at: Timestamp,
@@ -25,7 +25,7 @@ impl Announcer {
     }
 
     /// Makes the next announcement include `plan`, if it is active.
-    pub(crate) fn forget_progress(&mut self, plan: Digest) {
+    pub(crate) fn forget_progress(&mut self, plan: PlanDigest) {
         self.progress.remove(&plan);
     }
 
@@ -43,10 +43,10 @@ impl Announcer {
     pub(crate) fn select_plans(
         &mut self,
         now: Timestamp,
-        jobs: Vec<(Digest, Progress)>,
+        jobs: Vec<(PlanDigest, Progress)>,
         is_full: bool,
         layer_interval: Duration,
-    ) -> Vec<Digest> {
+    ) -> Vec<PlanDigest> {
         let (mut plans, is_layer_due) = (Vec::new(), now >= self.next_layer_at);
         for (plan, progress) in jobs {
             let (previous, layer) = (self.progress.get(&plan).copied(), progress.layer);
@@ -76,6 +76,7 @@ impl Announcer {
 mod tests {
     use super::*;
     use crate::engine::Attempt;
+    use crate::ids::Digest;
 
     /// Returns whether each `(attempt, layer)` is announced, at one tick per millisecond.
     fn announce_states<const N: usize>(states: [(u32, u32); N]) -> [bool; N] {
@@ -87,7 +88,7 @@ mod tests {
                 ..Progress::default()
             };
             now = now + Duration::from_millis(1);
-            let jobs = vec![(Digest([0; 32]), progress)];
+            let jobs = vec![(PlanDigest(Digest([0; 32])), progress)];
             !(announcer.select_plans(now, jobs, false, Duration::from_millis(2))).is_empty()
         })
     }

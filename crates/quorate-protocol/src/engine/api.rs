@@ -14,7 +14,7 @@ use super::snapshot::Snapshot;
 use crate::dealing::PairwiseKeys;
 use crate::decided_plan::DecidedPlan;
 use crate::evaluation::JobRandomness;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::preparation::PreparationId;
 use crate::time::Timestamp;
 
@@ -22,7 +22,7 @@ use crate::time::Timestamp;
 #[derive(Clone)]
 pub struct Assignment {
     /// The digest of the plan, which determines all other fields except `decided_plan`.
-    pub plan: Digest,
+    pub plan: PlanDigest,
     /// The position of the job in the order that all parties share.
     pub due_at: Timestamp,
     /// What is computed.
@@ -34,7 +34,7 @@ pub struct Assignment {
     /// Whether every attempt starts from a preparation, which `Engine::set_preparation` supplies.
     pub needs_dealers: bool,
     /// The preparation whose masks a result of version 0.1 has.
-    pub v1_preparation: Option<Digest>,
+    pub v1_preparation: Option<PlanDigest>,
     /// Present once the plan is decided. Until then only masked values are opened, and nothing is
     /// certified or stored.
     pub decided_plan: Option<DecidedPlan>,
@@ -78,7 +78,10 @@ impl Assignment {
         // After a rollback of all disks, one attempt of one plan can get a second preparation.
         let label = match self.is_preparation() {
             true => digest,
-            false => Digest::from_value("quorate v2 prepared plan", &(self.plan, digest)),
+            false => PlanDigest(Digest::from_value(
+                "quorate v2 prepared plan",
+                &(self.plan, digest),
+            )),
         };
         Some(
             JobRandomness::new(keys, label, base.position.attempt.0).with_preparation(keys, digest),
@@ -101,14 +104,14 @@ pub enum RandomnessSource {
     /// The PRSS keys of the plan's key epoch.
     Prss(Arc<PrssKeys>),
     /// The keys with which the parties deal to each other, and the digest of the [`OpenJob`].
-    Dealt(Arc<PairwiseKeys>, Digest),
+    Dealt(Arc<PairwiseKeys>, JobDigest),
 }
 
 /// A job with dealt randomness whose specification is decided.
 #[derive(Clone)]
 pub(crate) struct OpenJob {
     /// The digest of the job, which at most one decided plan ever has.
-    pub job: Digest,
+    pub job: JobDigest,
     /// When the job starts to collect inputs. Nothing is dealt earlier.
     pub opening_time: Timestamp,
     /// When the job becomes due at the latest.
@@ -126,7 +129,7 @@ pub(crate) enum EngineEvent {
     /// A stage waits for `Engine::provide_input`. The event may repeat.
     InputNeeded {
         /// The job.
-        plan: Digest,
+        plan: PlanDigest,
         /// The part of a bundle.
         input: InputId,
         /// The lowest value is the most urgent.
@@ -135,7 +138,7 @@ pub(crate) enum EngineEvent {
     /// The answer to `Engine::request_release`.
     ReleaseReady {
         /// The job.
-        plan: Digest,
+        plan: PlanDigest,
         /// The token of the request.
         token: u64,
         /// Shares of different attempts lie on different polynomials.
@@ -148,7 +151,7 @@ pub(crate) enum EngineEvent {
     /// Proposes a value for one of the job's registers. `Engine::handle_decision` takes the outcome.
     Proposal {
         /// The digest of the [`OpenJob`].
-        job: Digest,
+        job: JobDigest,
         /// The register, below 2^31.
         index: u32,
         /// The value.
@@ -157,7 +160,7 @@ pub(crate) enum EngineEvent {
     /// Proposes a value for the job's outcome register. `Engine::handle_outcome` takes the decision.
     OutcomeProposal {
         /// The job.
-        plan: Digest,
+        plan: PlanDigest,
         /// The value.
         outcome: Outcome,
     },
@@ -165,7 +168,7 @@ pub(crate) enum EngineEvent {
     /// adopts the result of an earlier attempt.
     Ended {
         /// The job.
-        plan: Digest,
+        plan: PlanDigest,
     },
 }
 
@@ -282,7 +285,7 @@ mod tests {
         let shares = [0, 1, 2].map(|party| {
             let keys = Arc::new(dealer.build_party_keys(party).unwrap());
             let assignment = Assignment {
-                plan: Digest([plan; 32]),
+                plan: PlanDigest(Digest([plan; 32])),
                 due_at: Timestamp::default(),
                 program: Arc::new(Program::Report(ReportParameters::new(64, 1))),
                 program_context: ProgramContext {
@@ -299,7 +302,7 @@ mod tests {
             };
             let base =
                 Snapshot::with_no_layers(Default::default()).with_preparation(PreparationId {
-                    digest: Digest([preparation; 32]),
+                    digest: PlanDigest(Digest([preparation; 32])),
                     dealers: PartySet::with_all(1),
                 });
             let randomness = Arc::new(assignment.derive_randomness(&base).unwrap());

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{PartyId, PartySet, PlanDigest};
 use crate::time::Timestamp;
 
 const MIN_WINDOW_BYTES: usize = 256 << 10;
@@ -36,7 +36,7 @@ struct Request {
 
 /// The outstanding requests.
 pub(crate) struct CatchUpBudget {
-    requests: BTreeMap<(Digest, CatchUpItem), Request>,
+    requests: BTreeMap<(PlanDigest, CatchUpItem), Request>,
     max_window_bytes: usize,
     window_bytes: usize,
     timeout: Duration,
@@ -78,7 +78,7 @@ impl CatchUpBudget {
     pub(crate) fn start_request(
         &mut self,
         now: Timestamp,
-        key: (Digest, CatchUpItem),
+        key: (PlanDigest, CatchUpItem),
         size_bytes: usize,
         sources: PartySet,
         preferred_sources: PartySet,
@@ -124,7 +124,7 @@ impl CatchUpBudget {
     pub(crate) fn finish_request(
         &mut self,
         now: Timestamp,
-        key: (Digest, CatchUpItem),
+        key: (PlanDigest, CatchUpItem),
         sender: PartyId,
     ) {
         let Some(request) = self.requests.remove(&key) else {
@@ -141,7 +141,7 @@ impl CatchUpBudget {
     /// Drops the requests of `plan` for which `is_obsolete`.
     pub(crate) fn cancel_requests(
         &mut self,
-        plan: Digest,
+        plan: PlanDigest,
         is_obsolete: impl Fn(CatchUpItem) -> bool,
     ) {
         self.requests
@@ -149,7 +149,7 @@ impl CatchUpBudget {
     }
 
     /// Drops the request for the snapshot of `plan`, if it went to `source`.
-    pub(crate) fn cancel_snapshot_request(&mut self, plan: Digest, source: PartyId) {
+    pub(crate) fn cancel_snapshot_request(&mut self, plan: PlanDigest, source: PartyId) {
         let key = (plan, CatchUpItem::Snapshot);
         if (self.requests.get(&key)).is_some_and(|request| request.source == source) {
             self.requests.remove(&key);
@@ -190,11 +190,12 @@ impl CatchUpBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::Digest;
 
     const MIB: usize = 1 << 20;
 
     fn request_all(budget: &mut CatchUpBudget, now: Timestamp) -> Vec<PartyId> {
-        let keys = (0..30).map(|job| (Digest([job; 32]), CatchUpItem::Snapshot));
+        let keys = (0..30).map(|job| (PlanDigest(Digest([job; 32])), CatchUpItem::Snapshot));
         let (sources, preferred_sources) = (PartySet::with_all(6), PartySet::with_all(4));
         keys.filter_map(|key| budget.start_request(now, key, MIB, sources, preferred_sources))
             .collect()
@@ -212,7 +213,7 @@ mod tests {
     fn request_moves_once_to_a_preferred_source() {
         let mut budget = CatchUpBudget::new(6, 8 * MIB);
         let sources = [0, 0, 1, 2].map(|preferred| {
-            let key = (Digest([0; 32]), CatchUpItem::Snapshot);
+            let key = (PlanDigest(Digest([0; 32])), CatchUpItem::Snapshot);
             let preferred_sources = PartySet::from_iter([PartyId(preferred)]);
             budget.start_request(
                 Timestamp(0),

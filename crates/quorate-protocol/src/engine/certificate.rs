@@ -11,7 +11,7 @@ use super::error::AttemptError;
 use super::withheld::Withheld;
 use crate::evaluation::{CheckShare, StateShare, verify_check};
 use crate::identity::{Identity, Signature};
-use crate::ids::{Digest, MemberId, PartyId};
+use crate::ids::{Digest, MemberId, PartyId, PlanDigest};
 use crate::roster::Roster;
 
 const SIGNATURE_CONTEXT: &str = "quorate v1 check vote";
@@ -40,7 +40,7 @@ impl CheckVote {
     /// Signs `share` for `claim`.
     pub(crate) fn sign_share(
         identity: &Identity,
-        plan: Digest,
+        plan: PlanDigest,
         attempt: Attempt,
         claim: CheckClaim,
         share: CheckShare,
@@ -62,7 +62,7 @@ impl CheckVote {
         &self,
         roster: &Roster,
         voter: PartyId,
-        (plan, attempt): (Digest, Attempt),
+        (plan, attempt): (PlanDigest, Attempt),
         claim: CheckClaim,
     ) -> bool {
         let value = (plan, attempt, claim, &self.share, self.state_share);
@@ -122,7 +122,7 @@ impl Certificate {
     }
 
     /// Verifies a certificate that was assembled elsewhere.
-    pub(crate) fn is_valid(&self, plan: Digest, attempt: Attempt, roster: &Roster) -> bool {
+    pub(crate) fn is_valid(&self, plan: PlanDigest, attempt: Attempt, roster: &Roster) -> bool {
         let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
             vote.is_signed(roster, party, (plan, attempt), self.claim)
         };

@@ -6,7 +6,7 @@ use super::task::Output;
 use super::{Body, Engine, Message, PieceKind, TaskOutput, list_snapshot_names};
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use crate::storage::{ReadResult, WriteError, WriteId};
 use crate::time::Timestamp;
 
@@ -95,7 +95,12 @@ impl Engine {
     }
 
     /// Applies the result of reading a checkpoint blob.
-    pub(crate) fn handle_read(&mut self, context: &mut Context, name: Digest, result: ReadResult) {
+    pub(crate) fn handle_read(
+        &mut self,
+        context: &mut Context,
+        name: PlanDigest,
+        result: ReadResult,
+    ) {
         let slot = usize::from(self.scheduler.get_job(name).is_none());
         self.update_job(context, list_snapshot_names(name)[slot], |job, context| {
             job.handle_read(context, slot, result)
@@ -113,13 +118,18 @@ impl Engine {
         }
     }
 
-    pub(super) fn dispatch_early_messages(&mut self, context: &mut Context, digest: Digest) {
+    pub(super) fn dispatch_early_messages(&mut self, context: &mut Context, digest: PlanDigest) {
         for (sender, message) in self.early_messages.take_messages(digest) {
             self.dispatch_message(context, sender, message);
         }
     }
 
-    pub(super) fn send_progress(&self, context: &mut Context, peers: PartySet, plans: &[Digest]) {
+    pub(super) fn send_progress(
+        &self,
+        context: &mut Context,
+        peers: PartySet,
+        plans: &[PlanDigest],
+    ) {
         let suspects = self.resources.health.get_own_suspects(
             context.now,
             context.party,
@@ -131,7 +141,7 @@ impl Engine {
         }
     }
 
-    fn list_progress(&self, plans: &[Digest]) -> Vec<(Digest, Progress)> {
+    fn list_progress(&self, plans: &[PlanDigest]) -> Vec<(PlanDigest, Progress)> {
         let get_progress = |plan| self.scheduler.get_job(plan).map(Job::get_progress);
         Vec::from_iter((plans.iter()).map(|&plan| (plan, get_progress(plan).unwrap_or_default())))
     }
@@ -178,7 +188,7 @@ impl Engine {
         };
         match (body, self.scheduler.get_job(plan)) {
             (Body::Pool(body), _) => {
-                self.handle_pool_message(context, (plan, sender), body, payload)
+                self.handle_pool_message(context, (JobDigest(plan.0), sender), body, payload)
             }
             // The sender has missed that this party dropped a preparation.
             (Body::RequestSnapshot { .. } | Body::RequestValue(_), None) => {
@@ -214,7 +224,7 @@ impl Engine {
         &mut self,
         context: &mut Context,
         sender: PartyId,
-        jobs: Vec<(Digest, Progress)>,
+        jobs: Vec<(PlanDigest, Progress)>,
     ) {
         let mut answered_plans = Vec::new();
         for (plan, progress) in jobs {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::message::Message;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{PartyId, PartySet, PlanDigest};
 use crate::time::Timestamp;
 
 const MAX_AGE: Duration = Duration::from_secs(3);
@@ -35,7 +35,7 @@ struct Entry {
 #[derive(Default)]
 pub(crate) struct EarlyMessages {
     /// By plan, oldest first.
-    entries: BTreeMap<Digest, VecDeque<Entry>>,
+    entries: BTreeMap<PlanDigest, VecDeque<Entry>>,
     size_bytes: usize,
 }
 
@@ -43,7 +43,7 @@ impl EarlyMessages {
     pub(crate) fn add_message(
         &mut self,
         now: Timestamp,
-        plan: Digest,
+        plan: PlanDigest,
         sender: PartyId,
         message: Message,
     ) {
@@ -66,7 +66,7 @@ impl EarlyMessages {
     pub(crate) fn iter_plans(
         &self,
         quorum_size: usize,
-    ) -> impl Iterator<Item = (Digest, ReportedState)> {
+    ) -> impl Iterator<Item = (PlanDigest, ReportedState)> {
         self.entries.iter().map(move |(&plan, entries)| {
             let (mut reporters, mut is_committed) = (PartySet::default(), false);
             for entry in entries {
@@ -83,7 +83,7 @@ impl EarlyMessages {
         })
     }
 
-    pub(crate) fn take_messages(&mut self, plan: Digest) -> Vec<(PartyId, Message)> {
+    pub(crate) fn take_messages(&mut self, plan: PlanDigest) -> Vec<(PartyId, Message)> {
         let taken = self.entries.remove(&plan).unwrap_or_default();
         self.size_bytes -= taken.iter().map(|entry| entry.size_bytes).sum::<usize>();
         taken

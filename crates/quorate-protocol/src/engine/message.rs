@@ -10,7 +10,7 @@ use super::dealt::{PoolBody, RecoveryBody};
 use super::progress::Progress;
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::peers::LatencyRow;
 
 /// An engine message between parties.
@@ -21,12 +21,12 @@ pub enum Message {
         /// The parties that the sender finds unresponsive or slow, which may include itself.
         suspects: PartySet,
         /// The jobs that changed since the last message, and periodically all active jobs.
-        jobs: Vec<(Digest, Progress)>,
+        jobs: Vec<(PlanDigest, Progress)>,
     },
     /// A message about one job.
     Job {
         /// The digest of the job's plan, or that of the job for [`Body::Pool`].
-        plan: Digest,
+        plan: PlanDigest,
         /// The attempt that `body` belongs to.
         attempt: Attempt,
         /// The content.
@@ -42,9 +42,9 @@ pub enum Message {
 }
 
 impl Message {
-    pub(super) fn from_pool_body(job: Digest, body: PoolBody, payload: Bytes) -> Self {
+    pub(super) fn from_pool_body(job: JobDigest, body: PoolBody, payload: Bytes) -> Self {
         Self::Job {
-            plan: job,
+            plan: PlanDigest(job.0),
             attempt: Attempt::default(),
             body: Body::Pool(body),
             payload,

@@ -62,7 +62,7 @@ use crate::context::Context;
 use crate::dealing::SegmentId;
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{Digest, PartySet, PlanDigest};
 use crate::roster::Roster;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
@@ -75,9 +75,9 @@ pub struct Engine {
     open_jobs: OpenJobs,
     early_messages: EarlyMessages,
     /// The snapshots found at start whose jobs have not been assigned yet.
-    stored_jobs: BTreeMap<Digest, Option<Summary>>,
+    stored_jobs: BTreeMap<PlanDigest, Option<Summary>>,
     /// The plans that this party abandoned before it started.
-    abandoned_plans: BTreeSet<Digest>,
+    abandoned_plans: BTreeSet<PlanDigest>,
 }
 
 impl Engine {
@@ -135,7 +135,11 @@ impl Engine {
         let job_digest =
             (job.mode.get_pool_mut()).map(|pool| self.open_jobs.hand_over_pool(pool, plan));
         self.scheduler.insert_job(job);
-        for digest in job_digest.into_iter().chain([plan]) {
+        for digest in job_digest
+            .into_iter()
+            .map(|job| PlanDigest(job.0))
+            .chain([plan])
+        {
             self.dispatch_early_messages(context, digest);
         }
         let healthy_parties = self.resources.health.get_healthy_parties(
@@ -149,7 +153,7 @@ impl Engine {
     }
 
     /// Stops a job or a preparation, and drops what it holds in memory.
-    pub(crate) fn stop_job(&mut self, context: &mut Context, plan: Digest) {
+    pub(crate) fn stop_job(&mut self, context: &mut Context, plan: PlanDigest) {
         if let Some(mut job) = self.scheduler.remove_job(plan) {
             job.cancel_traffic(&mut self.resources.extend_context(context));
             self.announcer.forget_progress(plan);
@@ -162,7 +166,7 @@ impl Engine {
     }
 
     /// Stops a job and deletes what is stored of it, also if it was never started.
-    pub(crate) fn remove_job(&mut self, context: &mut Context, plan: Digest) {
+    pub(crate) fn remove_job(&mut self, context: &mut Context, plan: PlanDigest) {
         self.stop_job(context, plan);
         (self.resources.mask_recovery).cancel_requests(|(other, _)| *other == plan);
         let slot_count = 1 + usize::from(self.resources.mode.has_private_masks);
@@ -175,7 +179,7 @@ impl Engine {
     }
 
     /// Applies the `value` of the outcome register of the decided `plan`, after [`Self::start_job`].
-    pub(crate) fn handle_outcome(&mut self, context: &mut Context, plan: Digest, value: &[u8]) {
+    pub(crate) fn handle_outcome(&mut self, context: &mut Context, plan: PlanDigest, value: &[u8]) {
         let Ok(outcome) = postcard::from_bytes(value) else {
             return tracing::error!(?plan, "the value of the outcome register does not decode");
         };
@@ -188,7 +192,7 @@ impl Engine {
     pub(crate) fn provide_input(
         &mut self,
         context: &mut Context,
-        plan: Digest,
+        plan: PlanDigest,
         input: InputId,
         shares: Arc<InputShares>,
     ) {
@@ -203,7 +207,7 @@ impl Engine {
     pub(crate) fn handle_lost_inputs(
         &mut self,
         context: &mut Context,
-        plan: Digest,
+        plan: PlanDigest,
         banks: PartySet,
     ) {
         self.update_job(context, plan, |job, context| {
@@ -215,7 +219,7 @@ impl Engine {
     pub(crate) fn request_release(
         &mut self,
         context: &mut Context,
-        plan: Digest,
+        plan: PlanDigest,
         view: usize,
         token: u64,
     ) {
@@ -227,26 +231,26 @@ impl Engine {
     }
 
     /// Returns the public digest of the PRSS keys of `plan`.
-    pub(crate) fn get_key_digest(&self, plan: Digest) -> Option<Digest> {
+    pub(crate) fn get_key_digest(&self, plan: PlanDigest) -> Option<Digest> {
         let job = self.scheduler.get_job(plan)?;
         job.state.assignment.get_key_digest()
     }
 
     /// Returns this party's view of a job that has been started.
-    pub(crate) fn get_status(&self, context: &Context, plan: Digest) -> Option<RunStatus> {
+    pub(crate) fn get_status(&self, context: &Context, plan: PlanDigest) -> Option<RunStatus> {
         let has_quorum = context.responsive_peers.len() + 1 >= self.get_quorum_size();
         Some((self.scheduler.get_job(plan)?).get_status(context.peers, has_quorum))
     }
 
     /// Returns whether the job's status is unknown until its stored snapshot has been read.
-    pub(crate) fn is_restoring(&self, plan: Digest) -> bool {
+    pub(crate) fn is_restoring(&self, plan: PlanDigest) -> bool {
         let is_restoring = |job: &Job| job.state.commit.is_restoring() && !job.state.has_failed();
         (list_snapshot_names(plan).iter()).any(|name| self.stored_jobs.contains_key(name))
             || self.scheduler.get_job(plan).is_some_and(is_restoring)
     }
 
     /// Returns whether peers may have a result of `plan`, which has not ended at this party.
-    pub(crate) fn may_lack_result(&self, context: &Context, plan: Digest) -> bool {
+    pub(crate) fn may_lack_result(&self, context: &Context, plan: PlanDigest) -> bool {
         self.scheduler.get_job(plan).is_none_or(|job| {
             let list_reports = || job.state.reports.iter_progress(context.peers);
             list_reports().count() <= self.resources.roster.get_parameters().threshold
@@ -256,12 +260,12 @@ impl Engine {
 
     /// Reports that this party has nothing of `plans`. Peers at which a job has ended answer with
     /// their progress, and the others announce theirs periodically.
-    pub(crate) fn query_plans(&self, context: &mut Context, plans: &[Digest]) {
+    pub(crate) fn query_plans(&self, context: &mut Context, plans: &[PlanDigest]) {
         self.send_progress(context, context.peers, plans);
     }
 
     /// Returns the plans that peers have mentioned and that this party has not started.
-    pub(crate) fn iter_reported_plans(&self) -> impl Iterator<Item = (Digest, ReportedState)> {
+    pub(crate) fn iter_reported_plans(&self) -> impl Iterator<Item = (PlanDigest, ReportedState)> {
         self.early_messages.iter_plans(self.get_quorum_size())
     }
 
@@ -290,7 +294,7 @@ impl Engine {
     }
 
     /// Returns the current attempt of `plan`, and the segment that it has consumed last.
-    pub(crate) fn get_consumed_segment(&self, plan: Digest) -> Option<(u32, SegmentId)> {
+    pub(crate) fn get_consumed_segment(&self, plan: PlanDigest) -> Option<(u32, SegmentId)> {
         let job = self.scheduler.get_job(plan)?;
         Some((job.state.attempt.0, job.mode.get_consumed_segment()?))
     }
@@ -323,7 +327,7 @@ impl Engine {
     fn update_job(
         &mut self,
         context: &mut Context,
-        plan: Digest,
+        plan: PlanDigest,
         change: impl FnOnce(&mut Job, &mut JobContext),
     ) {
         (self.scheduler).update_job(&mut self.resources.extend_context(context), plan, change);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::action::Outbox;
-use crate::ids::Digest;
+use crate::ids::{Digest, PlanDigest};
 use crate::storage::{RecordKey, StoredState, WriteId};
 use crate::time::Timestamp;
 
@@ -31,15 +31,15 @@ pub(crate) enum Outcome {
 }
 
 /// Returns the key of the record that this party has abandoned `plan`.
-pub(crate) fn get_abandonment_key(plan: Digest) -> RecordKey {
-    [&RECORD_PREFIX[..], &plan.0].concat()
+pub(crate) fn get_abandonment_key(plan: PlanDigest) -> RecordKey {
+    [&RECORD_PREFIX[..], &plan.0.0].concat()
 }
 
 /// Returns the plans that this party abandoned before it started.
-pub(crate) fn list_abandoned_plans(stored: &StoredState) -> impl Iterator<Item = Digest> {
+pub(crate) fn list_abandoned_plans(stored: &StoredState) -> impl Iterator<Item = PlanDigest> {
     (stored.records.range(RECORD_PREFIX.to_vec()..))
         .map_while(|(key, _)| key.strip_prefix(&RECORD_PREFIX))
-        .filter_map(|plan| plan.try_into().ok().map(Digest))
+        .filter_map(|plan| plan.try_into().ok().map(Digest).map(PlanDigest))
 }
 
 #[derive(Default)]
@@ -77,7 +77,7 @@ impl OutcomeAgreement {
     }
 
     /// Writes the record of `plan`, if that is due.
-    pub(crate) fn write_record(&mut self, now: Timestamp, outbox: &mut Outbox, plan: Digest) {
+    pub(crate) fn write_record(&mut self, now: Timestamp, outbox: &mut Outbox, plan: PlanDigest) {
         if matches!(self.state, State::Unrecorded) && now >= self.retry_at {
             let record = (get_abandonment_key(plan), Some(Bytes::from_static(&[1])));
             self.state = State::Recording(outbox.write_records(vec![record]));
@@ -135,7 +135,7 @@ mod tests {
     use super::*;
     use crate::action::Action;
 
-    const PLAN: Digest = Digest([7; 32]);
+    const PLAN: PlanDigest = PlanDigest(Digest([7; 32]));
 
     #[test]
     fn failure_is_reported_only_once_the_record_is_durable() {

@@ -10,12 +10,16 @@ use std::sync::Arc;
 use super::{Assignment, Engine, PreparationGrant};
 use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{PartySet, PlanDigest};
 use crate::preparation::{AttemptState, Preparation, PreparationId};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
-    pub(crate) fn get_used_preparation(&self, plan: Digest, attempt: u32) -> Option<Digest> {
+    pub(crate) fn get_used_preparation(
+        &self,
+        plan: PlanDigest,
+        attempt: u32,
+    ) -> Option<PlanDigest> {
         let job = &self.scheduler.get_job(plan)?.state;
         let id = job.phase.get_run()?.source.get_preparation()?;
         (job.attempt.0 == attempt && !job.assignment.is_preparation()).then_some(id.digest)
@@ -45,7 +49,7 @@ impl Engine {
     pub(crate) fn set_preparation(
         &mut self,
         context: &mut Context,
-        plan: Digest,
+        plan: PlanDigest,
         grant: Option<PreparationGrant>,
     ) {
         self.update_job(context, plan, |job, _| job.state.grant = grant);
@@ -64,7 +68,7 @@ impl Engine {
     /// Admits `plan` regardless of its rank, from the next tick on. It must be the first in the order
     /// of the preparations, which is the only job that all parties prepare. A job with an earlier rank
     /// may lack a quorum until `plan` has freed its preparation.
-    pub(crate) fn set_reserved_plan(&mut self, plan: Option<Digest>) {
+    pub(crate) fn set_reserved_plan(&mut self, plan: Option<PlanDigest>) {
         self.scheduler.set_reserved_plan(plan);
     }
 
@@ -74,14 +78,17 @@ impl Engine {
     }
 
     /// Returns the plans that may still read a preparation.
-    pub(crate) fn list_unshuffled_plans(&self, context: &Context) -> Vec<(Digest, AttemptState)> {
+    pub(crate) fn list_unshuffled_plans(
+        &self,
+        context: &Context,
+    ) -> Vec<(PlanDigest, AttemptState)> {
         (self.scheduler.iter_active_jobs())
             .filter_map(|(plan, job)| Some((plan, job.get_attempt_state(context)?)))
             .collect()
     }
 
     /// Returns whether the check of the preparation `digest` has failed before a due job needed it.
-    pub(crate) fn has_unused_preparation_failed(&self, digest: Digest) -> bool {
+    pub(crate) fn has_unused_preparation_failed(&self, digest: PlanDigest) -> bool {
         (self.scheduler.get_job(digest))
             .is_some_and(|job| job.state.is_background() && job.state.has_failed())
     }

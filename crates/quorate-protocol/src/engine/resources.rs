@@ -16,7 +16,7 @@ use super::{EngineConfig, EngineEvent, EngineStatistics};
 use crate::context::Context;
 use crate::dealing::RecoveryRequests;
 use crate::identity::Identity;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{PartySet, PlanDigest};
 use crate::peers::{LatencyMatrix, PeerHealth};
 use crate::roster::Roster;
 
@@ -33,7 +33,7 @@ pub(crate) struct Resources {
     pub faults: FaultLocator,
     pub memory: MemoryBudget,
     pub catch_up: CatchUpBudget,
-    pub mask_recovery: RecoveryRequests<(Digest, MaskChunk)>,
+    pub mask_recovery: RecoveryRequests<(PlanDigest, MaskChunk)>,
     pub latencies: LatencyMatrix,
     pub link_load: LinkLoad,
     execution_count: u64,

@@ -6,7 +6,7 @@ use super::job::Job;
 use super::mode::Transition;
 use super::resources::{JobContext, Resources};
 use crate::context::Context;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{PartySet, PlanDigest};
 use crate::time::Timestamp;
 
 /// How much earlier than its due job a preparation ranks, in layers. It covers the preparation's
@@ -16,11 +16,11 @@ const RANK_LEAD_LAYER_COUNT: u64 = 10;
 /// The jobs and preparations of one party, by plan.
 #[derive(Default)]
 pub(crate) struct Scheduler {
-    jobs: BTreeMap<Digest, Job>,
+    jobs: BTreeMap<PlanDigest, Job>,
     /// The jobs that are not idle.
-    active_plans: BTreeSet<Digest>,
+    active_plans: BTreeSet<PlanDigest>,
     /// See [`super::Engine::set_reserved_plan`].
-    reserved_plan: Option<Digest>,
+    reserved_plan: Option<PlanDigest>,
 }
 
 impl Scheduler {
@@ -29,20 +29,20 @@ impl Scheduler {
         self.jobs.insert(job.state.assignment.plan, job);
     }
 
-    pub(crate) fn remove_job(&mut self, plan: Digest) -> Option<Job> {
+    pub(crate) fn remove_job(&mut self, plan: PlanDigest) -> Option<Job> {
         self.active_plans.remove(&plan);
         self.jobs.remove(&plan)
     }
 
-    pub(crate) fn get_job(&self, plan: Digest) -> Option<&Job> {
+    pub(crate) fn get_job(&self, plan: PlanDigest) -> Option<&Job> {
         self.jobs.get(&plan)
     }
 
-    pub(crate) fn get_job_mut(&mut self, plan: Digest) -> Option<&mut Job> {
+    pub(crate) fn get_job_mut(&mut self, plan: PlanDigest) -> Option<&mut Job> {
         self.jobs.get_mut(&plan)
     }
 
-    pub(crate) fn set_reserved_plan(&mut self, plan: Option<Digest>) {
+    pub(crate) fn set_reserved_plan(&mut self, plan: Option<PlanDigest>) {
         self.reserved_plan = plan;
     }
 
@@ -50,12 +50,12 @@ impl Scheduler {
         self.active_plans.is_empty()
     }
 
-    pub(crate) fn iter_active_jobs(&self) -> impl Iterator<Item = (Digest, &Job)> {
+    pub(crate) fn iter_active_jobs(&self) -> impl Iterator<Item = (PlanDigest, &Job)> {
         (self.active_plans.iter()).map(|plan| (*plan, &self.jobs[plan]))
     }
 
     /// Returns the jobs that are not idle, by rank.
-    pub(crate) fn list_active_plans(&self) -> Vec<Digest> {
+    pub(crate) fn list_active_plans(&self) -> Vec<PlanDigest> {
         let mut plans = Vec::from_iter(self.active_plans.iter().copied());
         plans.sort_by_cached_key(|plan| self.jobs[plan].state.get_channel().get_rank());
         plans
@@ -65,7 +65,7 @@ impl Scheduler {
     pub(crate) fn update_job(
         &mut self,
         context: &mut JobContext,
-        plan: Digest,
+        plan: PlanDigest,
         change: impl FnOnce(&mut Job, &mut JobContext),
     ) {
         let Some(job) = self.jobs.get_mut(&plan) else {
@@ -144,7 +144,7 @@ impl Scheduler {
     }
 
     /// Ranks the preparation of the job `plan` with that job, and passes its outcome on.
-    fn advance_preparation(&mut self, context: &mut JobContext, plan: Digest) {
+    fn advance_preparation(&mut self, context: &mut JobContext, plan: PlanDigest) {
         let Some(Job { state, .. }) = self.jobs.get(&plan) else {
             return;
         };

@@ -15,7 +15,7 @@ use super::certificate::Certificate;
 use super::progress::Position;
 use super::{Assignment, RandomnessSource};
 use crate::evaluation::{Checkpoint, MaskShares};
-use crate::ids::{Digest, append_encoding, encode_value};
+use crate::ids::{Digest, PlanDigest, append_encoding, encode_value};
 use crate::preparation::PreparationId;
 use crate::roster::Roster;
 
@@ -106,7 +106,7 @@ impl Snapshot {
     }
 
     /// Returns the digest that check votes sign, and that the next stage's transcript starts from.
-    pub(crate) fn get_digest(&self, plan: Digest) -> Digest {
+    pub(crate) fn get_digest(&self, plan: PlanDigest) -> Digest {
         let content = (plan, self.position, self.checkpoint.get_digest());
         let digest = match self.preparation {
             None => Digest::from_value("quorate v1 snapshot", &content),

@@ -13,16 +13,16 @@ use super::round::Evaluated;
 use super::snapshot::CertifiedSnapshot;
 use super::withheld::Withheld;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 
 /// The output of an engine task.
 pub struct TaskOutput(pub(super) Box<Output>);
 
 pub(crate) enum Output {
     /// For the job with this plan, which started the task in this attempt.
-    Job(Digest, Attempt, JobOutput),
+    Job(PlanDigest, Attempt, JobOutput),
     /// For the pool of the job with this digest.
-    Pool(Digest, PoolOutput),
+    Pool(JobDigest, PoolOutput),
     /// The parties whose shares an audit has found wrong.
     Audit(PartySet),
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 
 /// In a degraded committee, the layers of all jobs are direct if that costs at most this many hops.
 const DEGRADED_HOP_COUNT: f64 = 2.0;
@@ -50,14 +50,14 @@ pub(crate) struct Capacity {
 /// The current layer of each job that computes.
 #[derive(Default)]
 pub(crate) struct LinkLoad {
-    layers: BTreeMap<Digest, LayerDemand>,
+    layers: BTreeMap<PlanDigest, LayerDemand>,
     /// Number of preparations that run or whose result is in memory.
     pub preparation_count: usize,
 }
 
 impl LinkLoad {
     /// Records the layer that the job `plan` sends next, or that it has stopped computing.
-    pub(crate) fn set_layer(&mut self, plan: Digest, layer: Option<LayerDemand>) {
+    pub(crate) fn set_layer(&mut self, plan: PlanDigest, layer: Option<LayerDemand>) {
         match layer {
             Some(layer) => self.layers.insert(plan, layer),
             None => self.layers.remove(&plan),
@@ -68,7 +68,7 @@ impl LinkLoad {
     /// bandwidth, so that one that has fallen behind gains on the others.
     pub(crate) fn choose_form(
         &self,
-        plan: Digest,
+        plan: PlanDigest,
         layer: LayerDemand,
         capacity: Capacity,
     ) -> WireForm {
@@ -110,6 +110,7 @@ impl LinkLoad {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::Digest;
 
     /// Returns the form of the job with `rank` among `job_count` jobs whose ranks count from zero.
     fn choose_form(job_count: u8, rank: u8, size_bytes: usize, sender_count: usize) -> WireForm {
@@ -119,7 +120,7 @@ mod tests {
         };
         let mut load = LinkLoad::default();
         for index in 0..job_count {
-            load.set_layer(Digest([index; 32]), Some(build_layer(index)));
+            load.set_layer(PlanDigest(Digest([index; 32])), Some(build_layer(index)));
         }
         let capacity = Capacity {
             quorum_size: 7,
@@ -129,7 +130,7 @@ mod tests {
             hop_bytes: 8 << 20,
             max_extra_bytes: usize::MAX,
         };
-        load.choose_form(Digest([rank; 32]), build_layer(rank), capacity)
+        load.choose_form(PlanDigest(Digest([rank; 32])), build_layer(rank), capacity)
     }
 
     #[test]

@@ -8,7 +8,7 @@ use quorate_circuit::machine::Buffer;
 use quorate_math::Field;
 
 use super::label::Label;
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 
 /// Everything that determines the shares of a mask, so that an entry is never stale.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,7 +23,7 @@ pub(super) struct MaskKey {
 /// derives those that are missing.
 pub struct PreparedMasks {
     /// The digest of the preparation.
-    pub(super) preparation: Digest,
+    pub(super) preparation: PlanDigest,
     pub(super) cache: MaskCache,
 }
 

@@ -12,16 +12,16 @@ use super::dealt::{DealtShares, MaskShares, SegmentLayout};
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
 use super::mask_cache::{MaskCache, MaskKey, PreparedMasks};
 use crate::dealing::{Segment, ShareParts};
-use crate::ids::{Digest, encode_value};
+use crate::ids::{PlanDigest, encode_value};
 
 /// One party's shares of the randomness of one attempt, addressed by label. The evaluator gets
 /// randomness only through this type.
 pub struct JobRandomness {
-    plan: Digest,
+    plan: PlanDigest,
     attempt: u32,
     source: Source,
     /// The digest and the keys of the preparation that this plan computes or names.
-    preparation: Option<(Digest, PrssKeys)>,
+    preparation: Option<(PlanDigest, PrssKeys)>,
     /// The masks of the variables that the latest stage reads or outputs. A preparation adds its
     /// prepared masks.
     pub(super) mask_cache: MaskCache,
@@ -40,7 +40,7 @@ enum Source {
 
 impl JobRandomness {
     /// Derives the randomness of `attempt` of `plan` from the `keys` of the plan's key epoch.
-    pub fn new(keys: &PrssKeys, plan: Digest, attempt: u32) -> Self {
+    pub fn new(keys: &PrssKeys, plan: PlanDigest, attempt: u32) -> Self {
         let plan_keys = derive_plan_keys(keys, plan);
         let attempt_keys = derive_attempt_keys(&plan_keys, attempt);
         Self::with_source(
@@ -54,7 +54,7 @@ impl JobRandomness {
     }
 
     /// Adds the randomness of the one attempt of `preparation`, from the `keys` of its key epoch.
-    pub fn with_preparation(self, keys: &PrssKeys, preparation: Digest) -> Self {
+    pub fn with_preparation(self, keys: &PrssKeys, preparation: PlanDigest) -> Self {
         let keys = derive_attempt_keys(&derive_plan_keys(keys, preparation), 0);
         Self {
             preparation: Some((preparation, keys)),
@@ -81,14 +81,14 @@ impl JobRandomness {
         self.has_preparation(self.plan)
     }
 
-    fn has_preparation(&self, digest: Digest) -> bool {
+    fn has_preparation(&self, digest: PlanDigest) -> bool {
         matches!(self.preparation, Some((preparation, _)) if preparation == digest)
     }
 
     /// Wraps the dealt `masks` of a checkpoint, and the `segment` of the stage after it, which a
     /// release does not need.
     pub fn with_dealt_shares(
-        plan: Digest,
+        plan: PlanDigest,
         attempt: u32,
         masks: MaskShares,
         segment: Option<(SegmentLayout, Arc<Segment>)>,
@@ -109,7 +109,7 @@ impl JobRandomness {
         }
     }
 
-    fn with_source(plan: Digest, attempt: u32, source: Source) -> Self {
+    fn with_source(plan: PlanDigest, attempt: u32, source: Source) -> Self {
         Self {
             plan,
             attempt,
@@ -266,7 +266,7 @@ enum Sharing<'a> {
     Shares(ShareParts<'a>),
 }
 
-fn derive_plan_keys(keys: &PrssKeys, plan: Digest) -> PrssKeys {
+fn derive_plan_keys(keys: &PrssKeys, plan: PlanDigest) -> PrssKeys {
     keys.derive_keys(&encode_value(&("quorate job randomness v1", plan)))
 }
 

@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::dealing::{DealtPart, PairwiseKeys};
 use crate::directory::{Directory, Job};
 use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, PartyId, PlanDigest};
 
 /// Names one sharing: a part of the input with this header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct PartId {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reader {
     /// The engine, for this plan.
-    Engine(Digest, InputId),
+    Engine(PlanDigest, InputId),
     /// A peer that repairs this chunk of its own share.
     Peer(PartyId, ChunkId, Urgency),
 }
@@ -100,7 +100,7 @@ impl InputStore for DealtInputs {
         }
     }
 
-    fn cancel_requests(&mut self, plan: Digest) {
+    fn cancel_requests(&mut self, plan: PlanDigest) {
         self.retain_readers(|reader| !matches!(reader, Reader::Engine(other, _) if *other == plan));
     }
 

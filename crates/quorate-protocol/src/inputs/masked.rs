@@ -19,7 +19,7 @@ use crate::decided_plan::Certainty;
 use crate::directory::{Directory, Job};
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::retry::DelayRange;
 use crate::roster::Roster;
 use crate::time::Timestamp;
@@ -43,7 +43,7 @@ pub(crate) struct MaskedInputs {
     roster: Arc<Roster>,
     identity: Arc<Identity>,
     /// The input parts that the engine waits for, by plan.
-    loads: BTreeMap<(Digest, InputId), InputLoad>,
+    loads: BTreeMap<(PlanDigest, InputId), InputLoad>,
     expanded_inputs: ExpandedInputs,
     set_inputs: SetInputs,
     /// The loads whose header was corrupted, with the time of the next attempt.
@@ -192,12 +192,12 @@ impl InputStore for MaskedInputs {
         due_retries.map(|(_, request)| request).collect()
     }
 
-    fn cancel_requests(&mut self, plan: Digest) {
+    fn cancel_requests(&mut self, plan: PlanDigest) {
         self.loads.retain(|(digest, _), _| *digest != plan);
         self.retries.retain(|(_, request)| request.plan != plan);
     }
 
-    fn handle_run_ended(&mut self, plan: Digest) {
+    fn handle_run_ended(&mut self, plan: PlanDigest) {
         self.cancel_requests(plan);
     }
 

@@ -28,14 +28,14 @@ use crate::content::Content;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
 use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::retry::Backoff;
 use crate::time::Timestamp;
 
 /// The engine's request for one input part.
 #[derive(Clone, Copy)]
 pub struct InputRequest {
-    pub plan: Digest,
+    pub plan: PlanDigest,
     pub input: InputId,
     pub priority: u64,
     /// The delay before this attempt, which is zero for the first.
@@ -45,7 +45,7 @@ pub struct InputRequest {
 /// The output of a task of an [`InputStore`].
 pub enum InputOutput {
     /// The answer to an [`InputRequest`] of this plan, for the engine.
-    Shares(Digest, InputId, InputShares),
+    Shares(PlanDigest, InputId, InputShares),
     Expanded(Expansion, Option<InputShares>),
     /// An input may have been corrupted in memory, so it is loaded again.
     Unopened(InputRequest, BundleError),
@@ -88,9 +88,9 @@ pub(crate) trait InputStore: Send {
     }
 
     /// Drops the requests of a `plan` that the engine no longer has.
-    fn cancel_requests(&mut self, plan: Digest);
+    fn cancel_requests(&mut self, plan: PlanDigest);
 
-    fn handle_run_ended(&mut self, plan: Digest) {}
+    fn handle_run_ended(&mut self, plan: PlanDigest) {}
 
     fn handle_job_changed(&mut self, job: &Job) {}
 

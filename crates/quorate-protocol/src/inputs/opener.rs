@@ -9,7 +9,7 @@ use crate::bundle::{BundleError, OpenedBundle, VerifiedHeader};
 use crate::dealing::DealtHeader;
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{JobDigest, PartyId};
 use crate::roster::Roster;
 use quorate_api::plan::BundleId;
 
@@ -21,7 +21,7 @@ pub(crate) struct BundleOpener {
     pub program: Arc<Program>,
     pub bank: PartyId,
     /// The digest of the job that the bundle was submitted to.
-    pub job: Digest,
+    pub job: JobDigest,
 }
 
 impl BundleOpener {
@@ -32,7 +32,7 @@ impl BundleOpener {
     ) -> Result<BundleId, BundleError> {
         let layout = self.program.get_input_layout(self.bank.to_index());
         let (parties, parts) = ((self.bank, self.party), std::mem::take(&mut bundle.parts));
-        DealtHeader::verify_upload(header, &self.roster, parties, self.job, &layout, &parts)?;
+        DealtHeader::verify_upload(header, &self.roster, parties, self.job.0, &layout, &parts)?;
         Ok(bundle)
     }
 
@@ -84,7 +84,7 @@ impl BundleOpener {
         header: &[u8],
         layout: &[InputPart],
     ) -> Result<OpenedBundle, BundleError> {
-        VerifiedHeader::decode_header(header, &self.roster, self.bank, self.job, layout)?
+        VerifiedHeader::decode_header(header, &self.roster, self.bank, self.job.0, layout)?
             .open_seeds(&self.roster, &self.identity, self.party)
     }
 }

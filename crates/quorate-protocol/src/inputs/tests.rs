@@ -7,7 +7,7 @@ use super::{InputOutput, InputRequest};
 use crate::action::Outbox;
 use crate::bundle::BundleError;
 use crate::directory::fixture::{create_context, create_resources};
-use crate::ids::Digest;
+use crate::ids::{Digest, PlanDigest};
 use crate::runs::Resources;
 
 #[test]
@@ -17,7 +17,7 @@ fn an_unopened_masked_input_is_retried_once_after_a_delay_unless_its_plan_is_rem
     let Resources {
         inputs, content, ..
     } = &mut create_resources(context);
-    let [kept, removed] = [1, 2].map(|byte| Digest([byte; 32]));
+    let [kept, removed] = [1, 2].map(|byte| PlanDigest(Digest([byte; 32])));
     for plan in [kept, removed] {
         let input = InputId {
             source: InputSource::Bank(0),

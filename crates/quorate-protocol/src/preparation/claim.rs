@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::content::ContentId;
 use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::register::ContinuityValue;
 
 /// Names one dealer's bundle.
@@ -40,7 +40,7 @@ pub(crate) struct Claim {
 /// Everything that a dealer's bundle is bound to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct GenerationId {
-    pub job: Digest,
+    pub job: JobDigest,
     /// The attempt for which the bundles were dealt.
     pub attempt: u32,
     pub key_epoch: u64,
@@ -66,7 +66,10 @@ impl Claim {
 
     pub(super) fn compute_id(&self, is_dealt: bool) -> PreparationId {
         PreparationId {
-            digest: Digest::from_value("quorate v2 preparation", &(self.generation, &self.offers)),
+            digest: PlanDigest(Digest::from_value(
+                "quorate v2 preparation",
+                &(self.generation, &self.offers),
+            )),
             dealers: match is_dealt {
                 true => PartySet::with_all(self.offers.len()),
                 false => self.offers.iter().map(|offer| offer.dealer).collect(),
@@ -79,7 +82,7 @@ impl Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PreparationId {
     /// Covers the content of every bundle.
-    pub digest: Digest,
+    pub digest: PlanDigest,
     /// The dealers as the program names them. With dealt randomness they are numbered from zero, so
     /// that the stages are known before the dealers are.
     pub dealers: PartySet,

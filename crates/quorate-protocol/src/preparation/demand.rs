@@ -9,7 +9,7 @@ use quorate_math::SharingParameters;
 use super::bundle::estimate_size_bytes;
 use super::claim::{Claim, PreparationId};
 use crate::content::Urgency;
-use crate::ids::Digest;
+use crate::ids::JobDigest;
 use crate::time::Timestamp;
 
 /// How long after its deadline the work for an open job ranks, which is after every due job.
@@ -86,7 +86,7 @@ pub(crate) struct AttemptState {
 /// One job that needs a preparation.
 pub(crate) struct Demand<'a> {
     /// The digest of the job, which all of its plans share.
-    pub job: Digest,
+    pub job: JobDigest,
     /// What the job computes.
     pub program: &'a PreparedProgram,
     /// The job's position in the order.
@@ -101,7 +101,7 @@ pub(crate) struct Demand<'a> {
 
 impl Demand<'_> {
     /// Returns the key by which all parties order their preparations.
-    pub(crate) fn get_sort_key(&self) -> (Priority, Digest) {
+    pub(crate) fn get_sort_key(&self) -> (Priority, JobDigest) {
         (self.priority, self.job)
     }
 

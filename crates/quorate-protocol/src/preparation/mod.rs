@@ -29,7 +29,7 @@ use crate::context::Context;
 use crate::dealing::PairwiseKeys;
 use crate::entropy::Entropy;
 use crate::identity::Identity;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{Digest, JobDigest, PartyId, PartySet};
 use crate::register::ContinuityValue;
 use crate::roster::Roster;
 use crate::time::{Timestamp, scale_timeout};
@@ -56,11 +56,11 @@ pub(crate) struct ClusterView {
 /// What the owner must do.
 pub(crate) enum Event {
     /// Propose the claim for its register of the job with this digest.
-    Proposal(Digest, Claim),
+    Proposal(JobDigest, Claim),
     /// [`Preparations::get_preparation`] has changed for `job`.
     Changed {
         /// The digest of the job.
-        job: Digest,
+        job: JobDigest,
         /// The preparation that may no longer be used.
         revoked: Option<PreparationId>,
     },
@@ -84,7 +84,7 @@ pub(crate) struct Preparations {
     keys: Arc<PairwiseKeys>,
     entropy: Entropy,
     /// The jobs that fit the budget.
-    jobs: BTreeMap<Digest, JobState>,
+    jobs: BTreeMap<JobDigest, JobState>,
     generations: BTreeMap<Digest, Generation>,
     holdings: Holdings,
     next_advance_at: Timestamp,
@@ -116,7 +116,7 @@ impl Preparations {
     }
 
     /// Returns the usable preparation of the job with the digest `job`.
-    pub(crate) fn get_preparation(&self, job: Digest) -> Option<&Arc<Preparation>> {
+    pub(crate) fn get_preparation(&self, job: JobDigest) -> Option<&Arc<Preparation>> {
         self.jobs.get(&job)?.preparation.as_ref()
     }
 
@@ -136,7 +136,7 @@ impl Preparations {
     }
 
     /// Replaces the preparation of the open job with the digest `job`, because its check has failed.
-    pub(crate) fn reject_preparation(&mut self, job: Digest) {
+    pub(crate) fn reject_preparation(&mut self, job: JobDigest) {
         if let Some(job) = self.jobs.get_mut(&job)
             && job.rejected.len() < MAX_REJECTION_COUNT
         {
@@ -376,7 +376,7 @@ impl Preparations {
 
     fn publish_preparation(
         &mut self,
-        digest: Digest,
+        digest: JobDigest,
         job: &mut JobState,
         new: Option<Preparation>,
     ) {

@@ -45,7 +45,7 @@ use self::voting::OpenRegister;
 use self::writer::Writer;
 use crate::context::Context;
 use crate::entropy::Entropy;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{PartyId, PlanDigest};
 use crate::storage::{DiskCondition, StoredState};
 
 /// A change that the owner of the registers reacts to. Stored decisions cause no event at start.
@@ -208,14 +208,14 @@ impl Registers {
     pub(crate) fn bind_decided_plan(
         &mut self,
         group: &[u8],
-        plan: Digest,
+        plan: PlanDigest,
     ) -> Option<ContinuityValue> {
         self.continuity.bind_plan(group, plan, true)
     }
 
     /// Starts the binding of `plan` before its decision. If another plan is decided, the
     /// continuity value may have to change.
-    pub(crate) fn endorse_probable_plan(&mut self, group: &[u8], plan: Digest) {
+    pub(crate) fn endorse_probable_plan(&mut self, group: &[u8], plan: PlanDigest) {
         self.continuity.bind_plan(group, plan, false);
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::engine::ReportedState;
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 use crate::time::Timestamp;
 use quorate_api::job_id::JobId;
 
@@ -39,15 +39,15 @@ struct Entry {
 pub(super) struct Backlog {
     window_size: usize,
     /// By plan digest.
-    entries: BTreeMap<Digest, Entry>,
+    entries: BTreeMap<PlanDigest, Entry>,
     /// The queued and urgent jobs. The last one is queried next.
-    queue: BTreeSet<(bool, Timestamp, Digest)>,
+    queue: BTreeSet<(bool, Timestamp, PlanDigest)>,
     /// The queried and fetching jobs, with the time of their timeout.
-    window: BTreeMap<Digest, Timestamp>,
+    window: BTreeMap<PlanDigest, Timestamp>,
 }
 
 impl Entry {
-    fn get_queue_key(&self, plan: Digest) -> (bool, Timestamp, Digest) {
+    fn get_queue_key(&self, plan: PlanDigest) -> (bool, Timestamp, PlanDigest) {
         (self.state == State::Urgent, self.due_at, plan)
     }
 }
@@ -67,18 +67,18 @@ impl Backlog {
         self.entries.is_empty()
     }
 
-    pub(super) fn contains_job(&self, plan: Digest) -> bool {
+    pub(super) fn contains_job(&self, plan: PlanDigest) -> bool {
         self.entries.contains_key(&plan)
     }
 
-    pub(super) fn add_job(&mut self, plan: Digest, id: JobId, due_at: Timestamp) {
+    pub(super) fn add_job(&mut self, plan: PlanDigest, id: JobId, due_at: Timestamp) {
         let state = State::Queued;
         let entry = Entry { id, due_at, state };
         self.queue.insert(entry.get_queue_key(plan));
         self.entries.insert(plan, entry);
     }
 
-    pub(super) fn remove_job(&mut self, plan: Digest) -> Option<JobId> {
+    pub(super) fn remove_job(&mut self, plan: PlanDigest) -> Option<JobId> {
         let entry = self.entries.remove(&plan)?;
         self.queue.remove(&entry.get_queue_key(plan));
         self.window.remove(&plan);
@@ -86,12 +86,12 @@ impl Backlog {
     }
 
     /// Returns whether the engine must not get the job yet.
-    pub(super) fn is_deferred(&self, plan: Digest) -> bool {
+    pub(super) fn is_deferred(&self, plan: PlanDigest) -> bool {
         (self.entries.get(&plan)).is_some_and(|entry| entry.state != State::Fetching)
     }
 
     /// Moves a job that a client or a peer waits for to the front of the queue.
-    pub(super) fn prioritize_job(&mut self, plan: Digest) {
+    pub(super) fn prioritize_job(&mut self, plan: PlanDigest) {
         if let Some(entry) = self.entries.get_mut(&plan)
             && self.queue.remove(&entry.get_queue_key(plan))
         {
@@ -104,7 +104,7 @@ impl Backlog {
     pub(super) fn record_report(
         &mut self,
         now: Timestamp,
-        plan: Digest,
+        plan: PlanDigest,
         state: ReportedState,
     ) -> Option<JobId> {
         match state {
@@ -126,7 +126,11 @@ impl Backlog {
     }
 
     /// Returns the plans to query: the urgent ones, and with `may_fill_window` the newest others.
-    pub(super) fn take_queries(&mut self, now: Timestamp, may_fill_window: bool) -> Vec<Digest> {
+    pub(super) fn take_queries(
+        &mut self,
+        now: Timestamp,
+        may_fill_window: bool,
+    ) -> Vec<PlanDigest> {
         let mut plans = Vec::new();
         while let Some(&(is_urgent, _, plan)) = self.queue.last()
             && (is_urgent || (may_fill_window && self.window.len() < self.window_size))
@@ -137,13 +141,13 @@ impl Backlog {
         plans
     }
 
-    fn start_fetch(&mut self, now: Timestamp, plan: Digest) -> Option<JobId> {
+    fn start_fetch(&mut self, now: Timestamp, plan: PlanDigest) -> Option<JobId> {
         (self.enter_window(plan, State::Fetching, now + FETCH_TIMEOUT)).cloned()
     }
 
     fn enter_window(
         &mut self,
-        plan: Digest,
+        plan: PlanDigest,
         state: State,
         timeout_at: Timestamp,
     ) -> Option<&JobId> {
@@ -158,11 +162,12 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::Digest;
 
     const NOW: Timestamp = Timestamp(1000);
 
-    fn get_plan(index: u8) -> Digest {
-        Digest([index; 32])
+    fn get_plan(index: u8) -> PlanDigest {
+        PlanDigest(Digest([index; 32]))
     }
 
     /// Returns a backlog of jobs 0 to 99, oldest first, whose newest 32 have been queried.

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::decided_plan::{Certainty, HashedPlan};
 use crate::directory::{Directory, InputMaps, JobRegisters};
 use crate::engine::{Assignment, Outcome, RandomnessSource, RunState};
-use crate::ids::{Digest, encode_value};
+use crate::ids::{JobDigest, PlanDigest, encode_value};
 use crate::inputs::InputRequest;
 use crate::register::RegisterKey;
 
@@ -104,7 +104,7 @@ impl Runs {
         &self,
         context: &Context,
         resources: &mut Resources,
-        plan: Digest,
+        plan: PlanDigest,
     ) -> Option<&JobId> {
         let id = self.get_job_id(plan)?;
         self.get_started_decision(id)?;
@@ -154,7 +154,7 @@ impl Runs {
     pub(crate) fn propose_dealing(
         &self,
         directory: &mut Directory,
-        job: Digest,
+        job: JobDigest,
         index: u32,
         value: Bytes,
     ) {
@@ -172,7 +172,7 @@ impl Runs {
     pub(crate) fn propose_outcome(
         &self,
         directory: &mut Directory,
-        plan: Digest,
+        plan: PlanDigest,
         outcome: &Outcome,
     ) {
         let Some(id) = self.jobs_by_plan.get(&plan) else {

@@ -22,7 +22,7 @@ pub(crate) use self::resources::Resources;
 use crate::context::Context;
 use crate::decided_plan::{DecidedPlan, HashedPlan};
 use crate::directory::{Directory, Job};
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 
 /// A job that became due within this time probably still runs, and never enters the backlog.
 const RECENT_DURATION: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ pub(crate) struct Runs {
     /// The plan that the engine has of each job. It is tentative until it has a decision.
     started_plans: BTreeMap<JobId, HashedPlan>,
     /// The job of each plan in `started_plans`.
-    jobs_by_plan: BTreeMap<Digest, JobId>,
+    jobs_by_plan: BTreeMap<PlanDigest, JobId>,
     /// The jobs that have not ended and that `backlog` does not defer.
     active_jobs: BTreeSet<JobId>,
     backlog: Backlog,
@@ -178,7 +178,7 @@ impl Runs {
     }
 
     /// Lets a deferred `plan` that a client waits for start next.
-    pub(crate) fn prioritize_plan(&mut self, plan: Digest) {
+    pub(crate) fn prioritize_plan(&mut self, plan: PlanDigest) {
         self.backlog.prioritize_job(plan);
     }
 
@@ -191,7 +191,7 @@ impl Runs {
         self.started_plans.get(id)?.decision
     }
 
-    pub(crate) fn get_job_id(&self, plan: Digest) -> Option<&JobId> {
+    pub(crate) fn get_job_id(&self, plan: PlanDigest) -> Option<&JobId> {
         self.jobs_by_plan.get(&plan)
     }
 

@@ -11,7 +11,7 @@ use super::{Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Job, JobRegister};
 use crate::engine::{Assignment, PreparationGrant, RandomnessSource};
-use crate::ids::Digest;
+use crate::ids::JobDigest;
 use crate::preparation::{AttemptState, ClusterView, Demand, Event, Priority};
 use crate::time::Timestamp;
 
@@ -57,7 +57,7 @@ impl Runs {
             .map(|(id, _)| (id, AttemptState::default()));
         let due_jobs = (resources.engine.list_unshuffled_plans(context).into_iter())
             .filter_map(|(plan, state)| Some((self.get_job_id(plan)?, state)));
-        let mut ids: BTreeMap<Digest, JobId> = BTreeMap::new();
+        let mut ids: BTreeMap<JobDigest, JobId> = BTreeMap::new();
         let mut demands = Vec::new();
         for (id, state) in open_jobs.chain(due_jobs) {
             let job = &resources.directory.get_jobs()[id];

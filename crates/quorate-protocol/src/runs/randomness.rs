@@ -13,7 +13,7 @@ use crate::dealing::PairwiseKeys;
 use crate::decided_plan::Certainty;
 use crate::directory::{Directory, FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, Job, JobRegisters};
 use crate::engine::{Engine, OpenJob, RandomnessSource};
-use crate::ids::Digest;
+use crate::ids::JobDigest;
 use crate::register::ContinuityValue;
 
 /// The index of the outcome register. Dealing leaves it free, because attempt 0 has no base.
@@ -35,7 +35,7 @@ pub(crate) enum Randomness {
     /// The PRSS keys of each plan's key epoch.
     Prss,
     /// The keys of the dealing, and the jobs that the engine deals for, by their digests.
-    Dealt(Arc<PairwiseKeys>, BTreeMap<Digest, JobId>),
+    Dealt(Arc<PairwiseKeys>, BTreeMap<JobDigest, JobId>),
 }
 
 impl Randomness {
@@ -53,7 +53,7 @@ impl Randomness {
     }
 
     /// Returns the ID of the job with the digest `job`, if the engine deals for it.
-    pub(super) fn get_job_id(&self, job: Digest) -> Option<&JobId> {
+    pub(super) fn get_job_id(&self, job: JobDigest) -> Option<&JobId> {
         match self {
             Self::Prss => None,
             Self::Dealt(_, jobs) => jobs.get(&job),

@@ -18,13 +18,13 @@ use crate::context::Context;
 use crate::directory::Directory;
 use crate::entropy::Entropy;
 use crate::identity::Identity;
-use crate::ids::{Digest, MemberId};
+use crate::ids::{MemberId, PlanDigest};
 use crate::runs::{Resources, Runs};
 use crate::sealing::Sealed;
 
 /// This party's share of one view of a result.
 pub(crate) struct ViewShare {
-    pub plan: Digest,
+    pub plan: PlanDigest,
     pub view: usize,
     pub attempt: u32,
     pub field: Field,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::request::ResponseBody;
-use quorate_api::transfer::{Output, TransferRange, TransferStatus};
+use quorate_api::transfer::{TransferRange, TransferStatus};
 use quorate_math::SharingParameters;
 
 use super::*;

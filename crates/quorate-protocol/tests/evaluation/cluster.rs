@@ -11,13 +11,13 @@ use quorate_math::{Field, PrssDealer, SharingParameters, reconstruct_checked, re
 use quorate_protocol::evaluation::{
     CheckShare, Checkpoint, EvaluationError, JobRandomness, StageEvaluator, compute_release,
 };
-use quorate_types::ids::Digest;
+use quorate_types::ids::PlanDigest;
 use rand::CryptoRng;
 
 pub fn derive_randomness(
     dealer: &PrssDealer,
     party: usize,
-    plan: Digest,
+    plan: PlanDigest,
     attempt: u32,
 ) -> Arc<JobRandomness> {
     let keys = dealer.build_party_keys(party).expect("valid party");
@@ -84,7 +84,7 @@ impl Cluster {
     pub fn new(dealer: &PrssDealer, parameters: SharingParameters) -> Self {
         let parties = (0..parameters.party_count).map(|index| Party {
             index,
-            randomness: derive_randomness(dealer, index, Digest::default(), 0),
+            randomness: derive_randomness(dealer, index, PlanDigest::default(), 0),
             inputs: BTreeMap::new(),
             checkpoint: Checkpoint::default(),
         });

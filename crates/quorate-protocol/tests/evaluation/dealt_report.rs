@@ -10,7 +10,7 @@ use quorate_math::{SharingParameters, check_degree};
 use quorate_protocol::dealing::{Segment, SegmentId};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, MaskShares, SegmentLayout};
 use quorate_protocol::register::ContinuityValue;
-use quorate_types::ids::{Digest, PartySet};
+use quorate_types::ids::{Digest, JobDigest, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -58,10 +58,10 @@ impl DealtParties {
 
     /// Runs `stage` with a new segment, and asserts that the state shares of its checkpoint agree.
     fn run_stage(&mut self, cluster: &mut Cluster, stage: &Arc<Stage>) -> Vec<(usize, CheckShare)> {
-        let (plan, layout) = (Digest::default(), SegmentLayout::new(stage));
+        let (plan, layout) = (PlanDigest(Digest::default()), SegmentLayout::new(stage));
         let segments = self.deal_segment(SegmentId {
             continuity: ContinuityValue::from_bytes([0; 16]),
-            job: plan,
+            job: JobDigest(plan.0),
             stage_index: cluster.parties[0].checkpoint.revealed.len() as u32,
             generation: 0,
             demand: layout.demand,
@@ -85,7 +85,7 @@ impl DealtParties {
                     .map(select_mask)
                     .collect(),
             );
-            state_shares.extend(masks.compute_state_share(stage.field, plan));
+            state_shares.extend(masks.compute_state_share(stage.field, plan.0));
             party.randomness = Arc::new(JobRandomness::with_dealt_shares(
                 plan,
                 0,

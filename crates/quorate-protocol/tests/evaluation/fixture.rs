@@ -9,7 +9,7 @@ use quorate_circuit::stage::{
     VariableId,
 };
 use quorate_math::{Field, MatrixShape, PermutationShape, PrssDealer, SharingParameters, Subset};
-use quorate_types::ids::Digest;
+use quorate_types::ids::PlanDigest;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -148,7 +148,7 @@ impl Fixture {
         let mut cluster = self.cluster.clone();
         for party in &mut cluster.parties {
             party.randomness =
-                derive_randomness(&self.dealer, party.index, Digest::default(), attempt);
+                derive_randomness(&self.dealer, party.index, PlanDigest::default(), attempt);
         }
         cluster
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quorate_math::{Field, PrssDealer, PrssSeed, SharingParameters, list_subsets};
 use quorate_protocol::evaluation::verify_check;
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PlanDigest};
 
 use crate::cluster::{Cluster, derive_randomness};
 use crate::fixture::{NoHooks, PERMUTATION_SHAPE, build_permutation_stage};
@@ -25,7 +25,7 @@ fn list_seeds() -> Vec<PrssSeed> {
 fn permute_elements(
     seeds: &[PrssSeed],
     subset_index: usize,
-    plan: Digest,
+    plan: PlanDigest,
     attempt: u32,
 ) -> Vec<u8> {
     let dealer = PrssDealer::new(get_parameters(), seeds).expect("one seed per subset");
@@ -41,7 +41,7 @@ fn permute_elements(
 
 #[test]
 fn whole_rows_are_permuted() {
-    let elements = permute_elements(&list_seeds(), 0, Digest::default(), 0);
+    let elements = permute_elements(&list_seeds(), 0, PlanDigest::default(), 0);
     let size = PERMUTATION_SHAPE.block_size;
     for block in elements.chunks(size * PERMUTATION_SHAPE.row_length) {
         let mut pairs = block.iter().zip(&block[size..]);
@@ -54,18 +54,19 @@ fn whole_rows_are_permuted() {
 #[test]
 fn the_permutation_depends_on_the_one_seed_that_its_subset_lacks() {
     let (seeds, subset_index) = (list_seeds(), 9);
-    let original = permute_elements(&seeds, subset_index, Digest::default(), 0);
+    let original = permute_elements(&seeds, subset_index, PlanDigest::default(), 0);
     for index in 0..seeds.len() {
         let mut seeds = seeds.clone();
         seeds[index][0] ^= 1;
-        let changed = permute_elements(&seeds, subset_index, Digest::default(), 0);
+        let changed = permute_elements(&seeds, subset_index, PlanDigest::default(), 0);
         assert_eq!(changed != original, index == subset_index);
     }
 }
 
 #[test]
 fn the_permutation_depends_on_the_plan_and_not_on_the_attempt() {
-    let permute = |plan, attempt| permute_elements(&list_seeds(), 0, Digest([plan; 32]), attempt);
+    let permute =
+        |plan, attempt| permute_elements(&list_seeds(), 0, PlanDigest(Digest([plan; 32])), attempt);
     assert_eq!(permute(0, 0), permute(0, 1));
     assert_ne!(permute(0, 0), permute(1, 0));
 }
@@ -73,7 +74,7 @@ fn the_permutation_depends_on_the_plan_and_not_on_the_attempt() {
 /// Parties of different releases must draw the same permutation.
 #[test]
 fn the_permutation_matches_its_snapshot() {
-    let elements = permute_elements(&list_seeds(), 0, Digest::default(), 0);
+    let elements = permute_elements(&list_seeds(), 0, PlanDigest::default(), 0);
     assert_eq!(
         elements[..PERMUTATION_SHAPE.block_size],
         [16, 0, 15, 17, 47]

@@ -7,7 +7,7 @@ use quorate_circuit::Builder;
 use quorate_circuit::stage::VariableId;
 use quorate_math::{Field, PrssDealer, SharingParameters};
 use quorate_protocol::evaluation::JobRandomness;
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PlanDigest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -32,8 +32,9 @@ fn open_prepared_mask(plan: u8, preparation: u8, index: u32, is_bits: bool) -> B
     let mut shares = Vec::new();
     for party in &mut cluster.parties {
         let keys = dealer.build_party_keys(party.index).expect("a valid party");
-        let randomness = JobRandomness::new(&keys, Digest([plan; 32]), 0);
-        party.randomness = Arc::new(randomness.with_preparation(&keys, Digest([preparation; 32])));
+        let randomness = JobRandomness::new(&keys, PlanDigest(Digest([plan; 32])), 0);
+        party.randomness =
+            Arc::new(randomness.with_preparation(&keys, PlanDigest(Digest([preparation; 32]))));
         shares.push(party.start_stage(&stage).compute_shares());
     }
     cluster.open_shares(Field::Binary, &shares)
@@ -64,8 +65,8 @@ fn compute_due_shares(preparation: u8, is_bits: bool, is_cached: bool) -> (Vec<u
     let dealer = dealer.expect("a small cluster");
     let derive_randomness = |party, plan, preparation| {
         let keys = dealer.build_party_keys(party).expect("a valid party");
-        let randomness = JobRandomness::new(&keys, Digest([plan; 32]), 0);
-        Arc::new(randomness.with_preparation(&keys, Digest([preparation; 32])))
+        let randomness = JobRandomness::new(&keys, PlanDigest(Digest([plan; 32])), 0);
+        Arc::new(randomness.with_preparation(&keys, PlanDigest(Digest([preparation; 32]))))
     };
     let length = MASK_LENGTH + 1;
     let mut cluster = Cluster::new(&dealer, parameters);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_circuit::stage::{Operation, Stage};
 use quorate_protocol::evaluation::verify_check;
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PlanDigest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -41,7 +41,7 @@ fn two_plans_of_one_preparation_share_masks_only_in_rounds_that_require_a_decide
         let prepared = job.cluster.clone();
         let [(stages, first_values), (_, second_values)] = [2, 3].map(|plan| {
             job.cluster = prepared.clone();
-            job.set_plan(Digest([plan; 32]));
+            job.set_plan(PlanDigest(Digest([plan; 32])));
             let transcript = Transcript::default();
             (job.run_job(&transcript), transcript.0.take())
         });
@@ -69,7 +69,7 @@ fn two_plans_of_one_preparation_share_masks_only_in_rounds_that_require_a_decide
 
 /// Corrupts the vectors that enter `stage` of `plan`, one per run, and then advances `job` by a run
 /// without faults. Bit planes are alike, so at most two nodes per operation and length are tried.
-fn assert_corruption_is_caught(job: &mut ReportJob, plan: Digest, stage: &Arc<Stage>) {
+fn assert_corruption_is_caught(job: &mut ReportJob, plan: PlanDigest, stage: &Arc<Stage>) {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let start = job.cluster.clone();
     job.set_plan(plan);
@@ -128,6 +128,6 @@ fn corrupted_operand_of_a_preparation_or_of_its_due_job_is_caught_or_harmless() 
     assert_corruption_is_caught(&mut job, PREPARATION, &preparation);
     job.cluster = prepared;
     for stage in &stages[..4] {
-        assert_corruption_is_caught(&mut job, Digest::default(), stage);
+        assert_corruption_is_caught(&mut job, PlanDigest::default(), stage);
     }
 }

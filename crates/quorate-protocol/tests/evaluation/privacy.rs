@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_circuit::stage::{Encoding, Stage, Term};
 use quorate_math::{Field, PrssDealer, PrssSeed, SharingParameters, list_subsets};
-use quorate_types::ids::{Digest, encode_value};
+use quorate_types::ids::{Digest, PlanDigest, encode_value};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -90,7 +90,7 @@ impl Experiment {
     /// Returns the original party with the keys of another `dealer`.
     fn replace_keys(&self, index: usize, dealer: &PrssDealer) -> Party {
         let mut party = self.cluster.parties[index].clone();
-        party.randomness = derive_randomness(dealer, index, Digest::default(), 0);
+        party.randomness = derive_randomness(dealer, index, PlanDigest::default(), 0);
         party
     }
 }
@@ -265,7 +265,8 @@ fn plans_attempts_and_stages_have_independent_masks() {
         for (plan, attempt, stage_index) in [(0, 0, 0), (1, 0, 0), (0, 1, 0), (0, 0, 1)] {
             let [first, second] = [&dealer, &other_dealer].map(|dealer| {
                 let mut party = experiment.cluster.parties[0].clone();
-                party.randomness = derive_randomness(dealer, 0, Digest([plan; 32]), attempt);
+                party.randomness =
+                    derive_randomness(dealer, 0, PlanDigest(Digest([plan; 32])), attempt);
                 party.checkpoint.revealed.resize(stage_index, Bytes::new());
                 experiment.record_openings(&party)
             });

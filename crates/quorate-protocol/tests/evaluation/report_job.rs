@@ -8,14 +8,14 @@ use quorate_circuit::stage::{InputId, InputSource, Stage, Step};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, verify_check};
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PlanDigest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::{Cluster, Hooks};
 
 pub const TOP_COUNT: usize = 200;
-pub const PREPARATION: Digest = Digest([1; 32]);
+pub const PREPARATION: PlanDigest = PlanDigest(Digest([1; 32]));
 
 pub struct ReportJob {
     pub cluster: Cluster,
@@ -118,7 +118,7 @@ impl ReportJob {
         let masks = Vec::from_iter(
             (self.cluster.parties.iter()).map(|party| party.randomness.take_prepared_masks()),
         );
-        self.set_plan(Digest::default());
+        self.set_plan(PlanDigest::default());
         for (party, masks) in self.cluster.parties.iter_mut().zip(masks) {
             party.randomness.set_prepared_masks(Arc::new(masks));
             party.checkpoint = party.checkpoint.to_prepared_state();
@@ -128,7 +128,7 @@ impl ReportJob {
     }
 
     /// Gives every party unused randomness of `plan`, which names [`PREPARATION`].
-    pub fn set_plan(&mut self, plan: Digest) {
+    pub fn set_plan(&mut self, plan: PlanDigest) {
         for party in &mut self.cluster.parties {
             let keys = self
                 .dealer

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
 
 use crate::history::{EventKind, History, Submission, SubmitOutcome};
 
@@ -20,7 +20,7 @@ pub(super) struct JobRecord<'a> {
     pub results: BTreeSet<(&'a [PartyId], Digest)>,
     /// The job that each stale bank's input was submitted to.
     pub input_sources: BTreeMap<PartyId, &'a str>,
-    pub plans: BTreeSet<Digest>,
+    pub plans: BTreeSet<PlanDigest>,
     pub may_be_cancelled: bool,
     pub is_cancelled: bool,
     pub failure: Option<&'a str>,

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use quorate_protocol::storage::{ReadError, ReadResult};
+use quorate_types::ids::PlanDigest;
 
 use super::*;
 
-const CHECKPOINT: BlobName = BlobName::Checkpoint(Digest([1; 32]));
+const CHECKPOINT: BlobName = BlobName::Checkpoint(PlanDigest(Digest([1; 32])));
 
 impl OpenDisk {
     fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
@@ -120,7 +121,7 @@ fn a_read_error_is_reported_as_a_failure_and_deletes_nothing() {
 fn a_valid_file_under_another_name_is_corrupted() {
     let disk = Disk::new();
     let run = disk.open_storage();
-    let other_checkpoint = BlobName::Checkpoint(Digest([2; 32]));
+    let other_checkpoint = BlobName::Checkpoint(PlanDigest(Digest([2; 32])));
     for (name, other_name) in [
         (get_content_name(b"data"), get_content_name(b"other")),
         (CHECKPOINT, other_checkpoint),

@@ -215,7 +215,7 @@ impl Epochs {
             *reported_since = None;
             return;
         }
-        let seed = job.assignment.plan.to_prefix() ^ u64::from(attempt.0);
+        let seed = job.assignment.plan.0.to_prefix() ^ u64::from(attempt.0);
         let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
             .compute_delay(reporters, context.party, seed);
         if now - *reported_since.get_or_insert(now) >= delay

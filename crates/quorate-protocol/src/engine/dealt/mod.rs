@@ -30,7 +30,7 @@ use super::task::SnapshotSource;
 use crate::context::Context;
 use crate::dealing::{PairwiseKeys, SegmentId};
 use crate::evaluation::{JobRandomness, SegmentLayout};
-use crate::ids::{Digest, PartySet};
+use crate::ids::{JobDigest, PartySet};
 use crate::time::TICK_INTERVAL;
 
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
@@ -63,7 +63,7 @@ struct Supply {
 
 impl DealtMode {
     /// Creates the state of a plan of the job with the digest `job`.
-    pub(crate) fn new(keys: Arc<PairwiseKeys>, job: Digest) -> Self {
+    pub(crate) fn new(keys: Arc<PairwiseKeys>, job: JobDigest) -> Self {
         Self {
             pool: SegmentPool::new(job, keys),
             epochs: Epochs::default(),

@@ -10,12 +10,12 @@ use crate::engine::attempt::Attempt;
 use crate::engine::message::{Body, Message, Piece, PieceKind};
 use crate::engine::resources::JobContext;
 use crate::engine::task::{JobOutput, Output, spawn_task};
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{PartyId, PartySet, PlanDigest};
 
 /// A job's address and its position in the job order, at the time of one event.
 #[derive(Clone, Copy)]
 pub(crate) struct Channel {
-    pub plan: Digest,
+    pub plan: PlanDigest,
     pub attempt: Attempt,
     /// The virtual deadline of layer 0, in microseconds.
     pub first_rank: u64,
@@ -63,7 +63,7 @@ impl Channel {
             class: TrafficClass::Live,
             priority: self.get_layer_rank(piece.header.layer),
             tag: Some(SendTag {
-                group: self.plan.to_prefix(),
+                group: self.plan.0.to_prefix(),
                 sequence: self.get_sequence(piece.header.layer) + u64::from(!is_first_hop),
             }),
         };
@@ -84,7 +84,7 @@ impl Channel {
     ) {
         context.outbox.push_action(Action::CancelSends {
             receivers,
-            group: self.plan.to_prefix(),
+            group: self.plan.0.to_prefix(),
             sequences,
         });
     }
@@ -103,7 +103,7 @@ impl Channel {
             class: TrafficClass::CatchUp,
             priority: self.get_rank(),
             tag: layer.map(|layer| SendTag {
-                group: !self.plan.to_prefix(),
+                group: !self.plan.0.to_prefix(),
                 sequence: layer.into(),
             }),
         };
@@ -115,7 +115,7 @@ impl Channel {
     pub(crate) fn cancel_catch_up(self, context: &mut Context, layer: u32) {
         context.outbox.push_action(Action::CancelSends {
             receivers: context.peers,
-            group: !self.plan.to_prefix(),
+            group: !self.plan.0.to_prefix(),
             sequences: 0..layer.into(),
         });
     }

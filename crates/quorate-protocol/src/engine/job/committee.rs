@@ -229,7 +229,7 @@ impl Committee {
         }
         let vacant_duration = context.now - *self.vacant_since.get_or_insert(context.now);
         let extra_count = vacant_duration.div_duration_f32(ESCALATION_INTERVAL) as usize;
-        let first = (job.channel.plan.to_prefix() % self.joined_at.len() as u64) as usize;
+        let first = (job.channel.plan.0.to_prefix() % self.joined_at.len() as u64) as usize;
         let members = self.get_members(context.now, Duration::ZERO);
         let mut parties = Vec::from_iter((context.get_responsive_parties() - members).iter());
         parties.sort_by_key(|&party| (!healthy_parties.contains(party), party.to_index() < first));

@@ -18,7 +18,7 @@ use crate::engine::outcome::OutcomeAgreement;
 use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::evaluation::PreparedMasks;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{PartySet, PlanDigest};
 
 /// In the job order, a stage of this size counts as much as one layer. A large stage therefore
 /// yields to smaller ones, but only to those that are due a bounded time after it.
@@ -52,7 +52,7 @@ pub(crate) struct JobState {
     /// The latest usable preparation of the job.
     pub grant: Option<PreparationGrant>,
     /// For a preparation, the due job that waits for it.
-    pub dependent: Option<Digest>,
+    pub dependent: Option<PlanDigest>,
     rank_per_layer: u64,
 }
 
@@ -230,7 +230,7 @@ impl JobState {
     }
 
     /// Returns the digest of the granted preparation, if the attempt reads its result and lacks it.
-    pub(crate) fn get_awaited_preparation(&self) -> Option<Digest> {
+    pub(crate) fn get_awaited_preparation(&self) -> Option<PlanDigest> {
         let (run, id) = (self.phase.get_run()?, self.grant.as_ref()?.preparation.id);
         let is_awaited = self.assignment.program_context.phase == Phase::Remainder
             && run.source.get_preparation() == Some(id)

@@ -22,7 +22,7 @@ use crate::engine::resources::{JobContext, Resources};
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::SnapshotSource;
 use crate::engine::{Attempt, Body, PieceKind, RandomnessSource};
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, JobDigest, PartyId};
 use crate::roster::Roster;
 use crate::time::Timestamp;
 
@@ -49,7 +49,7 @@ fn run_test(mode: Mode, test: impl FnOnce(&mut Job, &mut JobContext)) {
         Mode::Prss => RandomnessSource::Prss(dealer.build_party_keys(0).unwrap().into()),
         Mode::Dealt => RandomnessSource::Dealt(
             PairwiseKeys::new(&roster, &identity, party).into(),
-            Digest([1; 32]),
+            JobDigest(Digest([1; 32])),
         ),
     };
     let mut assignment = build_assignment(mode, randomness);

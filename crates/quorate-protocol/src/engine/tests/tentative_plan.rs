@@ -25,7 +25,7 @@ use quorate_circuit::report::ReportParameters;
 use quorate_circuit::stage::{InputId, InputSource};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use rand::SeedableRng;
@@ -34,9 +34,9 @@ use rand_chacha::ChaCha8Rng;
 const PARTY_COUNT: usize = 4;
 const THRESHOLD: usize = 1;
 const COUNTERPARTY_COUNT: usize = 64;
-const JOB: Digest = Digest([1; 32]);
-const PLAN: Digest = Digest([2; 32]);
-const PREPARATION: Digest = Digest([3; 32]);
+const JOB: JobDigest = JobDigest(Digest([1; 32]));
+const PLAN: PlanDigest = PlanDigest(Digest([2; 32]));
+const PREPARATION: PlanDigest = PlanDigest(Digest([3; 32]));
 /// Messages and tasks take no time, so only the timers of dealing need ticks.
 const TICK_COUNT: usize = 200;
 

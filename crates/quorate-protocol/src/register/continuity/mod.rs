@@ -23,7 +23,7 @@ use super::quorums::Quorums;
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::entropy::Entropy;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{Digest, PartyId, PartySet, PlanDigest};
 use crate::retry::RetryTimer;
 use crate::time::Timestamp;
 
@@ -58,7 +58,7 @@ pub(super) enum Message {
         endorsements: Endorsements,
         /// The receiver answers with its own endorsements of these jobs. It endorses the given plan
         /// if it has endorsed none.
-        queries: BTreeMap<JobKey, Digest>,
+        queries: BTreeMap<JobKey, PlanDigest>,
     },
 }
 
@@ -82,7 +82,7 @@ impl Message {
 /// A binding that the owner waits for.
 struct PendingBinding {
     group: Bytes,
-    plan: Digest,
+    plan: PlanDigest,
     is_decided: bool,
     /// When the plan was requested, this party had already endorsed another or abstained.
     is_conflicting: bool,
@@ -148,7 +148,7 @@ impl Continuity {
     pub(crate) fn bind_plan(
         &mut self,
         group: &[u8],
-        plan: Digest,
+        plan: PlanDigest,
         is_decided: bool,
     ) -> Option<ContinuityValue> {
         let job = compute_job_key(group);
@@ -269,7 +269,7 @@ impl Continuity {
         self.messages.pop_front()
     }
 
-    fn is_bound(&self, job: JobKey, plan: Digest) -> bool {
+    fn is_bound(&self, job: JobKey, plan: PlanDigest) -> bool {
         self.state.get_endorsement(job) == Some(Endorsement::Bound(plan))
     }
 
@@ -313,7 +313,7 @@ impl Continuity {
         }
     }
 
-    fn endorse_plan(&mut self, job: JobKey, plan: Digest) -> Option<Endorsement> {
+    fn endorse_plan(&mut self, job: JobKey, plan: PlanDigest) -> Option<Endorsement> {
         let is_new = self.state.get_endorsement(job).is_none();
         let endorsement = self.state.endorse_plan(job, plan)?;
         if is_new {
@@ -327,7 +327,7 @@ impl Continuity {
         &mut self,
         peer: PartyId,
         endorsements: Endorsements,
-        queries: BTreeMap<JobKey, Digest>,
+        queries: BTreeMap<JobKey, PlanDigest>,
     ) {
         for (job, endorsement) in endorsements {
             match endorsement {
@@ -411,7 +411,7 @@ impl Continuity {
         &mut self,
         receivers: PartySet,
         endorsements: Endorsements,
-        queries: BTreeMap<JobKey, Digest>,
+        queries: BTreeMap<JobKey, PlanDigest>,
     ) {
         if let Some(value) = self.get_value() {
             let message = Message::Votes {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{PartyId, PartySet, PlanDigest};
 use crate::register::incarnation::{Incarnation, IncarnationVector};
 use crate::register::quorums::Quorums;
 
@@ -42,15 +42,15 @@ pub(crate) type JobKey = u64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Endorsement {
     /// The only plan that the party supports.
-    Plan(Digest),
+    Plan(PlanDigest),
     /// An earlier incarnation may have supported any of several plans.
     Abstention,
     /// 2t+1 parties have supported this plan.
-    Bound(Digest),
+    Bound(PlanDigest),
 }
 
 impl Endorsement {
-    pub(crate) fn get_plan(self) -> Option<Digest> {
+    pub(crate) fn get_plan(self) -> Option<PlanDigest> {
         match self {
             Self::Plan(plan) | Self::Bound(plan) => Some(plan),
             Self::Abstention => None,
@@ -80,7 +80,7 @@ enum Phase {
     /// The party holds the value.
     Holding {
         /// The plans that the current incarnations support, for each job that is not bound.
-        votes: BTreeMap<JobKey, BTreeMap<PartyId, Digest>>,
+        votes: BTreeMap<JobKey, BTreeMap<PartyId, PlanDigest>>,
     },
 }
 
@@ -219,7 +219,7 @@ impl ContinuityState {
 
     /// Endorses `plan` unless `job` has an endorsement. Returns the endorsement in force, or `None`
     /// if the party holds no value.
-    pub(crate) fn endorse_plan(&mut self, job: JobKey, plan: Digest) -> Option<Endorsement> {
+    pub(crate) fn endorse_plan(&mut self, job: JobKey, plan: PlanDigest) -> Option<Endorsement> {
         self.get_held_value()?;
         let endorsement = self.endorsements.entry(job);
         if let Endorsement::Plan(plan) = *endorsement.or_insert(Endorsement::Plan(plan)) {
@@ -229,7 +229,7 @@ impl ContinuityState {
     }
 
     /// Counts that `party` supports `plan` under the held value.
-    pub(crate) fn record_vote(&mut self, party: PartyId, job: JobKey, plan: Digest) {
+    pub(crate) fn record_vote(&mut self, party: PartyId, job: JobKey, plan: PlanDigest) {
         let is_bound = matches!(self.get_endorsement(job), Some(Endorsement::Bound(_)));
         if !is_bound && let Phase::Holding { votes } = &mut self.phase {
             let job_votes = votes.entry(job).or_default();
@@ -241,7 +241,7 @@ impl ContinuityState {
     }
 
     /// Records that 2t+1 parties have supported `plan` under the held value.
-    pub(crate) fn record_binding(&mut self, job: JobKey, plan: Digest) {
+    pub(crate) fn record_binding(&mut self, job: JobKey, plan: PlanDigest) {
         if let Phase::Holding { votes } = &mut self.phase {
             votes.remove(&job);
             self.endorsements.insert(job, Endorsement::Bound(plan));

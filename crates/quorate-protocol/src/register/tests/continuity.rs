@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use rand::Rng;
 
 use super::cluster::{Cluster, HOP_MS};
-use crate::ids::Digest;
+use crate::ids::{Digest, PlanDigest};
 use crate::register::continuity::MAX_ENDORSEMENT_COUNT;
 use crate::register::{ContinuityValue, Registers};
 
-const PLAN: Digest = Digest([1; 32]);
-const OTHER_PLAN: Digest = Digest([2; 32]);
+const PLAN: PlanDigest = PlanDigest(Digest([1; 32]));
+const OTHER_PLAN: PlanDigest = PlanDigest(Digest([2; 32]));
 
 /// Returns the value that all running parties come to hold, and the milliseconds until then.
 #[track_caller]
@@ -28,7 +28,7 @@ fn wait_for_value(cluster: &mut Cluster) -> (ContinuityValue, u64) {
 fn bind_plan(
     cluster: &mut Cluster,
     parties: impl IntoIterator<Item = usize>,
-    plan: Digest,
+    plan: PlanDigest,
 ) -> Vec<Option<ContinuityValue>> {
     let mut values = Vec::new();
     cluster.call_parties(parties, |registers| {

@@ -8,14 +8,14 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::register::ContinuityValue;
 use crate::register::continuity::{ContinuityState, Endorsement, JobKey, Origin};
 use crate::register::incarnation::{Incarnation, IncarnationVector};
 use crate::register::quorums::Quorums;
 
 const JOB: JobKey = 0;
-const PLANS: [Digest; 2] = [Digest([0; 32]), Digest([1; 32])];
+const PLANS: [PlanDigest; 2] = [PlanDigest(Digest([0; 32])), PlanDigest(Digest([1; 32]))];
 const SINGLE_PLAN: &str = "no value binds two plans";
 
 /// A rule that the model leaves out.
@@ -49,7 +49,7 @@ struct Process {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Vote {
     value: ContinuityValue,
-    plan: Digest,
+    plan: PlanDigest,
     sender: PartyId,
     vector: IncarnationVector,
 }

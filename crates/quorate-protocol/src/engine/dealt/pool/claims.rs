@@ -11,7 +11,7 @@ use crate::dealing::{Demand, SegmentId};
 use crate::engine::EngineEvent;
 use crate::engine::attempt::{Attempt, AttemptNumbering, EPOCHS_PER_RETRY};
 use crate::engine::progress::Position;
-use crate::ids::{Digest, PartySet, encode_value};
+use crate::ids::{Digest, JobDigest, PartySet, encode_value};
 use crate::register::ContinuityValue;
 
 /// Register `number * REGISTER_STRIDE` decides the base of attempt `number`. The registers after it
@@ -69,7 +69,7 @@ impl Decision {
     }
 
     /// Returns the event that proposes this value for its register of `job`.
-    pub(crate) fn to_proposal(&self, job: Digest, continuity: ContinuityValue) -> EngineEvent {
+    pub(crate) fn to_proposal(&self, job: JobDigest, continuity: ContinuityValue) -> EngineEvent {
         let index = match *self {
             Self::Base { attempt, .. } | Self::NamedBase { attempt, .. } => {
                 attempt.0 * REGISTER_STRIDE

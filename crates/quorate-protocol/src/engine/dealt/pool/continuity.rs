@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::engine::attempt::Attempt;
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 use crate::register::ContinuityValue;
 
 /// Which attempts of one job may consume segments.
@@ -12,7 +12,7 @@ pub(super) struct ContinuityGuard {
     /// The latest value that this party has held.
     value: Option<ContinuityValue>,
     /// The plan that the job is bound to under `value`.
-    bound_plan: Option<Digest>,
+    bound_plan: Option<PlanDigest>,
     /// The value that the base and all claims of each attempt name, if there is one. Decisions of
     /// release 0.1.0 name none.
     attempts: BTreeMap<Attempt, Option<ContinuityValue>>,
@@ -35,7 +35,7 @@ impl ContinuityGuard {
         common_value.take_if(|known| Some(*known) != value);
     }
 
-    pub(crate) fn record_binding(&mut self, plan: Digest, value: ContinuityValue) {
+    pub(crate) fn record_binding(&mut self, plan: PlanDigest, value: ContinuityValue) {
         if self.value == Some(value) {
             self.bound_plan = Some(plan);
         }
@@ -62,7 +62,7 @@ impl ContinuityGuard {
         self.value.is_some() && !self.is_current(attempt)
     }
 
-    pub(crate) fn may_consume(&self, plan: Digest, attempt: Attempt) -> bool {
+    pub(crate) fn may_consume(&self, plan: PlanDigest, attempt: Attempt) -> bool {
         self.bound_plan == Some(plan) && self.is_current(attempt)
     }
 }
@@ -70,8 +70,9 @@ impl ContinuityGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::Digest;
 
-    const PLAN: Digest = Digest([1; 32]);
+    const PLAN: PlanDigest = PlanDigest(Digest([1; 32]));
     const FIRST: ContinuityValue = ContinuityValue::from_bytes([1; 16]);
     const SECOND: ContinuityValue = ContinuityValue::from_bytes([2; 16]);
 
@@ -83,7 +84,8 @@ mod tests {
         assert!(guard.needs_binding() && !guard.may_consume(PLAN, Attempt(0)));
         guard.record_binding(PLAN, FIRST);
         assert!(
-            guard.may_consume(PLAN, Attempt(0)) && !guard.may_consume(Digest([2; 32]), Attempt(0))
+            guard.may_consume(PLAN, Attempt(0))
+                && !guard.may_consume(PlanDigest(Digest([2; 32])), Attempt(0))
         );
 
         guard.set_value(Some(SECOND));

@@ -151,7 +151,7 @@ impl SegmentPool {
             class: TrafficClass::Live,
             priority: self.consumer.rank.saturating_add(1),
             tag: Some(SendTag {
-                group: self.job.to_prefix(),
+                group: self.job.0.to_prefix(),
                 sequence: compute_sequence(id),
             }),
         };
@@ -254,7 +254,7 @@ impl SegmentPool {
     ) {
         context.outbox.push_action(Action::CancelSends {
             receivers,
-            group: self.job.to_prefix(),
+            group: self.job.0.to_prefix(),
             sequences,
         });
     }

@@ -158,7 +158,7 @@ impl SegmentPool {
                 true => context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT),
                 false => Duration::ZERO,
             };
-            let seed = self.job.to_prefix() ^ u64::from(id.stage_index);
+            let seed = self.job.0.to_prefix() ^ u64::from(id.stage_index);
             let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
                 .compute_delay(reporters, context.party, seed);
             if now - *selection.viable_since.get_or_insert(now) >= slack_delay + delay

@@ -33,7 +33,7 @@ use crate::engine::message::Message;
 use crate::engine::resources::JobContext;
 use crate::engine::task::{Output, spawn_task};
 use crate::engine::withheld::Withheld;
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use crate::register::ContinuityValue;
 use crate::time::Timestamp;
 
@@ -98,7 +98,7 @@ pub(crate) struct Consumer {
 /// The segments of one job.
 pub(crate) struct SegmentPool {
     /// The digest of the job.
-    pub job: Digest,
+    pub job: JobDigest,
     keys: Arc<PairwiseKeys>,
     consumer: Consumer,
     claims: Claims,
@@ -123,7 +123,7 @@ pub(crate) struct SegmentPool {
 
 impl SegmentPool {
     /// Creates the empty pool of the job with the digest `job`.
-    pub(crate) fn new(job: Digest, keys: Arc<PairwiseKeys>) -> Self {
+    pub(crate) fn new(job: JobDigest, keys: Arc<PairwiseKeys>) -> Self {
         Self {
             job,
             keys,
@@ -186,7 +186,7 @@ impl SegmentPool {
     }
 
     /// Returns whether `plan` may consume the segments of the current attempt.
-    pub(crate) fn may_consume(&self, plan: Digest) -> bool {
+    pub(crate) fn may_consume(&self, plan: PlanDigest) -> bool {
         self.continuity.may_consume(plan, self.consumer.attempt)
     }
 

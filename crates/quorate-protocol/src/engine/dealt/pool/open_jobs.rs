@@ -10,16 +10,16 @@ use crate::engine::message::Message;
 use crate::engine::mode::ModeEvent;
 use crate::engine::resources::JobContext;
 use crate::engine::{Engine, OpenJob};
-use crate::ids::{Digest, PartyId};
+use crate::ids::{JobDigest, PartyId, PlanDigest};
 use crate::register::ContinuityValue;
 
 /// Where the pool of each job is, by the digest of the job.
 #[derive(Default)]
 pub(crate) struct OpenJobs {
     /// The pools of the jobs that have no plan in the engine.
-    pools: BTreeMap<Digest, (OpenJob, SegmentPool)>,
+    pools: BTreeMap<JobDigest, (OpenJob, SegmentPool)>,
     /// The plan that has each other pool.
-    plans: BTreeMap<Digest, (OpenJob, Digest)>,
+    plans: BTreeMap<JobDigest, (OpenJob, PlanDigest)>,
     /// The latest value that this party has held.
     continuity: Option<ContinuityValue>,
 }
@@ -32,7 +32,7 @@ impl OpenJobs {
     }
 
     /// Replaces the empty `pool` of the new `plan` with that of its job. Returns the job's digest.
-    pub(crate) fn hand_over_pool(&mut self, pool: &mut SegmentPool, plan: Digest) -> Digest {
+    pub(crate) fn hand_over_pool(&mut self, pool: &mut SegmentPool, plan: PlanDigest) -> JobDigest {
         if let Some((open_job, filled_pool)) = self.pools.remove(&pool.job) {
             self.plans.insert(pool.job, (open_job, plan));
             *pool = filled_pool;
@@ -60,7 +60,7 @@ impl Engine {
     }
 
     /// Discards the pool of a job that has no plan in the engine and will get none.
-    pub(crate) fn discard_stock(&mut self, context: &mut Context, job: Digest) {
+    pub(crate) fn discard_stock(&mut self, context: &mut Context, job: JobDigest) {
         if let Some((_, mut pool)) = self.open_jobs.pools.remove(&job) {
             pool.clear(context);
         }
@@ -68,7 +68,7 @@ impl Engine {
 
     /// Applies the decision of one of the registers of `job`. Every decision must be passed, in any
     /// order, and again after [`Self::start_job`] with a decided plan.
-    pub(crate) fn handle_decision(&mut self, context: &mut Context, job: Digest, value: &[u8]) {
+    pub(crate) fn handle_decision(&mut self, context: &mut Context, job: JobDigest, value: &[u8]) {
         let Ok((decision, continuity)) = Decision::decode_value(value) else {
             return tracing::error!(?job, "a register value does not decode");
         };
@@ -83,7 +83,7 @@ impl Engine {
     }
 
     /// Moves all pools to `value`. Returns the jobs that then need [`Self::record_binding`].
-    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<Digest> {
+    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<JobDigest> {
         self.open_jobs.continuity = Some(value);
         let OpenJobs { pools, plans, .. } = &self.open_jobs;
         let mut jobs = Vec::from_iter(pools.keys().chain(plans.keys()).copied());
@@ -98,7 +98,7 @@ impl Engine {
     }
 
     /// Returns whether `job` has segments that no plan may consume before [`Self::record_binding`].
-    pub(crate) fn needs_binding(&mut self, job: Digest) -> bool {
+    pub(crate) fn needs_binding(&mut self, job: JobDigest) -> bool {
         (self.find_pool(job)).is_some_and(|pool| pool.continuity.needs_binding())
     }
 
@@ -106,7 +106,7 @@ impl Engine {
     pub(crate) fn record_binding(
         &mut self,
         context: &mut Context,
-        plan: Digest,
+        plan: PlanDigest,
         value: ContinuityValue,
     ) {
         self.update_job(context, plan, |job, _| {
@@ -120,7 +120,7 @@ impl Engine {
     pub(in crate::engine) fn handle_pool_message(
         &mut self,
         context: &mut Context,
-        (job, sender): (Digest, PartyId),
+        (job, sender): (JobDigest, PartyId),
         body: PoolBody,
         payload: Bytes,
     ) {
@@ -133,13 +133,13 @@ impl Engine {
             });
         }
         let message = Message::from_pool_body(job, body, payload);
-        (self.early_messages).add_message(context.now, job, sender, message);
+        (self.early_messages).add_message(context.now, PlanDigest(job.0), sender, message);
     }
 
     pub(in crate::engine) fn handle_pool_output(
         &mut self,
         context: &mut Context,
-        job: Digest,
+        job: JobDigest,
         output: PoolOutput,
     ) {
         self.update_pool(context, job, |pool, context| {
@@ -187,11 +187,11 @@ impl Engine {
             }
         }
         for job in started_jobs {
-            self.dispatch_early_messages(context, job);
+            self.dispatch_early_messages(context, PlanDigest(job.0));
         }
     }
 
-    fn find_pool(&mut self, job: Digest) -> Option<&mut SegmentPool> {
+    fn find_pool(&mut self, job: JobDigest) -> Option<&mut SegmentPool> {
         match self.open_jobs.plans.get(&job) {
             Some((_, plan)) => self.scheduler.get_job_mut(*plan)?.mode.get_pool_mut(),
             None => Some(&mut self.open_jobs.pools.get_mut(&job)?.1),
@@ -203,7 +203,7 @@ impl Engine {
     fn update_pool(
         &mut self,
         context: &mut Context,
-        job: Digest,
+        job: JobDigest,
         change: impl FnOnce(&mut SegmentPool, &mut JobContext),
     ) {
         if let Some((_, pool)) = self.open_jobs.pools.get_mut(&job) {

@@ -7,7 +7,7 @@ use crate::action::Action;
 use crate::context::Context;
 use crate::engine::attempt::Attempt;
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 use crate::storage::{BlobName, ReadError, ReadResult};
 use crate::time::Timestamp;
 
@@ -33,7 +33,7 @@ impl Commit {
     }
 
     /// Reads the snapshots on this party's disk.
-    pub(crate) fn start_read(&mut self, context: &mut Context, plan: Digest) {
+    pub(crate) fn start_read(&mut self, context: &mut Context, plan: PlanDigest) {
         if !std::mem::replace(&mut self.is_reading, true) {
             let slots = self.slots.as_mut();
             for name in slots.map_or(vec![plan], |slots| slots.start_read(plan).to_vec()) {
@@ -56,7 +56,7 @@ impl Commit {
     pub(crate) fn finish_read(
         &mut self,
         context: &mut Context,
-        plan: Digest,
+        plan: PlanDigest,
         (slot, certified): (usize, Option<&CertifiedSnapshot>),
         is_running: bool,
     ) -> DiskContent {
@@ -87,7 +87,7 @@ impl Commit {
 
     /// Forgets a result that was only on the disk, and returns whether there was one. A result that
     /// is only unreadable keeps its summary.
-    fn discard_result(&mut self, context: &mut Context, plan: Digest) -> bool {
+    fn discard_result(&mut self, context: &mut Context, plan: PlanDigest) -> bool {
         if self.cache.is_some() || self.stored.take_if(|stored| stored.is_result).is_none() {
             return false;
         }

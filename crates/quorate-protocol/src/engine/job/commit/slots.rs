@@ -7,14 +7,14 @@ use crate::action::Action;
 use crate::context::Context;
 use crate::engine::progress::Position;
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::ids::Digest;
+use crate::ids::PlanDigest;
 use crate::storage::BlobName;
 
 /// Returns the digests in the blob names of a job's two slots. PRSS uses only the first. Each is
 /// the second name of the other.
-pub fn list_snapshot_names(plan: Digest) -> [Digest; 2] {
+pub fn list_snapshot_names(plan: PlanDigest) -> [PlanDigest; 2] {
     let mut second = plan;
-    second.0[31] ^= 1;
+    second.0.0[31] ^= 1;
     [plan, second]
 }
 
@@ -44,13 +44,17 @@ impl Slots {
     }
 
     /// Returns the names to read.
-    pub(crate) fn start_read(&mut self, plan: Digest) -> [Digest; 2] {
+    pub(crate) fn start_read(&mut self, plan: PlanDigest) -> [PlanDigest; 2] {
         self.unread_count = self.positions.len();
         list_snapshot_names(plan)
     }
 
     /// Returns the name to write, which is not that of `committed`.
-    pub(crate) fn start_write(&mut self, plan: Digest, committed: Option<Position>) -> Digest {
+    pub(crate) fn start_write(
+        &mut self,
+        plan: PlanDigest,
+        committed: Option<Position>,
+    ) -> PlanDigest {
         let [first, second] = self
             .positions
             .map(|position| (position.is_some() && position == committed, position));
@@ -64,7 +68,12 @@ impl Slots {
     }
 
     /// Deletes the snapshot beside a committed `result`.
-    pub(crate) fn delete_other(&mut self, context: &mut Context, plan: Digest, result: Position) {
+    pub(crate) fn delete_other(
+        &mut self,
+        context: &mut Context,
+        plan: PlanDigest,
+        result: Position,
+    ) {
         for (position, name) in self.positions.iter_mut().zip(list_snapshot_names(plan)) {
             if position.take_if(|position| *position != result).is_some() {
                 context

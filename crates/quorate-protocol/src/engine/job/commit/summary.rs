@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::engine::progress::Position;
-use crate::ids::{Digest, PartySet};
+use crate::ids::{PartySet, PlanDigest};
 use crate::storage::RecordKey;
 use crate::time::Timestamp;
 
 /// Returns the key of a job's [`Summary`]: the module's prefix, the format version and the plan.
-pub(crate) fn get_summary_key(plan: Digest) -> RecordKey {
-    [&[b'e', 1], &plan.0[..]].concat()
+pub(crate) fn get_summary_key(plan: PlanDigest) -> RecordKey {
+    [&[b'e', 1], &plan.0.0[..]].concat()
 }
 
 /// The record of a job whose result is committed. It lets a party start without reading results.
