@@ -8,7 +8,6 @@ mod segment;
 pub(crate) use quorate_api::dealt_bundle::{DealtBundle, DealtHeader, DealtPart};
 pub(crate) use quorate_api::pairwise_keys::PairwiseKeys;
 pub use recovery::ShareRecovery;
-pub(crate) use recovery::{HelperOrder, RecoveryRequests};
 pub use section::Section;
 pub(crate) use section::ShareParts;
 pub use segment::{Demand, Segment, SegmentId};

@@ -18,8 +18,7 @@ impl Engine {
     pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         let (now, resources) = (context.now, &mut self.resources);
         self.early_messages.expire_messages(now);
-        resources.catch_up.expire_requests(now);
-        (resources.catch_up).set_round_trip_times(now, context.peer_view.round_trip_times);
+        resources.catch_up.expire_requests(context);
         resources.mask_recovery.expire_requests(context);
         self.advance_open_jobs(context);
         self.resources.faults.start_audit(context);
@@ -51,12 +50,12 @@ impl Engine {
     /// Handles that this process was frozen until now.
     pub(crate) fn handle_freeze_end(&mut self, now: Timestamp) {
         self.resources.health.record_resumption(now);
-        self.resources.catch_up.restart_timers(now);
     }
 
     /// Handles that messages to and from `peer` may have been lost.
     pub(crate) fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
-        self.resources.catch_up.cancel_source(peer);
+        (self.resources.catch_up).cancel_requests(|_, sources| sources.contains(peer));
+        (self.resources.mask_recovery).cancel_requests(|_, sources| sources.contains(peer));
         (self.resources.faults).send_report(context, PartySet::from_iter([peer]));
         let plans = self.scheduler.list_active_plans();
         self.send_progress(context, PartySet::from_iter([peer]), &plans);

@@ -5,7 +5,6 @@
 mod announcer;
 mod api;
 mod attempt;
-mod catch_up_budget;
 mod certificate;
 mod config;
 mod corroboration;
@@ -168,7 +167,7 @@ impl Engine {
     /// Stops a job and deletes what is stored of it, also if it was never started.
     pub(crate) fn remove_job(&mut self, context: &mut Context, plan: PlanDigest) {
         self.stop_job(context, plan);
-        (self.resources.mask_recovery).cancel_requests(|(other, _)| *other == plan);
+        (self.resources.mask_recovery).cancel_requests(|(other, _), _| *other == plan);
         let slot_count = 1 + usize::from(self.resources.mode.has_private_masks);
         for name in list_snapshot_names(plan).into_iter().take(slot_count) {
             self.stored_jobs.remove(&name);

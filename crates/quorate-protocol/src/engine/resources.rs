@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use quorate_math::SharingParameters;
 
-use super::catch_up_budget::CatchUpBudget;
 use super::dealt::MaskChunk;
 use super::faults::FaultLocator;
 use super::memory::MemoryBudget;
@@ -14,10 +13,10 @@ use super::mode::{ModeProperties, get_mode_properties};
 use super::wire_form::LinkLoad;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
 use crate::context::Context;
-use crate::dealing::RecoveryRequests;
 use crate::identity::Identity;
 use crate::ids::{PartySet, PlanDigest};
 use crate::peers::{LatencyMatrix, PeerHealth};
+use crate::retry::RequestTable;
 use crate::roster::Roster;
 
 /// The settings, budgets and measurements that belong to no single job.
@@ -32,11 +31,20 @@ pub(crate) struct Resources {
     pub health: PeerHealth,
     pub faults: FaultLocator,
     pub memory: MemoryBudget,
-    pub catch_up: CatchUpBudget,
-    pub mask_recovery: RecoveryRequests<(PlanDigest, MaskChunk)>,
+    pub catch_up: RequestTable<(PlanDigest, CatchUpItem)>,
+    pub mask_recovery: RequestTable<(PlanDigest, MaskChunk)>,
     pub latencies: LatencyMatrix,
     pub link_load: LinkLoad,
     execution_count: u64,
+}
+
+/// What a lagging party asks a peer for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CatchUpItem {
+    /// The peer's latest certified snapshot.
+    Snapshot,
+    /// The opened value of this layer.
+    Value(u32),
 }
 
 /// Distinguishes the outputs of tasks that were started before a preemption or a handoff.
@@ -55,6 +63,7 @@ impl Resources {
         let parameters = roster.get_parameters();
         let party_count = parameters.party_count;
         let committee_size = config.committee_size.unwrap_or(party_count);
+        let window_bytes = [config.catch_up_window_bytes as u64; 2].into();
         Self {
             mode: get_mode_properties(parameters),
             committee_size: committee_size.clamp(parameters.get_quorum_size(), party_count),
@@ -63,8 +72,8 @@ impl Resources {
             health: PeerHealth::new(party_count, parameters.threshold),
             faults: FaultLocator::new(parameters),
             memory: MemoryBudget::new(&config),
-            catch_up: CatchUpBudget::new(party_count, config.catch_up_window_bytes),
-            mask_recovery: RecoveryRequests::new(parameters, config.catch_up_window_bytes),
+            catch_up: RequestTable::new(party_count, 1, window_bytes),
+            mask_recovery: RequestTable::new(party_count, parameters.threshold + 1, window_bytes),
             latencies: LatencyMatrix::new(party_count),
             link_load: LinkLoad::default(),
             execution_count: 0,

@@ -161,7 +161,7 @@ impl InputStore for DealtInputs {
             .handle_tick(context, content.get_paused_urgency(context.now));
     }
 
-    fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
+    fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         self.repair.handle_peer_returned(context, peer);
     }
 

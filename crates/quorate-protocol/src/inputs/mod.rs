@@ -122,7 +122,7 @@ pub(crate) trait InputStore: Send {
     ) {
     }
 
-    fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {}
+    fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {}
 
     fn handle_tick(&mut self, context: &mut Context, content: &mut Content, directory: &Directory);
 

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ClockOffset;
 use super::timeouts::{
-    CONGESTED_RELAY_DELAY, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INTERMITTENT_DURATION,
-    MIN_HEARTBEAT_INTERVAL, RELAY_DELAY, REPORT_ORDER_LIFETIME,
+    CONGESTED_RELAY_DELAY, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INITIAL_ROUND_TRIP_TIME,
+    INTERMITTENT_DURATION, MIN_HEARTBEAT_INTERVAL, RELAY_DELAY, REPORT_ORDER_LIFETIME,
 };
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -67,6 +67,7 @@ pub(crate) struct Router {
     onward_round_trips_ms: BTreeMap<(PartyId, PartyId), u16>,
     responsive_peers: PartySet,
     direct_peers: PartySet,
+    punctual_peers: PartySet,
     relaying: Relaying,
     round_trip_times: Vec<Option<Duration>>,
     heartbeat_interval: Duration,
@@ -80,6 +81,10 @@ pub(crate) struct Router {
 pub(crate) struct PeerView<'a> {
     /// The peers whose messages arrive without a relay.
     pub direct_peers: PartySet,
+    /// The responsive peers whose direct heartbeat is not overdue by half an interval.
+    pub punctual_peers: PartySet,
+    /// When the last freeze of this process ended.
+    pub resumed_at: Timestamp,
     /// Where messages need a relay.
     pub relaying: Relaying,
     /// The round-trip time to each party, if it has been measured.
@@ -88,13 +93,19 @@ pub(crate) struct PeerView<'a> {
     pub clock_error_seconds: i64,
 }
 
+impl PeerView<'_> {
+    pub(crate) fn get_round_trip_time(&self, peer: PartyId) -> Duration {
+        let time = self.round_trip_times.get(peer.to_index()).copied();
+        time.flatten().unwrap_or(INITIAL_ROUND_TRIP_TIME)
+    }
+}
+
 /// Where messages need a relay.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Relaying {
     /// The peers whose messages cost the bandwidth of a relay too.
     pub relayed_peers: PartySet,
-    /// The responsive peers whose direct heartbeat is overdue by half an interval.
-    pub late_peers: PartySet,
+
     /// If `relayed_peers` is not empty, a large set of parties that all hear each other directly.
     pub clique: PartySet,
 }
@@ -120,6 +131,7 @@ impl Router {
             onward_round_trips_ms: BTreeMap::new(),
             responsive_peers: PartySet::default(),
             direct_peers: PartySet::default(),
+            punctual_peers: PartySet::default(),
             relaying: Relaying::default(),
             round_trip_times: Vec::new(),
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL
@@ -139,6 +151,8 @@ impl Router {
     pub(crate) fn get_view(&self, clock_error_seconds: i64) -> PeerView<'_> {
         PeerView {
             direct_peers: self.direct_peers,
+            punctual_peers: self.punctual_peers,
+            resumed_at: self.freeze_ended_at.unwrap_or_default(),
             relaying: self.relaying,
             round_trip_times: &self.round_trip_times,
             clock_error_seconds,
@@ -176,13 +190,10 @@ impl Router {
         let relayed_peers: PartySet = (self.responsive_peers.iter())
             .filter(|&peer| self.get_relay(peer).is_some())
             .collect();
-        let is_late = |peer: &PartyId| {
-            let last_message_at = self.peers[peer.to_index()].last_message_at;
-            last_message_at.is_none_or(|time| now - time > self.heartbeat_interval * 3 / 2)
-        };
+
         Relaying {
             relayed_peers,
-            late_peers: self.responsive_peers.iter().filter(is_late).collect(),
+
             clique: if relayed_peers.is_empty() {
                 PartySet::default()
             } else {
@@ -390,6 +401,11 @@ impl Router {
             }
         }
         changes.returned_peers = self.responsive_peers - previous_peers;
+        let is_punctual = |peer: &PartyId| {
+            let last_message_at = self.peers[peer.to_index()].last_message_at;
+            last_message_at.is_some_and(|time| now - time <= self.heartbeat_interval * 3 / 2)
+        };
+        self.punctual_peers = self.responsive_peers.iter().filter(is_punctual).collect();
         (self.direct_peers, self.relaying) = (self.get_heard_parties(now), self.get_relaying(now));
         changes
     }

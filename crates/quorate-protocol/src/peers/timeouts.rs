@@ -1,5 +1,6 @@
 //! Every timeout that decides whether a peer is silent, late or slow.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub(super) const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,6 +32,14 @@ pub(crate) const SLOW_WRITE_DURATION: Duration = Duration::from_millis(1500);
 pub(crate) const ESCALATION_INTERVAL: Duration = Duration::from_millis(600);
 /// A party is reported for this long after its last wrong share. A restart does not repair memory.
 pub(crate) const FINDING_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+
+/// The round-trip time to a peer until it has been measured.
+pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
+/// After this long without a request, the measurements of a source are discarded.
+pub(crate) const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(30);
+/// The shortest timeout of a request. It doubles while no source delivers anything.
+pub(crate) const SILENT_LINK_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(32);
 
 /// A number of milliseconds plus a number of typical hops, so that it grows with the load.
 #[derive(Clone, Copy)]

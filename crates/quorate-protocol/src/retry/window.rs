@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Backoff, CHUNK_BYTES, DelayRange};
+use crate::peers::timeouts::MEASUREMENT_LIFETIME;
 use crate::time::Timestamp;
 
 /// The time that requested bytes may spend in queues, on top of the round trip.
@@ -11,8 +12,6 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(300);
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(1200);
 const MAX_BACKOFF_FACTOR: u32 = 32;
-/// After this long without a request, the measurements are discarded.
-const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(30);
 
 /// The state of a [`RequestWindow`] when a request was sent, or when its timeout was last extended.
 #[derive(Clone, Copy)]
@@ -59,6 +58,15 @@ impl RequestWindow {
     /// Returns the requested bytes, with one more chunk, in millionths of the window.
     pub(crate) fn compute_load(&self) -> u64 {
         (self.requested_bytes + CHUNK_BYTES) * 1_000_000 / self.size_bytes
+    }
+
+    pub(crate) fn get_requested_bytes(&self) -> u64 {
+        self.requested_bytes
+    }
+
+    /// Returns the expected delay of a further request. An eighth of the window counts as a round trip.
+    pub(crate) fn estimate_delay(&self, round_trip_time: Duration) -> Duration {
+        round_trip_time.mul_f64(1.0 + self.compute_load() as f64 * 8e-6)
     }
 
     /// Returns whether timeouts have reduced the window to one chunk.

@@ -248,7 +248,7 @@ impl Handoff {
     }
 
     fn reset_state(&mut self, context: &mut JobContext, job: &JobState) {
-        (context.engine.mask_recovery).cancel_requests(|(plan, _)| *plan == job.assignment.plan);
+        (context.engine.mask_recovery).cancel_requests(|key, _| key.0 == job.assignment.plan);
         *self = Self::default();
         self.invalidate_target();
     }

@@ -192,7 +192,7 @@ impl MaskCollector {
     /// Starts again with other helpers, because the masks do not match their certificate.
     pub(crate) fn discard_masks(&mut self, context: &mut JobContext) {
         let (now, helpers) = (context.now, std::mem::take(self).helpers);
-        context.engine.mask_recovery.demote_helpers(now, helpers);
+        context.engine.mask_recovery.demote_sources(now, helpers);
         self.recovers_all_masks = true;
     }
 
@@ -303,7 +303,7 @@ pub(crate) fn add_mask_piece(
         (job.assignment.plan, request.chunk),
         request.helpers,
     );
-    let pieces = (context.engine.mask_recovery).add_piece(now, sender, &item, helpers, piece)?;
+    let pieces = (context.engine.mask_recovery).add_piece(now, &item, (sender, helpers), piece)?;
     let recovery = ShareRecovery::new(context.parameters, &item, field?, context.party, helpers)?;
     let keys = keys.clone();
     job.get_channel().spawn_task(context, move || {

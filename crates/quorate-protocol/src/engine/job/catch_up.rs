@@ -7,10 +7,9 @@ use super::executor::Executor;
 use super::layers::Layers;
 use super::state::JobView;
 use crate::engine::attempt::Attempt;
-use crate::engine::catch_up_budget::CatchUpItem;
 use crate::engine::message::Body;
 use crate::engine::progress::Position;
-use crate::engine::resources::JobContext;
+use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{
     BARE_QUORUM_LAG_TIMEOUT, CERTIFICATE_TIMEOUT, LAG_TIMEOUT, PIECE_TIMEOUT, VOTE_TIMEOUT,
@@ -103,7 +102,6 @@ impl CatchUp {
         job: &JobView,
         (layers, executor): (&Layers, &Executor),
         first_layer: u32,
-        preferred_sources: PartySet,
     ) -> Option<Attempt> {
         let (now, peers, attempt) = (context.now, context.responsive_peers, job.channel.attempt);
         let (next_layer, leading_layer) = (layers.get_opened_count(), job.get_leading_layer(peers));
@@ -149,7 +147,7 @@ impl CatchUp {
             let sources = (job.reports).find_peers(peers, |peer| peer.has_value(attempt, layer));
             let size_bytes = (executor.get_demand(job.channel, layer)).map(|next| next.size_bytes);
             let body = Body::RequestValue(layer);
-            request_item(context, job, body, size_bytes, sources, preferred_sources);
+            request_item(context, job, body, size_bytes, sources);
         }
         None
     }
@@ -209,17 +207,18 @@ pub(crate) fn request_item(
     body: Body,
     size_bytes: Option<usize>,
     sources: PartySet,
-    preferred_sources: PartySet,
 ) {
     let item = match body {
         Body::RequestValue(layer) => CatchUpItem::Value(layer),
         _ => CatchUpItem::Snapshot,
     };
-    let (now, key) = (context.now, (job.channel.plan, item));
-    let size_bytes = size_bytes.unwrap_or(ASSUMED_SIZE_BYTES);
-    let budget = &mut context.engine.catch_up;
-    if let Some(source) = budget.start_request(now, key, size_bytes, sources, preferred_sources) {
-        tracing::debug!(plan = ?key.0, ?item, %source, "requested");
-        (job.channel).send_control(context, PartySet::from_iter([source]), body);
+    let (key, size_bytes) = (
+        (job.channel.plan, item),
+        size_bytes.unwrap_or(ASSUMED_SIZE_BYTES),
+    );
+    let requests = &mut context.engine.catch_up;
+    if let Some(source) = requests.start_request(&context.base, key, size_bytes, sources) {
+        tracing::debug!(plan = ?key.0, ?item, ?source, "requested");
+        job.channel.send_control(context, source, body);
     }
 }

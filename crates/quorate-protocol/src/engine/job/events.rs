@@ -5,12 +5,11 @@ use bytes::Bytes;
 use super::Job;
 use super::catch_up::request_item;
 use crate::engine::attempt::Attempt;
-use crate::engine::catch_up_budget::CatchUpItem;
 use crate::engine::error::AttemptError;
 use crate::engine::message::Body;
 use crate::engine::mode::{ModeEvent, Transition};
 use crate::engine::progress::Progress;
-use crate::engine::resources::JobContext;
+use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::{JobOutput, SnapshotSource};
 use crate::ids::{PartyId, PartySet};
@@ -49,7 +48,9 @@ impl Job {
         }
         if previous.is_some_and(|previous| previous.certified < progress.certified) {
             // The peer has dropped its answer, if it was still queued.
-            (context.engine.catch_up).cancel_snapshot_request(channel.plan, peer);
+            let key = (channel.plan, CatchUpItem::Snapshot);
+            (context.engine.catch_up)
+                .cancel_requests(|&other, sources| other == key && sources.contains(peer));
         }
         if previous.is_none_or(|previous| !previous.has_same_snapshots(&progress)) {
             self.notify_mode(context, ModeEvent::PeerSnapshotsChanged);
@@ -295,9 +296,6 @@ impl Job {
         if self.state.commit.is_reading() || is_standby {
             return None;
         }
-        // After a freeze of this party, old heartbeats make a peer that has stopped since then look
-        // responsive. The reports of the others show that it is not.
-        let preferred = healthy - context.peer_view.relaying.late_peers;
         let sources = self.mode.find_snapshot_sources(context, &self.state);
         // The values after the snapshot are fetched at the same time.
         let first_layer = match self.mode.find_target(context, &self.state) {
@@ -306,18 +304,18 @@ impl Job {
         };
         let (job, run, ..) = self.state.borrow_components(context);
         if sources.is_empty() {
-            let is_snapshot = |item| item == CatchUpItem::Snapshot;
-            (context.engine.catch_up).cancel_requests(job.channel.plan, is_snapshot);
+            let key = (job.channel.plan, CatchUpItem::Snapshot);
+            (context.engine.catch_up).cancel_requests(|&other, _| other == key);
         } else {
             let has_preparation =
                 (run.iter()).any(|run| run.source.get_omittable_state().is_some());
             let body = Body::RequestSnapshot { has_preparation };
-            request_item(context, &job, body, None, sources, preferred);
+            request_item(context, &job, body, None, sources);
         }
         let run = run.filter(|_| is_member && !self.mode.lacks_base())?;
         let stage = (run.openings.get_layers(), &run.executor);
         let (catch_up, pending_layer) = (&mut run.catch_up, run.certifier.get_pending_layer());
-        (catch_up.request_layers(context, &job, stage, first_layer, preferred))
+        (catch_up.request_layers(context, &job, stage, first_layer))
             .or_else(|| catch_up.request_certificate(context, &job, pending_layer))
     }
 
@@ -354,7 +352,7 @@ impl Job {
         match source {
             // An invalid copy leaves the request to time out, which selects another source.
             SnapshotSource::Peer(peer) if certified.is_some() => {
-                (context.engine.catch_up).finish_request(now, (plan, CatchUpItem::Snapshot), peer);
+                (context.engine.catch_up).finish_request(now, &(plan, CatchUpItem::Snapshot), peer);
             }
             SnapshotSource::Disk(slot) => {
                 let (is_running, commit) = (self.state.is_running(), &mut self.state.commit);

@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use super::layers::Layers;
 use super::state::JobView;
-use crate::engine::catch_up_budget::CatchUpItem;
 use crate::engine::error::AttemptError;
 use crate::engine::message::{Body, LayerHeader, Piece, PieceKind};
 use crate::engine::opening::OwnShares;
-use crate::engine::resources::JobContext;
+use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::task::JobOutput;
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -85,7 +84,7 @@ impl Openings {
                 (context.engine.health).record_hop_time(sent_at, majority_time);
             }
             let key = (job.channel.plan, CatchUpItem::Value(layer));
-            context.engine.catch_up.finish_request(now, key, sender);
+            context.engine.catch_up.finish_request(now, &key, sender);
             self.layers.update_opened_count();
             self.cancel_obsolete_pieces(context, job);
         }

@@ -12,11 +12,10 @@ use super::preparation::AttemptSource;
 use super::state::JobView;
 use crate::engine::Assignment;
 use crate::engine::attempt::Attempt;
-use crate::engine::catch_up_budget::CatchUpItem;
 use crate::engine::error::AttemptError;
 use crate::engine::message::{Body, Piece, PieceKind};
 use crate::engine::progress::Position;
-use crate::engine::resources::JobContext;
+use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::ids::{PartyId, PartySet};
 
@@ -128,8 +127,9 @@ impl Run {
         let layer = certified.snapshot.position.layer;
         (self.certifier).set_certificate(certified.certificate.clone());
         self.openings.discard_before(layer);
-        let is_obsolete = |item| matches!(item, CatchUpItem::Value(other) if other < layer);
-        (context.engine.catch_up).cancel_requests(job.channel.plan, is_obsolete);
+        let plan = job.channel.plan;
+        let keys = (plan, CatchUpItem::Value(0))..(plan, CatchUpItem::Value(layer));
+        (context.engine.catch_up).cancel_requests(|key, _| keys.contains(key));
         let is_skipped = self.executor.get_base_layer() < layer;
         if is_skipped {
             let base = certified.snapshot.move_to_attempt(job.channel.attempt);

@@ -30,7 +30,7 @@ impl Job {
         let (plan, peers) = (self.state.assignment.plan, context.peers);
         context.engine.link_load.set_layer(plan, None);
         (self.state.get_channel()).cancel_pieces(context, peers, 0..u64::MAX);
-        context.engine.catch_up.cancel_requests(plan, |_| true);
+        (context.engine.catch_up).cancel_requests(|key, _| key.0 == plan);
     }
 
     /// Passes `event` to the mode, and applies the transition that it asks for.

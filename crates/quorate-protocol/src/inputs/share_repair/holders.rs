@@ -7,10 +7,10 @@ use quorate_math::SharingParameters;
 use crate::content::LOSS_ROUND_COUNT;
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
+use crate::retry::{Backoff, DelayRange};
 use crate::time::Timestamp;
 
-const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(400);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(3);
+const QUERY_INTERVALS: DelayRange = Duration::from_millis(400)..=Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Holders {
@@ -19,7 +19,7 @@ pub(super) struct Holders {
     lacking: PartySet,
     /// The number of consecutive queries after which at most t parties could have a share.
     lacking_round_count: u8,
-    query_interval: Duration,
+    backoff: Backoff,
     next_query_at: Timestamp,
 }
 
@@ -55,15 +55,14 @@ impl Holders {
             true => self.lacking_round_count.saturating_add(1),
             false => 0,
         };
-        self.query_interval =
-            (2 * self.query_interval).clamp(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL);
+        let interval = self.backoff.record_failure(QUERY_INTERVALS);
         // Further holders then only serve as substitutes for slow or faulty ones.
         let has_helpers = (self.holders & context.responsive_peers).len() > parameters.threshold;
         self.next_query_at = context.now
             + if has_helpers {
-                MAX_QUERY_INTERVAL
+                *QUERY_INTERVALS.end()
             } else {
-                self.query_interval
+                interval
             };
         !(context.responsive_peers - self.holders).is_empty()
     }

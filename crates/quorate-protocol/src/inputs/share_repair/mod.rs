@@ -1,7 +1,6 @@
 //! Restores this party's missing shares of inputs from t+1 parties that hold theirs, in chunks.
 
 mod holders;
-mod requests;
 #[cfg(test)]
 mod tests;
 
@@ -14,14 +13,14 @@ use quorate_math::Field;
 use serde::{Deserialize, Serialize};
 
 use self::holders::Holders;
-use self::requests::ChunkRequests;
 use super::InputOutput;
 use super::dealt::PartId;
 use crate::action::Delivery;
 use crate::content::{PartialData, Urgency, get_byte_range};
 use crate::context::Context;
-use crate::dealing::{DealtPart, HelperOrder, PairwiseKeys, ShareRecovery};
+use crate::dealing::{DealtPart, PairwiseKeys, ShareRecovery};
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::retry::RequestTable;
 use crate::time::{Timestamp, scale_timeout};
 
 /// How long the bank's upload may still be in flight, if a job waits for it and if none does.
@@ -29,6 +28,9 @@ const URGENT_DELAY: Duration = Duration::from_millis(400);
 const BACKGROUND_DELAY: Duration = Duration::from_secs(5);
 /// The most parts in one query, if a job waits for them and if none does.
 const MAX_QUERIED_PART_COUNTS: [usize; 2] = [256, 32];
+
+/// The initial and the maximum size of the pieces in flight, if a job waits and if none does.
+const WINDOW_BYTES: [(u64, u64); 2] = [(48 << 20, 48 << 20), (1 << 20, 32 << 20)];
 
 /// One chunk of this party's share of a part, and the parties that it is recovered from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,7 +88,8 @@ pub(super) struct ShareRepair {
     missing_parts: BTreeMap<PartId, MissingPart>,
     /// The overdue parts that may have unrequested chunks, the most urgent first.
     queue: Vec<PartId>,
-    requests: ChunkRequests,
+    /// By part and chunk index, for each [`Urgency::get_lane_index`].
+    requests: [RequestTable<(PartId, u32)>; 2],
     paused_urgency: Option<Urgency>,
     /// When a missing part last arrived from its bank.
     uploaded_at: Timestamp,
@@ -94,10 +97,12 @@ pub(super) struct ShareRepair {
 
 impl ShareRepair {
     pub(super) fn new(keys: Arc<PairwiseKeys>) -> Self {
+        let (party_count, threshold) = (keys.parameters.party_count, keys.parameters.threshold);
         Self {
             missing_parts: BTreeMap::new(),
             queue: Vec::new(),
-            requests: ChunkRequests::new(HelperOrder::new(keys.parameters)),
+            requests: WINDOW_BYTES
+                .map(|sizes| RequestTable::new(party_count, threshold + 1, sizes)),
             paused_urgency: None,
             uploaded_at: Timestamp::default(),
             keys,
@@ -115,11 +120,17 @@ impl ShareRepair {
         context: &mut Context,
         parts: BTreeMap<PartId, (DealtPart, Urgency)>,
     ) {
-        for (id, missing) in self
+        let paused_urgency = self.paused_urgency;
+        let is_active = |urgency| paused_urgency.is_none_or(|paused| urgency < paused);
+        self.cancel_requests(context, |id, _| {
+            parts
+                .get(&id)
+                .is_none_or(|&(_, urgency)| !is_active(urgency))
+        });
+        for (_, missing) in self
             .missing_parts
             .extract_if(.., |id, _| !parts.contains_key(id))
         {
-            self.requests.cancel_part(context, id, context.peers);
             if missing.contributors.is_empty() {
                 self.uploaded_at = context.now;
             }
@@ -143,14 +154,11 @@ impl ShareRepair {
                 missing.missing_since,
                 missing.missing_since + max_postponement,
             );
-            if context.now - waiting_since >= delay
-                && self.paused_urgency.is_none_or(|paused| urgency < paused)
-            {
+            if context.now - waiting_since >= delay && is_active(urgency) {
                 overdue_parts.push((urgency, id));
             }
             if std::mem::replace(&mut missing.urgency, urgency).get_lane_index() != lane_index {
-                let chunks = self.requests.cancel_part(context, id, context.peers);
-                self.release_chunks(chunks);
+                self.cancel_requests(context, |part, _| part == id);
             }
         }
         overdue_parts.sort_unstable();
@@ -161,13 +169,15 @@ impl ShareRepair {
     /// Runs the timeouts. Nothing of `paused_urgency` or a lower one is requested.
     pub(super) fn handle_tick(&mut self, context: &mut Context, paused_urgency: Option<Urgency>) {
         self.paused_urgency = paused_urgency;
-        let chunks = self.requests.expire_requests(context, paused_urgency);
-        self.release_chunks(chunks);
+        for lane_index in 0..self.requests.len() {
+            let requests = self.requests[lane_index].expire_requests(context);
+            self.withdraw_requests(context, requests);
+        }
         self.send_requests(context);
     }
 
-    pub(super) fn handle_peer_returned(&self, context: &mut Context, peer: PartyId) {
-        self.requests.handle_peer_returned(context, peer);
+    pub(super) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
+        self.cancel_requests(context, |_, helpers| helpers.contains(peer));
     }
 
     pub(super) fn handle_offer(&mut self, peer: PartyId, id: PartId) {
@@ -186,10 +196,9 @@ impl ShareRepair {
     ) {
         if let Some(missing) = self.missing_parts.get_mut(&id) {
             missing.holders.record_refusal(peer, is_lacking);
-            let chunks = self
-                .requests
-                .cancel_part(context, id, PartySet::from_iter([peer]));
-            self.release_chunks(chunks);
+            self.cancel_requests(context, |part, helpers| {
+                part == id && helpers.contains(peer)
+            });
         }
     }
 
@@ -200,8 +209,10 @@ impl ShareRepair {
         id: ChunkId,
         piece: Bytes,
     ) {
-        if let Some(pieces) = self.requests.add_piece(context.now, peer, id, piece)
-            && let Some(missing) = self.missing_parts.get(&id.part)
+        let (key, origin) = ((id.part, id.index), (peer, id.helpers));
+        if let Some(missing) = self.missing_parts.get(&id.part)
+            && let requests = &mut self.requests[missing.urgency.get_lane_index()]
+            && let Some(pieces) = requests.add_piece(context.now, &key, origin, piece)
             && let Some(recovery) =
                 id.to_recovery(&self.keys, missing.part.get_field(), context.party)
         {
@@ -235,7 +246,6 @@ impl ShareRepair {
                 missing.share.as_mut()?.add_chunk(id.index, chunk);
                 let chunks = missing.share.as_mut()?.take_complete()?;
                 missing.share = None;
-                self.requests.cancel_part(context, id.part, context.peers);
                 let (keys, part) = (self.keys.clone(), missing.part);
                 context
                     .outbox
@@ -245,7 +255,7 @@ impl ShareRepair {
                     });
             }
             RepairOutput::Correction(id, Some(correction)) => {
-                self.requests.cancel_part(context, id, context.peers);
+                self.cancel_requests(context, |part, _| part == id);
                 return Some((self.missing_parts.remove(&id)?.part.correction?, correction));
             }
             RepairOutput::Correction(id, None) => {
@@ -255,7 +265,9 @@ impl ShareRepair {
                     ?helpers,
                     "a recovered input share does not match its digest"
                 );
-                self.requests.demote_helpers(context.now, helpers);
+                for requests in &mut self.requests {
+                    requests.demote_sources(context.now, helpers);
+                }
                 missing
                     .share
                     .get_or_insert(PartialData::new(missing.part.get_size_bytes() as u64));
@@ -264,13 +276,34 @@ impl ShareRepair {
         None
     }
 
-    fn release_chunks(&mut self, chunks: Vec<ChunkId>) {
-        for id in chunks {
-            if let Some(MissingPart {
-                share: Some(share), ..
-            }) = self.missing_parts.get_mut(&id.part)
-            {
-                share.release_chunks([id.index]);
+    /// Withdraws the requests for which `is_obsolete(part, pending_helpers)`.
+    fn cancel_requests(
+        &mut self,
+        context: &mut Context,
+        is_obsolete: impl Fn(PartId, PartySet) -> bool,
+    ) {
+        for lane_index in 0..self.requests.len() {
+            let requests = self.requests[lane_index]
+                .cancel_requests(|key, helpers| is_obsolete(key.0, helpers));
+            self.withdraw_requests(context, requests);
+        }
+    }
+
+    fn withdraw_requests(
+        &mut self,
+        context: &mut Context,
+        requests: Vec<((PartId, u32), PartySet)>,
+    ) {
+        for ((part, index), helpers) in requests {
+            let id = ChunkId {
+                part,
+                index,
+                helpers,
+            };
+            send_message(context, helpers, RepairMessage::Cancel(id));
+            let missing = self.missing_parts.get_mut(&part);
+            if let Some(share) = missing.and_then(|missing| missing.share.as_mut()) {
+                share.release_chunks([index]);
             }
         }
     }
@@ -312,24 +345,25 @@ impl ShareRepair {
             else {
                 continue;
             };
-            while share.has_unrequested_chunk() {
-                if !self.requests.has_capacity(*urgency)
-                    || self.paused_urgency.is_some_and(|paused| *urgency >= paused)
-                {
-                    return;
-                }
-                let Some(helpers) = self.requests.choose_helpers(context, holders.get_holders())
-                else {
-                    break;
-                };
+            let holders = holders.get_holders() & context.responsive_peers;
+            while share.has_unrequested_chunk()
+                && holders.len() > self.keys.parameters.threshold
+                && self.paused_urgency.is_none_or(|paused| *urgency < paused)
+            {
                 let chunks = share.request_chunks(1);
+                let (index, size_bytes) = (chunks.start, share.get_size_bytes(chunks) as usize);
+                let requests = &mut self.requests[urgency.get_lane_index()];
+                let Some(helpers) =
+                    requests.start_request(context, (part, index), size_bytes, holders)
+                else {
+                    return share.release_chunks([index]);
+                };
                 let id = ChunkId {
                     part,
-                    index: chunks.start,
+                    index,
                     helpers,
                 };
-                self.requests
-                    .send_request(context, id, share.get_size_bytes(chunks), *urgency);
+                send_message(context, helpers, RepairMessage::Request(id, *urgency));
             }
         }
     }
