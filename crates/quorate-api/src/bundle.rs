@@ -81,6 +81,9 @@ pub enum BundleError {
     /// The number, types or sizes of the parts differ from the program's.
     #[error("the input does not have the layout that the program expects")]
     WrongLayout,
+    /// Explicit shares do not match the proof in their header.
+    #[error("the shares of the input do not match their proof")]
+    InvalidProof,
     /// This party's seeds are unusable.
     #[error("the seeds of the input are unusable: {0}")]
     Seeds(#[from] SeedError),

@@ -20,16 +20,16 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{BundleError, check_part_sizes};
-use crate::content_id::ContentId;
 use crate::pairwise_keys::PairwiseKeys;
+use crate::sharing_proof::{ProofSubject, ShareProof, SharingProof};
 
-/// Ends a header of format version 2. A slot records only the size of a header, which thereby differs
-/// from that of a version 1 header of the same job.
-const FORMAT_SUFFIX: [u8; 4] = 2u32.to_le_bytes();
+/// Follows the signed header, and precedes its proofs. A slot records only the size of a header, which
+/// the proofs make larger than that of a version 1 header of the same job.
+const FORMAT_VERSION: u32 = 2;
 
 /// An input as the bank's client uploads it.
 pub struct DealtBundle {
-    /// The encoded and signed [`DealtHeader`].
+    /// The encoded and signed [`DealtHeader`], with a proof for each part that a client has chosen.
     pub header: Bytes,
     /// For each party, the correction of each part, or nothing if it needs none.
     pub corrections: Vec<Vec<Bytes>>,
@@ -58,6 +58,8 @@ pub struct DealtPart {
     label: Digest,
     stream: u64,
     layout: InputPart,
+    /// Absent for a party's own randomness, and in format version 1.
+    proof: Option<ShareProof>,
     /// The blob that the party needs besides the header.
     pub correction: Option<Digest>,
 }
@@ -108,9 +110,10 @@ impl DealtBundle {
             layout: layout.to_vec(),
             corrections: corrections.iter().map(hash_parts).collect(),
         };
+        let proofs = header.prove_parts(parameters, bank, &keystreams, &corrections, random);
+        let header = Signed::new(identity, bank.into(), header);
         Ok(Self {
-            header: encode_value(&(Signed::new(identity, bank.into(), header), FORMAT_SUFFIX))
-                .into(),
+            header: encode_value(&(header, FORMAT_VERSION, proofs)).into(),
             corrections,
         })
     }
@@ -142,17 +145,16 @@ impl DealtHeader {
     }
 
     /// Verifies that `bank` signed an input with this `binding` and `layout`, and that
-    /// `corrections` are those of `party`.
+    /// `corrections` give `party` a share of a valid sharing.
     pub fn verify_upload(
         encoded: &[u8],
         roster: &Roster,
-        (bank, party): (PartyId, PartyId),
+        (bank, keys): (PartyId, &PairwiseKeys),
         binding: Digest,
         layout: &[InputPart],
-        corrections: &[ContentId],
+        corrections: &[Bytes],
     ) -> Result<(), BundleError> {
-        let signed: Signed<Self> =
-            postcard::from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
+        let (signed, proofs) = decode_header(encoded)?;
         if signed.signer != bank.into() {
             return Err(BundleError::WrongSigner(bank));
         }
@@ -160,15 +162,20 @@ impl DealtHeader {
         if header.binding != binding {
             return Err(BundleError::WrongBinding);
         }
-        let expected = header.list_parts(roster.get_parameters(), bank, party)?;
-        let expected = (expected.iter())
-            .filter_map(|part| Some((part.correction?, part.get_size_bytes() as u64)));
-        let actual = corrections
-            .iter()
-            .map(|blob| (blob.digest, blob.size_bytes));
-        (header.layout == layout && expected.eq(actual))
-            .then_some(())
-            .ok_or(BundleError::WrongLayout)
+        let parts = header.list_parts(&proofs, keys.parameters, bank, keys.party)?;
+        let expected =
+            (parts.iter()).filter_map(|part| Some((part.correction?, part.get_size_bytes())));
+        let actual = (corrections.iter()).map(|blob| (Digest::from_bytes(blob), blob.len()));
+        if header.layout != layout || expected.ne(actual) {
+            return Err(BundleError::WrongLayout);
+        }
+        for (index, part) in parts.iter().enumerate() {
+            (proofs.get(index))
+                .filter(|proof| proof.has_valid_tags(part.get_field(), keys.parameters))
+                .ok_or(BundleError::InvalidProof)?;
+            part.decrypt_share(keys, corrections.get(index).map(Bytes::as_ref))?;
+        }
+        Ok(())
     }
 
     /// Returns the parts of `party` in a header that 2t+1 parties have verified.
@@ -177,16 +184,16 @@ impl DealtHeader {
         parameters: SharingParameters,
         party: PartyId,
     ) -> Result<Vec<DealtPart>, BundleError> {
-        let signed: Signed<Self> =
-            postcard::from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
+        let (signed, proofs) = decode_header(encoded)?;
         if usize::from(signed.signer.0) >= parameters.party_count {
             return Err(BundleError::Malformed);
         }
-        (signed.value).list_parts(parameters, PartyId(signed.signer.0 as u8), party)
+        (signed.value).list_parts(&proofs, parameters, PartyId(signed.signer.0 as u8), party)
     }
 
     fn list_parts(
         &self,
+        proofs: &[SharingProof],
         parameters: SharingParameters,
         bank: PartyId,
         party: PartyId,
@@ -197,19 +204,52 @@ impl DealtHeader {
         if !self.corrections.iter().map(Vec::len).eq(expected_counts) {
             return Err(BundleError::WrongLayout);
         }
-        let label = compute_label(bank, self.binding);
-        let parts = self
-            .layout
-            .iter()
-            .enumerate()
-            .map(|(index, &layout)| DealtPart {
-                ephemeral_key: self.ephemeral_key,
-                label,
-                stream: index as u64,
-                layout,
-                correction: self.corrections[party.to_index()].get(index).copied(),
-            });
+        let (label, party) = (compute_label(bank, self.binding), party.to_index());
+        let parts = (self.iter_subjects(bank).enumerate()).map(|(index, subject)| DealtPart {
+            ephemeral_key: self.ephemeral_key,
+            label,
+            stream: subject.stream,
+            layout: self.layout[index],
+            proof: (proofs.get(index)).map(|proof| proof.select_share_proof(subject, party)),
+            correction: self.corrections[party].get(index).copied(),
+        });
         Ok(parts.collect())
+    }
+
+    /// Returns no proofs for a dealer's randomness, since parties follow the protocol.
+    fn prove_parts(
+        &self,
+        parameters: SharingParameters,
+        bank: PartyId,
+        keystreams: &[Keystream],
+        corrections: &[Vec<Bytes>],
+        random: &mut impl CryptoRng,
+    ) -> Vec<SharingProof> {
+        if self.layout.iter().all(|part| part.is_bank_randomness) {
+            return Vec::new();
+        }
+        let proofs = self
+            .iter_subjects(bank)
+            .enumerate()
+            .map(|(index, subject)| {
+                let get_share = |party: usize| {
+                    let mut share = Buffer::new(get_share_size_bytes(&self.layout[index]));
+                    let correction = corrections[party].get(index).map(Bytes::as_ref);
+                    keystreams[party].write_share(subject.stream, 0, correction, &mut share);
+                    share
+                };
+                SharingProof::prove_shares(subject, parameters, keystreams, get_share, random)
+            });
+        proofs.collect()
+    }
+
+    fn iter_subjects(&self, bank: PartyId) -> impl Iterator<Item = ProofSubject> {
+        let commitment = Digest::from_value("quorate v2 dealt shares", &(bank, self));
+        (self.layout.iter().zip(0..)).map(move |(part, stream)| ProofSubject {
+            commitment,
+            field: get_field(part.kind),
+            stream,
+        })
     }
 }
 
@@ -224,16 +264,25 @@ impl DealtPart {
         get_share_size_bytes(&self.layout)
     }
 
-    /// Returns this party's share. `correction` is the content of [`Self::correction`].
-    pub fn decrypt_share(&self, keys: &PairwiseKeys, correction: Option<&[u8]>) -> WireVector {
+    /// Returns this party's share, if it matches the proof. `correction` is the content of [`Self::correction`].
+    pub fn decrypt_share(
+        &self,
+        keys: &PairwiseKeys,
+        correction: Option<&[u8]>,
+    ) -> Result<WireVector, BundleError> {
         let (field, size_bytes) = (self.get_field(), self.get_size_bytes());
         let share = self.decrypt_range(keys, correction, 0..size_bytes);
-        WireVector {
+        if let Some(proof) = &self.proof
+            && !proof.accepts_share(field, &self.derive_keystream(keys), self.stream, &share)
+        {
+            return Err(BundleError::InvalidProof);
+        }
+        Ok(WireVector {
             field,
             is_packed: false,
             length: size_bytes / field.get_element_size_bytes(),
             data: Bytes::from_owner(share),
-        }
+        })
     }
 
     /// Returns the bytes of [`Self::decrypt_share`] in `range`, which must consist of whole elements.
@@ -266,6 +315,16 @@ impl DealtPart {
     }
 }
 
+fn decode_header(encoded: &[u8]) -> Result<(Signed<DealtHeader>, Vec<SharingProof>), BundleError> {
+    let (header, suffix) =
+        postcard::take_from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
+    match postcard::from_bytes(suffix) {
+        _ if suffix.is_empty() => Ok((header, Vec::new())),
+        Ok((FORMAT_VERSION, proofs)) => Ok((header, proofs)),
+        _ => Err(BundleError::Malformed),
+    }
+}
+
 fn get_field(kind: InputKind) -> Field {
     WireVector::from_input(kind, Bytes::new()).field
 }
@@ -295,4 +354,55 @@ fn build_dealing(
 
 fn compute_label(bank: PartyId, binding: Digest) -> Digest {
     Digest::from_value("quorate v1 dealt input", &(bank, binding))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn an_upload_is_refused_without_a_proof_or_with_a_signed_share_of_another_polynomial() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let parameters = SharingParameters::new(16, 5).unwrap();
+        let (roster, identities) = Roster::generate_local(parameters, random);
+        let (bank, identity, binding) = (PartyId(0), &identities[0], Digest([1; 32]));
+        let layout = [InputPart {
+            kind: InputKind::Integers,
+            length: 1,
+            is_bank_randomness: false,
+        }];
+        let mut bundle =
+            DealtBundle::share_values(&roster, identity, bank, binding, &layout, &[[7; 8]], random)
+                .unwrap();
+        let keys = PairwiseKeys::new(&roster, identity, bank);
+        let verify_upload = |header: &[u8], corrections: &[Bytes]| {
+            DealtHeader::verify_upload(
+                header,
+                &roster,
+                (bank, &keys),
+                binding,
+                &layout,
+                corrections,
+            )
+        };
+        let corrections = &mut bundle.corrections[0];
+        assert_eq!(verify_upload(&bundle.header, corrections), Ok(()));
+
+        let (signed, proofs) = decode_header(&bundle.header).unwrap();
+        let refusal = Err(BundleError::InvalidProof);
+        assert_eq!(verify_upload(&encode_value(&signed), corrections), refusal);
+
+        let mut header = signed.value;
+        corrections[0] = vec![0; 8].into();
+        header.corrections[0][0] = Digest::from_bytes(&corrections[0]);
+        let header = (
+            Signed::new(identity, bank.into(), header),
+            FORMAT_VERSION,
+            proofs,
+        );
+        assert_eq!(verify_upload(&encode_value(&header), corrections), refusal);
+    }
 }

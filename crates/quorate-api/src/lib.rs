@@ -17,6 +17,7 @@ pub mod policy;
 pub mod refusal;
 pub mod request;
 pub mod sealed_seeds;
+mod sharing_proof;
 pub mod specification;
 pub mod statement;
 pub mod transfer;

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
-use quorate_api::content_id::ContentId;
 use quorate_api::dealt_bundle::{DealtBundle, DealtHeader};
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::{InputKind, InputPart};
@@ -218,7 +217,7 @@ fn dealing_and_bundle_match_their_snapshots() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[b4a13fb40e05682b, cc1d3fd6bb8306fb]"
+        "[b4a13fb40e05682b, 330bb586503141f2]"
     );
 }
 
@@ -265,6 +264,7 @@ fn explicit_input_shares_open_to_the_input_and_are_stored_encrypted() {
                     keys,
                     corrections.get(index).map(|correction| &correction[..]),
                 )
+                .unwrap()
                 .data;
             assert_ne!(Some(&share), corrections.get(index));
             assert_eq!(
@@ -294,17 +294,13 @@ fn an_upload_must_have_the_right_bank_binding_and_corrections() {
     let cluster = Cluster::new();
     let bundle = cluster.create_bundle();
     let verify = |bank, binding, owner: usize| {
-        let blobs: Vec<_> = bundle.corrections[owner]
-            .iter()
-            .map(|part| ContentId::from_bytes(part))
-            .collect();
         DealtHeader::verify_upload(
             &bundle.header,
             &cluster.roster,
-            (bank, PartyId(5)),
+            (bank, &cluster.keys[5]),
             binding,
             &LAYOUT,
-            &blobs,
+            &bundle.corrections[owner],
         )
     };
     assert_eq!(verify(BANK, BINDING, 5), Ok(()));

@@ -143,12 +143,7 @@ impl RoundTask {
             evaluator.compute_shares().into(),
             &self.coding,
         );
-        let has_reveal = self.stage.has_reveal((header.layer - first_layer) as usize);
-        // A client's explicit shares may lie on no polynomial of degree t. The parties then open
-        // different sums in layer 0, and their products would differ by multiples of secret shares.
-        let follows_explicit_inputs =
-            self.parameters.is_dealt && first_layer == 1 && self.base.preparation.is_some();
-        let shares = if has_reveal || follows_explicit_inputs {
+        let shares = if self.stage.has_reveal((header.layer - first_layer) as usize) {
             LayerShares::Revealing(Withheld::new(shares))
         } else if first_layer == 0 && self.base.preparation.is_some() {
             LayerShares::Prepared(Withheld::new(shares))

@@ -7,11 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::dealt_bundle::DealtHeader;
 use quorate_api::plan::InputRecord;
 use quorate_circuit::stage::InputId;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::dealt_headers::DealtHeaders;
+use super::retries::InputRetries;
 use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
 use super::{BlobRanks, BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
 use crate::content::{BlobCache, CHUNK_BYTES, Content, Urgency, cancel_chunks};
@@ -20,6 +23,7 @@ use crate::dealing::{DealtPart, PairwiseKeys};
 use crate::directory::{Directory, Job};
 use crate::evaluation::InputShares;
 use crate::ids::{Digest, PartyId, PlanDigest};
+use crate::retry::Backoff;
 
 /// Names one sharing: a part of the input with this header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,8 +44,9 @@ enum Reader {
 pub(crate) struct DealtInputs {
     keys: Arc<PairwiseKeys>,
     headers: DealtHeaders,
-    /// The readers of each part, with their priorities.
-    readers: BTreeMap<PartId, BTreeMap<Reader, u64>>,
+    /// The readers of each part, with their priorities and backoffs.
+    readers: BTreeMap<PartId, BTreeMap<Reader, (u64, Backoff)>>,
+    retries: InputRetries,
     /// The corrections that peers' repairs read chunk by chunk.
     cache: BlobCache,
     repair: ShareRepair,
@@ -49,7 +54,23 @@ pub(crate) struct DealtInputs {
 
 impl InputStore for DealtInputs {
     fn get_verifier(&self) -> BundleVerifier {
-        BundleOpener::verify_dealt_bundle
+        let keys = self.keys.clone();
+        Box::new(move |opener, blobs, mut bundle| {
+            let BundleOpener {
+                roster, bank, job, ..
+            } = opener;
+            let layout = opener.program.get_input_layout(bank.to_index());
+            DealtHeader::verify_upload(
+                &blobs[0],
+                roster,
+                (*bank, &keys),
+                job.0,
+                &layout,
+                &blobs[1..],
+            )?;
+            bundle.parts.clear();
+            Ok(bundle)
+        })
     }
 
     fn load_input(
@@ -61,11 +82,13 @@ impl InputStore for DealtInputs {
         request: InputRequest,
     ) {
         let (header, index) = (record.bundle.header.digest, request.input.part);
-        let (reader, priority) = (
-            Reader::Engine(request.plan, request.input),
-            request.priority,
-        );
-        self.read_share(context, content, PartId { header, index }, reader, priority);
+        let reader = Reader::Engine(request.plan, request.input);
+        let schedule = (request.priority, request.backoff);
+        self.read_share(context, content, PartId { header, index }, reader, schedule);
+    }
+
+    fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {
+        self.retries.take_due_requests(now)
     }
 
     fn is_loading(&self, content: &Content) -> bool {
@@ -102,6 +125,7 @@ impl InputStore for DealtInputs {
 
     fn cancel_requests(&mut self, plan: PlanDigest) {
         self.retain_readers(|reader| !matches!(reader, Reader::Engine(other, _) if *other == plan));
+        self.retries.cancel_requests(plan);
     }
 
     /// Handles a loaded blob, which may be a header or a correction.
@@ -146,7 +170,9 @@ impl InputStore for DealtInputs {
                 if !content.is_stored(digest) {
                     let readers = self.readers.get(&id).into_iter().flatten();
                     let jobs = readers.filter(|(reader, _)| matches!(reader, Reader::Engine(..)));
-                    let urgency = jobs.map(|(_, &priority)| Urgency::Needed(priority)).min();
+                    let urgency = jobs
+                        .map(|(_, &(priority, _))| Urgency::Needed(priority))
+                        .min();
                     missing_parts.insert(id, (part, urgency.unwrap_or(Urgency::Repair(rank))));
                 }
             }
@@ -171,7 +197,9 @@ impl InputStore for DealtInputs {
         content: &mut Content,
         output: InputOutput,
     ) {
-        if let InputOutput::ShareRepair(output) = output
+        if let InputOutput::Unopened(request, error) = output {
+            self.retries.add_request(context.now, request, &error);
+        } else if let InputOutput::ShareRepair(output) = output
             && let Some((digest, correction)) = self.repair.handle_computed(context, output)
         {
             content.store_blob(context, digest, correction, context.get_wall_time());
@@ -215,7 +243,8 @@ impl InputStore for DealtInputs {
                 if self.has_share(content, id.part) && content.may_serve(context.now, urgency) =>
             {
                 let reader = Reader::Peer(peer, id, urgency);
-                self.read_share(context, content, id.part, reader, urgency.to_priority());
+                let schedule = (urgency.to_priority(), Backoff::default());
+                self.read_share(context, content, id.part, reader, schedule);
             }
             RepairMessage::Request(id, _) => {
                 (context.outbox).send_control(peer, RepairMessage::Refusal(id.part).into());
@@ -242,6 +271,7 @@ impl DealtInputs {
             keys,
             headers: DealtHeaders::default(),
             readers: BTreeMap::new(),
+            retries: InputRetries::default(),
             cache: BlobCache::default(),
         }
     }
@@ -253,9 +283,9 @@ impl DealtInputs {
         content: &mut Content,
         id: PartId,
         reader: Reader,
-        priority: u64,
+        (priority, backoff): (u64, Backoff),
     ) {
-        self.readers.entry(id).or_default().insert(reader, priority);
+        (self.readers.entry(id).or_default()).insert(reader, (priority, backoff));
         if self.get_part(id).is_none() && content.is_referenced(id.header) {
             self.headers.add_header(id.header);
             content.load_blob(context, id.header, priority);
@@ -309,12 +339,22 @@ impl DealtInputs {
         part: DealtPart,
         correction: Option<Bytes>,
     ) {
-        for (reader, priority) in self.readers.remove(&id).unwrap_or_default() {
+        for (reader, (priority, backoff)) in self.readers.remove(&id).unwrap_or_default() {
             let (keys, correction) = (self.keys.clone(), correction.clone());
             context.outbox.spawn_task(priority, move || match reader {
                 Reader::Engine(plan, input) => {
-                    let share = part.decrypt_share(&keys, correction.as_deref());
-                    InputOutput::Shares(plan, input, InputShares::from_explicit(share))
+                    let request = InputRequest {
+                        plan,
+                        input,
+                        priority,
+                        backoff,
+                    };
+                    match part.decrypt_share(&keys, correction.as_deref()) {
+                        Ok(share) => {
+                            InputOutput::Shares(plan, input, InputShares::from_explicit(share))
+                        }
+                        Err(error) => InputOutput::Unopened(request, error),
+                    }
                 }
                 Reader::Peer(receiver, chunk, urgency) => {
                     let piece = chunk.compute_piece(&keys, part, correction.as_deref(), receiver);

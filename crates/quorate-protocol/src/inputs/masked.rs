@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
@@ -10,9 +9,9 @@ use quorate_api::plan::InputRecord;
 use quorate_circuit::stage::InputId;
 
 use super::expanded::ExpandedInputs;
+use super::retries::InputRetries;
 use super::set_inputs::{SetInputs, SharesCell};
 use super::{BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
-use crate::bundle::BundleError;
 use crate::content::Content;
 use crate::context::Context;
 use crate::decided_plan::Certainty;
@@ -20,7 +19,6 @@ use crate::directory::{Directory, Job};
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PlanDigest};
-use crate::retry::DelayRange;
 use crate::roster::Roster;
 use crate::time::Timestamp;
 
@@ -28,7 +26,6 @@ use crate::time::Timestamp;
 const EXPANSION_BUDGET_DIVISOR: usize = 4;
 /// They are derived after all other work.
 const EXPANSION_PRIORITY: u64 = u64::MAX;
-const RETRY_DELAYS: DelayRange = Duration::from_millis(20)..=Duration::from_secs(5);
 
 struct InputLoad {
     opener: BundleOpener,
@@ -46,8 +43,7 @@ pub(crate) struct MaskedInputs {
     loads: BTreeMap<(PlanDigest, InputId), InputLoad>,
     expanded_inputs: ExpandedInputs,
     set_inputs: SetInputs,
-    /// The loads whose header was corrupted, with the time of the next attempt.
-    retries: Vec<(Timestamp, InputRequest)>,
+    retries: InputRetries,
 }
 
 impl MaskedInputs {
@@ -58,16 +54,8 @@ impl MaskedInputs {
             loads: BTreeMap::new(),
             expanded_inputs: ExpandedInputs::default(),
             set_inputs: SetInputs::default(),
-            retries: Vec::new(),
+            retries: InputRetries::default(),
         }
-    }
-
-    /// Repeats `request` with exponential backoff, because faulty memory may corrupt every read.
-    fn schedule_retry(&mut self, now: Timestamp, mut request: InputRequest, error: &BundleError) {
-        let InputRequest { plan, input, .. } = request;
-        tracing::warn!(%plan, ?input, %error, "an input part does not open, and is loaded again");
-        let delay = request.backoff.record_failure(RETRY_DELAYS);
-        self.retries.push((now + delay, request));
     }
 
     /// Opens the input parts that the blob `digest` completes.
@@ -118,7 +106,7 @@ impl MaskedInputs {
 
 impl InputStore for MaskedInputs {
     fn get_verifier(&self) -> BundleVerifier {
-        BundleOpener::verify_masked_bundle
+        Box::new(|opener, blobs, bundle| opener.verify_masked_bundle(&blobs[0], bundle))
     }
 
     fn load_input(
@@ -188,13 +176,12 @@ impl InputStore for MaskedInputs {
     }
 
     fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {
-        let due_retries = self.retries.extract_if(.., |(time, _)| *time <= now);
-        due_retries.map(|(_, request)| request).collect()
+        self.retries.take_due_requests(now)
     }
 
     fn cancel_requests(&mut self, plan: PlanDigest) {
         self.loads.retain(|(digest, _), _| *digest != plan);
-        self.retries.retain(|(_, request)| request.plan != plan);
+        self.retries.cancel_requests(plan);
     }
 
     fn handle_run_ended(&mut self, plan: PlanDigest) {
@@ -240,7 +227,7 @@ impl InputStore for MaskedInputs {
                 self.expanded_inputs.store_shares(&expansion, shares)
             }
             InputOutput::Unopened(request, error) => {
-                self.schedule_retry(context.now, request, &error)
+                self.retries.add_request(context.now, request, &error)
             }
             _ => {}
         }

@@ -5,6 +5,7 @@ mod dealt_headers;
 mod expanded;
 mod masked;
 mod opener;
+mod retries;
 mod set_inputs;
 mod share_repair;
 #[cfg(test)]
@@ -52,10 +53,10 @@ pub enum InputOutput {
     ShareRepair(RepairOutput),
 }
 
-/// Verifies that this party can open a header, and that it names exactly the parts of the bundle.
+/// Verifies that this party can open the header, which is the first blob, and that it names exactly the others.
 /// Returns what all parties store, which excludes explicit shares.
 pub(crate) type BundleVerifier =
-    fn(&BundleOpener, &[u8], BundleId) -> Result<BundleId, BundleError>;
+    Box<dyn FnOnce(&BundleOpener, &[Bytes], BundleId) -> Result<BundleId, BundleError> + Send>;
 
 /// Derives shares from stored bundles: [`MaskedInputs`] with PRSS, [`DealtInputs`] otherwise.
 #[allow(unused_variables)]

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use quorate_circuit::{InputKind, InputPart, Program};
 
 use crate::bundle::{BundleError, OpenedBundle, VerifiedHeader};
-use crate::dealing::DealtHeader;
 use crate::evaluation::InputShares;
 use crate::identity::Identity;
 use crate::ids::{JobDigest, PartyId};
@@ -25,17 +24,6 @@ pub(crate) struct BundleOpener {
 }
 
 impl BundleOpener {
-    pub(super) fn verify_dealt_bundle(
-        &self,
-        header: &[u8],
-        mut bundle: BundleId,
-    ) -> Result<BundleId, BundleError> {
-        let layout = self.program.get_input_layout(self.bank.to_index());
-        let (parties, parts) = ((self.bank, self.party), std::mem::take(&mut bundle.parts));
-        DealtHeader::verify_upload(header, &self.roster, parties, self.job.0, &layout, &parts)?;
-        Ok(bundle)
-    }
-
     pub(super) fn verify_masked_bundle(
         &self,
         header: &[u8],

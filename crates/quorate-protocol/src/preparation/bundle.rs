@@ -97,7 +97,7 @@ impl BundleCodec {
             let parts = DealtHeader::decode_parts(&header, parameters, self.party)?;
             return Result::from_iter(parts.iter().map(|part| {
                 let correction = part.correction.map(|_| take_bytes(part.get_size_bytes()));
-                let share = part.decrypt_share(&self.keys, correction.transpose()?.as_deref());
+                let share = part.decrypt_share(&self.keys, correction.transpose()?.as_deref())?;
                 Ok(Arc::new(InputShares::from_explicit(share)))
             }));
         }

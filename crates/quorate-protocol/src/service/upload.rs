@@ -358,7 +358,7 @@ impl Uploads {
                     header: ids[0],
                     parts: ids[1..].to_vec(),
                 };
-                let bundle = verify_bundle(&opener, &blobs[0], bundle)
+                let bundle = verify_bundle(&opener, blobs, bundle)
                     .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
                 let statement = BundleStored {
                     job: opener.job,

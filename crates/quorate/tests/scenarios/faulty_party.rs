@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quorate_circuit::Program;
 use quorate_circuit::report::TopKAlgorithm;
-use quorate_protocol::engine;
+use quorate_protocol::engine::{self, PieceKind};
 use quorate_protocol::message::Message;
 use quorate_types::ids::{PartyId, PartySet};
 
@@ -49,8 +49,12 @@ fn alter_last_corrections(cluster: &Cluster) {
 
 /// The shares of two transcripts have the same masks, and differ by a multiple of a secret share.
 #[tokio::test(start_paused = true)]
-async fn a_party_with_an_inconsistent_input_share_sends_no_product() {
-    for algorithm in [TopKAlgorithm::Shuffle, TopKAlgorithm::Tournament] {
+async fn a_party_with_an_inconsistent_input_share_sends_no_share() {
+    for algorithm in [
+        TopKAlgorithm::Shuffle,
+        TopKAlgorithm::Tournament,
+        TopKAlgorithm::RadixSelect,
+    ] {
         let cluster = start_cluster(true).await;
         let mut parameters = build_parameters("daily");
         parameters.deadline = Duration::from_secs(3600);
@@ -65,39 +69,46 @@ async fn a_party_with_an_inconsistent_input_share_sends_no_product() {
         sleep_seconds(10).await;
 
         let mut transcripts: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        let mut first_claims: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        let mut first_senders = PartySet::default();
         let observe_packets = async {
             for _ in 0..600 {
                 tokio::time::sleep(LATENCY / 2).await;
                 for packet in &cluster.lock_world().packets {
-                    let Packet::Message(.., Message::Engine(message)) = packet else {
+                    let Packet::Message(sender, _, Message::Engine(message)) = packet else {
                         continue;
                     };
                     let engine::Message::Job { attempt, body, .. } = message else {
                         continue;
                     };
-                    if let engine::Body::Piece(header, _) = body {
+                    if let engine::Body::Piece(header, kind) = body {
                         let key = (attempt.0, header.layer);
                         transcripts
                             .entry(key)
                             .or_default()
                             .insert(header.transcript);
-                    } else if let engine::Body::Check(claim, _) = body
-                        && claim.layer == 1
-                    {
-                        first_claims
-                            .entry(attempt.0)
-                            .or_default()
-                            .insert(claim.digest);
+                        if header.layer == 0
+                            && matches!(kind, PieceKind::Shares | PieceKind::SymbolShares(_))
+                        {
+                            first_senders.insert(*sender);
+                        }
                     }
                 }
             }
         };
         tokio::join!(observe_packets, cluster.submit_inputs(&job, [0], 1));
-        assert!(
-            first_claims.values().any(|digests| digests.len() > 1),
-            "{algorithm:?}: all parties opened the same sum"
+        assert_eq!(
+            first_senders,
+            PartySet::with_all(PARTY_COUNT - 1),
+            "{algorithm:?}"
         );
+        let rows = cluster
+            .wait_for_result(&job)
+            .await
+            .unwrap()
+            .to_report()
+            .unwrap()
+            .rows;
+        assert_eq!(rows[0].total_exposure, Some(PARTY_COUNT as i128));
         assert!(transcripts.keys().any(|&(_, layer)| layer > 1));
         for (key, layer_transcripts) in transcripts {
             assert_eq!(layer_transcripts.len(), 1, "{algorithm:?} at {key:?}");

@@ -1,0 +1,39 @@
+//! Repeats the loads of input parts that did not open.
+
+use std::time::Duration;
+
+use super::InputRequest;
+use crate::ids::PlanDigest;
+use crate::retry::DelayRange;
+use quorate_api::bundle::BundleError;
+use quorate_types::time::Timestamp;
+
+const RETRY_DELAYS: DelayRange = Duration::from_millis(20)..=Duration::from_secs(5);
+
+/// The failed requests, with the time of the next attempt.
+#[derive(Default)]
+pub(super) struct InputRetries(Vec<(Timestamp, InputRequest)>);
+
+impl InputRetries {
+    /// Repeats `request` with exponential backoff, because faulty memory may corrupt every read.
+    pub(super) fn add_request(
+        &mut self,
+        now: Timestamp,
+        mut request: InputRequest,
+        error: &BundleError,
+    ) {
+        let InputRequest { plan, input, .. } = request;
+        tracing::warn!(%plan, ?input, %error, "an input part does not open, and is loaded again");
+        let delay = request.backoff.record_failure(RETRY_DELAYS);
+        self.0.push((now + delay, request));
+    }
+
+    pub(super) fn take_due_requests(&mut self, now: Timestamp) -> Vec<InputRequest> {
+        let due_retries = self.0.extract_if(.., |(time, _)| *time <= now);
+        due_retries.map(|(_, request)| request).collect()
+    }
+
+    pub(super) fn cancel_requests(&mut self, plan: PlanDigest) {
+        self.0.retain(|(_, request)| request.plan != plan);
+    }
+}
