@@ -6,16 +6,15 @@ use bytes::Bytes;
 use quorate_circuit::stage::InputId;
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::Field;
-use quorate_math::PrssKeys;
 use serde::{Deserialize, Serialize};
 
 use super::Outcome;
+use super::RandomnessSource;
 use super::snapshot::Snapshot;
 use crate::dealing::PairwiseKeys;
 use crate::decided_plan::DecidedPlan;
 use crate::evaluation::JobRandomness;
 use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
-use crate::preparation::PreparationId;
 use crate::time::Timestamp;
 
 /// A job that is due, or the preparation of a job.
@@ -30,7 +29,7 @@ pub struct Assignment {
     /// Whose inputs it is computed on.
     pub program_context: ProgramContext,
     /// Where its masks come from.
-    pub randomness: RandomnessSource,
+    pub(crate) randomness: Arc<dyn RandomnessSource>,
     /// Whether every attempt starts from a preparation, which `Engine::set_preparation` supplies.
     pub needs_dealers: bool,
     /// The preparation whose masks a result of version 0.1 has.
@@ -49,13 +48,8 @@ impl Assignment {
         self.decided_plan.is_some()
     }
 
-    /// With PRSS, returns the digest of the key epoch's contributions. After a rollback, parties can
-    /// have different ones for the epoch that the plan names.
     pub(super) fn get_key_digest(&self) -> Option<Digest> {
-        match &self.randomness {
-            RandomnessSource::Prss(keys) => Some(Digest(keys.get_setup_digest())),
-            RandomnessSource::Dealt(..) => None,
-        }
+        self.randomness.get_key_digest()
     }
 
     /// Returns whether the attempt of `base` needs a preparation and has none yet.
@@ -65,27 +59,7 @@ impl Assignment {
 
     /// Returns the randomness of the stages after `base`, unless it is dealt.
     pub(super) fn derive_randomness(&self, base: &Snapshot) -> Option<JobRandomness> {
-        let RandomnessSource::Prss(keys) = &self.randomness else {
-            return None;
-        };
-        let Some(PreparationId { digest, .. }) = base.preparation else {
-            let randomness = JobRandomness::new(keys, self.plan, base.position.attempt.0);
-            return Some(match self.v1_preparation {
-                Some(digest) => randomness.with_preparation(keys, digest),
-                None => randomness,
-            });
-        };
-        // After a rollback of all disks, one attempt of one plan can get a second preparation.
-        let label = match self.is_preparation() {
-            true => digest,
-            false => PlanDigest(Digest::from_value(
-                "quorate v2 prepared plan",
-                &(self.plan, digest),
-            )),
-        };
-        Some(
-            JobRandomness::new(keys, label, base.position.attempt.0).with_preparation(keys, digest),
-        )
+        self.randomness.derive_randomness(self, base)
     }
 
     /// Returns the context that the stages after `base` are built with.
@@ -96,15 +70,6 @@ impl Assignment {
         }
         context
     }
-}
-
-/// The keys from which a job's randomness is derived.
-#[derive(Clone)]
-pub enum RandomnessSource {
-    /// The PRSS keys of the plan's key epoch.
-    Prss(Arc<PrssKeys>),
-    /// The keys with which the parties deal to each other, and the digest of the [`OpenJob`].
-    Dealt(Arc<PairwiseKeys>, JobDigest),
 }
 
 /// A job with dealt randomness whose specification is decided.
@@ -249,90 +214,4 @@ pub struct EngineStatistics {
     pub repeated_dealing_count: u64,
     /// Bytes of its own shares of checkpoints that this party recovered from peers.
     pub recovered_share_bytes: u64,
-}
-
-#[cfg(test)]
-mod tests {
-    use quorate_circuit::Builder;
-    use quorate_circuit::report::ReportParameters;
-    use quorate_circuit::stage::VariableId;
-    use quorate_math::{
-        Field, PermutationShape, PrssDealer, SharingParameters, Subset, reconstruct_vector,
-    };
-    use rand::SeedableRng;
-    use rand_chacha::ChaCha8Rng;
-
-    use super::*;
-    use crate::evaluation::{Checkpoint, StageEvaluator};
-
-    /// Opens the PRSS permutation of the plan with the digest byte `plan`, or of its preparation if
-    /// `plan` equals `preparation`. Returns it with a masked copy.
-    fn open_permutation(plan: u8, preparation: u8) -> (Vec<u8>, Vec<u8>) {
-        let parameters = SharingParameters::new(3, 1).unwrap();
-        let dealer =
-            PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
-        let mut builder = Builder::new(Field::Binary);
-        let rows = builder.create_literal((0..64).collect());
-        let shape = PermutationShape {
-            block_count: 1,
-            row_length: 1,
-            block_size: 64,
-        };
-        let permuted = builder.permute_rows(rows, Subset::from_members([0]), shape);
-        builder.reveal_value(permuted);
-        builder.store_variable(VariableId(0), permuted);
-        let stage = Arc::new(builder.compile_stage());
-        let shares = [0, 1, 2].map(|party| {
-            let keys = Arc::new(dealer.build_party_keys(party).unwrap());
-            let assignment = Assignment {
-                plan: PlanDigest(Digest([plan; 32])),
-                due_at: Timestamp::default(),
-                program: Arc::new(Program::Report(ReportParameters::new(64, 1))),
-                program_context: ProgramContext {
-                    phase: match plan == preparation {
-                        true => Phase::Preparation,
-                        false => Phase::Remainder,
-                    },
-                    ..ProgramContext::from_cluster(parameters)
-                },
-                randomness: RandomnessSource::Prss(keys),
-                needs_dealers: true,
-                v1_preparation: None,
-                decided_plan: None,
-            };
-            let base =
-                Snapshot::with_no_layers(Default::default()).with_preparation(PreparationId {
-                    digest: PlanDigest(Digest([preparation; 32])),
-                    dealers: PartySet::with_all(1),
-                });
-            let randomness = Arc::new(assignment.derive_randomness(&base).unwrap());
-            let evaluator =
-                StageEvaluator::new(stage.clone(), randomness, Checkpoint::default(), [].into());
-            evaluator.unwrap().compute_shares()
-        });
-        let shares = Vec::from_iter(shares.iter().map(|share| &share[..]).enumerate());
-        let mut permutation = reconstruct_vector(Field::Binary, 2, &shares).unwrap();
-        let mut masked = permutation.split_off(64);
-        if !stage.openings[0].is_revealed {
-            std::mem::swap(&mut permutation, &mut masked);
-        }
-        (permutation, masked)
-    }
-
-    #[test]
-    fn a_plan_has_the_permutation_of_its_preparation() {
-        let (prepared, _) = open_permutation(1, 1);
-        assert_eq!(prepared, open_permutation(2, 1).0);
-        assert_ne!(prepared, open_permutation(2, 3).0);
-    }
-
-    #[test]
-    fn one_attempt_of_one_plan_has_other_masks_under_another_preparation() {
-        let [first, second] = [1, 3].map(|preparation| {
-            let (value, mut mask) = open_permutation(2, preparation);
-            Field::Binary.subtract_vector(&mut mask, &value);
-            mask
-        });
-        assert_ne!(first, second);
-    }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use quorate_math::{Field, SharingParameters, check_degree};
 use serde::{Deserialize, Serialize};
 
+use super::Assignment;
 use super::attempt::Attempt;
 use super::error::AttemptError;
 use super::withheld::Withheld;
@@ -83,7 +84,11 @@ pub struct Certificate {
 
 impl Certificate {
     /// Opens the check from exactly 2t+1 votes.
-    pub(crate) fn run_check(&self, parameters: SharingParameters) -> Result<(), AttemptError> {
+    pub(crate) fn run_check(
+        &self,
+        job: &Assignment,
+        parameters: SharingParameters,
+    ) -> Result<(), AttemptError> {
         let shares: Vec<_> = self
             .votes
             .iter()
@@ -95,7 +100,7 @@ impl Certificate {
                 cause: error.to_string(),
             }
         })?;
-        if parameters.is_dealt && !self.has_consistent_states(parameters, None) {
+        if !job.randomness.has_consistent_voters(self) {
             return Err(AttemptError::WrongMasks);
         }
         Ok(())
@@ -122,12 +127,12 @@ impl Certificate {
     }
 
     /// Verifies a certificate that was assembled elsewhere.
-    pub(crate) fn is_valid(&self, plan: PlanDigest, attempt: Attempt, roster: &Roster) -> bool {
+    pub(crate) fn is_valid(&self, job: &Assignment, attempt: Attempt, roster: &Roster) -> bool {
         let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
-            vote.is_signed(roster, party, (plan, attempt), self.claim)
+            vote.is_signed(roster, party, (job.plan, attempt), self.claim)
         };
         self.votes.len() == roster.get_parameters().get_quorum_size()
             && self.votes.iter().all(is_signed)
-            && self.run_check(roster.get_parameters()).is_ok()
+            && self.run_check(job, roster.get_parameters()).is_ok()
     }
 }

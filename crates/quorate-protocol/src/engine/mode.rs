@@ -6,13 +6,12 @@ use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
 use quorate_math::SharingParameters;
 
-use super::RandomnessSource;
 use super::attempt::Attempt;
-use super::dealt::{self, DealtMode, Decision, RecoveryBody, RecoveryOutput, SegmentPool};
+use super::dealt::{self, Decision, RecoveryBody, RecoveryOutput, SegmentPool};
 use super::error::AttemptError;
 use super::job::JobState;
 use super::progress::{Position, Readiness};
-use super::prss::{self, PrssMode};
+use super::prss;
 use super::resources::JobContext;
 use super::snapshot::CertifiedSnapshot;
 use super::task::SnapshotSource;
@@ -36,13 +35,6 @@ pub(crate) fn get_mode_properties(parameters: SharingParameters) -> &'static Mod
     match parameters.is_dealt {
         false => &prss::PROPERTIES,
         true => &dealt::PROPERTIES,
-    }
-}
-
-pub(crate) fn create_mode(randomness: &RandomnessSource) -> Box<dyn RandomnessMode> {
-    match randomness {
-        RandomnessSource::Prss(_) => Box::new(PrssMode),
-        RandomnessSource::Dealt(keys, job) => Box::new(DealtMode::new(keys.clone(), *job)),
     }
 }
 

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::machine::Buffer;
 use quorate_circuit::stage::VariableId;
 use serde::{Deserialize, Serialize};
 
@@ -137,28 +136,14 @@ impl CertifiedSnapshot {
     pub(crate) fn new(
         snapshot: Arc<Snapshot>,
         certificate: Certificate,
-        randomness: &RandomnessSource,
+        randomness: &dyn RandomnessSource,
     ) -> Option<Self> {
-        let is_dealt = matches!(randomness, RandomnessSource::Dealt(..));
-        if let RandomnessSource::Dealt(keys, _) = randomness {
-            let (claim, masks) = (certificate.claim, &snapshot.masks);
-            let sizes = masks.0.iter().map(|(&label, share)| (label, share.len()));
-            let expected =
-                MaskShares::list_masks(&snapshot.checkpoint, snapshot.position.attempt.0);
-            if !sizes.eq(expected) {
-                return None;
-            }
-            let share = masks.compute_state_share(claim.field, claim.digest)?;
-            if !certificate.has_consistent_states(keys.parameters, Some((keys.party, share))) {
-                return None;
-            }
+        if !randomness.has_valid_masks(&snapshot, &certificate) {
+            return None;
         }
         let disk_form = snapshot.is_persisted().then(|| {
             let public = encode_snapshot(&snapshot, &certificate, false);
-            match is_dealt {
-                true => Bytes::from_owner(Buffer::from(append_encoding(&public, &snapshot.masks))),
-                false => public,
-            }
+            randomness.append_masks(public, &snapshot)
         });
         Some(Self {
             snapshot,
@@ -205,24 +190,19 @@ impl CertifiedSnapshot {
         };
         (snapshot.checkpoint.variables).extend(ids.into_iter().zip(variables));
         let is_valid = certificate.claim.digest == snapshot.get_digest(assignment.plan)
-            && certificate.is_valid(assignment.plan, snapshot.position.attempt, roster);
+            && certificate.is_valid(assignment, snapshot.position.attempt, roster);
         let public = is_valid.then(|| Self {
             snapshot: Arc::new(snapshot),
             certificate,
             disk_form: None,
         })?;
-        let masks = match assignment.randomness {
-            RandomnessSource::Prss(_) => MaskShares::default(),
-            RandomnessSource::Dealt(..) if is_stored => postcard::from_bytes(rest).ok()?,
-            RandomnessSource::Dealt(..) => return Some(public),
-        };
-        public.with_masks(&assignment.randomness, masks)
+        (assignment.randomness).restore_masks(public, is_stored.then_some(rest))
     }
 
     /// Adds this party's dealt `masks`, if they are complete and agree with the certificate.
     pub(crate) fn with_masks(
         mut self,
-        randomness: &RandomnessSource,
+        randomness: &dyn RandomnessSource,
         masks: MaskShares,
     ) -> Option<Self> {
         Arc::make_mut(&mut self.snapshot).masks = masks;

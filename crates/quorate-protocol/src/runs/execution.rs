@@ -198,7 +198,7 @@ fn assign_plan(
     parameters: SharingParameters,
     plan: &HashedPlan,
     program: Arc<Program>,
-    randomness: RandomnessSource,
+    randomness: Arc<dyn RandomnessSource>,
     input_maps: InputMaps,
 ) -> Assignment {
     let due_at = plan.value.get_due_time();
@@ -223,7 +223,7 @@ fn assign_plan(
             included_banks,
             bit_input_banks,
             input_maps,
-            phase: match needs_dealers && !parameters.is_dealt {
+            phase: match needs_dealers && randomness.can_prepare_early() {
                 true => Phase::Remainder,
                 false => Phase::Whole,
             },

@@ -10,7 +10,7 @@ use super::randomness::bind_decided_plan;
 use super::{Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Job, JobRegister};
-use crate::engine::{Assignment, PreparationGrant, RandomnessSource};
+use crate::engine::{Assignment, PreparationGrant};
 use crate::ids::JobDigest;
 use crate::preparation::{AttemptState, ClusterView, Demand, Event, Priority};
 use crate::time::Timestamp;
@@ -122,8 +122,9 @@ impl Runs {
         };
         if preparation.inputs.is_some()
             && let Some(program) = job.get_program()
-            && let Ok(Some(randomness @ RandomnessSource::Prss(_))) =
+            && let Ok(Some(randomness)) =
                 (self.randomness).find_source(directory, job, preparation.key_epoch)
+            && randomness.can_prepare_early()
         {
             let assignment = Assignment {
                 plan: preparation.id.digest,

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::dealing::PairwiseKeys;
 use crate::decided_plan::Certainty;
 use crate::directory::{Directory, FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, Job, JobRegisters};
-use crate::engine::{Engine, OpenJob, RandomnessSource};
+use crate::engine::{DealtSource, Engine, OpenJob, RandomnessSource};
 use crate::ids::JobDigest;
 use crate::register::ContinuityValue;
 
@@ -45,10 +45,10 @@ impl Randomness {
         directory: &Directory,
         job: &Job,
         key_epoch: u64,
-    ) -> Result<Option<RandomnessSource>, JobFailure> {
+    ) -> Result<Option<Arc<dyn RandomnessSource>>, JobFailure> {
         Ok(match self {
-            Self::Prss => directory.find_keys(key_epoch)?.map(RandomnessSource::Prss),
-            Self::Dealt(keys, _) => Some(RandomnessSource::Dealt(keys.clone(), job.digest)),
+            Self::Prss => directory.find_keys(key_epoch)?.map(|keys| keys as _),
+            Self::Dealt(keys, _) => Some(Arc::new(DealtSource(keys.clone(), job.digest))),
         })
     }
 

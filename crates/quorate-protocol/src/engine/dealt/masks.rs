@@ -118,7 +118,7 @@ impl MaskSources {
                 masks.0.insert(label, layout.copy_mask(&segment, label)?);
             }
         }
-        certified.clone().with_masks(&assignment.randomness, masks)
+        certified.clone().with_masks(&*assignment.randomness, masks)
     }
 
     pub(crate) fn get_missing_bytes(&self) -> usize {

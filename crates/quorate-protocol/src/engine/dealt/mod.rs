@@ -8,6 +8,8 @@ mod epoch;
 mod handoff;
 mod masks;
 mod pool;
+mod slots;
+mod source;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +23,7 @@ pub(crate) use self::masks::{MaskChunk, RecoveryBody, RecoveryOutput};
 pub use self::pool::PoolBody;
 use self::pool::{Consumer, Forecast, MAX_STAGE_COUNT, forecast_stages};
 pub(crate) use self::pool::{Decision, OpenJobs, PoolOutput, SegmentPool};
+pub(crate) use self::source::DealtSource;
 use super::error::AttemptError;
 use super::job::JobState;
 use super::mode::{ModeEvent, ModeProperties, RandomnessMode, Transition};

@@ -58,11 +58,11 @@ impl Certifier {
     pub(crate) fn add_certificate(
         &mut self,
         context: &JobContext,
-        channel: Channel,
+        job: &JobView,
         other: Certificate,
     ) {
         if other.claim.layer > self.get_certified_layer()
-            && other.is_valid(channel.plan, channel.attempt, &context.engine.roster)
+            && other.is_valid(job.assignment, job.channel.attempt, &context.engine.roster)
         {
             self.set_certificate(other);
         }
@@ -114,11 +114,12 @@ impl Certifier {
     pub(crate) fn add_vote(
         &mut self,
         context: &JobContext,
-        Channel { plan, attempt, .. }: Channel,
+        job: &JobView,
         sender: PartyId,
         claim: CheckClaim,
         vote: CheckVote,
     ) -> Result<(), AttemptError> {
+        let Channel { plan, attempt, .. } = job.channel;
         if claim.layer <= self.get_certified_layer() {
             return Ok(());
         }
@@ -138,7 +139,7 @@ impl Certifier {
             let votes = select_votes(claim).map(|(&voter, (_, vote))| (voter, vote.clone()));
             let votes = votes.collect();
             let certificate = Certificate { claim, votes };
-            certificate.run_check(context.parameters)?;
+            certificate.run_check(job.assignment, context.parameters)?;
             self.set_certificate(certificate);
         }
         Ok(())
@@ -174,7 +175,7 @@ impl Certifier {
         let (party, peers) = (context.party, context.peers);
         while let Some((claim, vote)) = self.take_sendable_vote(job) {
             (job.channel).send_control(context, peers, Body::Check(claim, vote.clone()));
-            self.add_vote(context, job.channel, party, claim, vote)?;
+            self.add_vote(context, job, party, claim, vote)?;
         }
         let layer = self.get_certified_layer();
         if let Some(stage) = self.own_stages.remove(&layer)
@@ -185,7 +186,7 @@ impl Certifier {
             }
             let randomness = job.assignment.randomness.clone();
             job.channel.spawn_task(context, move || {
-                let certified = CertifiedSnapshot::new(stage.snapshot, certificate, &randomness);
+                let certified = CertifiedSnapshot::new(stage.snapshot, certificate, &*randomness);
                 JobOutput::Snapshot(SnapshotSource::OwnExecution, certified.map(Box::new))
             });
         }

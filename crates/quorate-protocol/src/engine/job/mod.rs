@@ -21,9 +21,9 @@ mod transitions;
 
 use quorate_circuit::Phase;
 
-pub use self::commit::list_snapshot_names;
 pub(crate) use self::commit::{Summary, get_summary_key};
 pub(crate) use self::preparation::PreparationGrant;
+pub(crate) use self::reports::PeerReports;
 pub(crate) use self::state::JobState;
 use super::memory::MemoryDemand;
 use super::mode::RandomnessMode;
@@ -45,7 +45,7 @@ impl Job {
     /// Creates a job that starts from its inputs.
     pub(crate) fn new(context: &mut JobContext, assignment: Assignment) -> Self {
         Self {
-            mode: super::mode::create_mode(&assignment.randomness),
+            mode: assignment.randomness.create_mode(),
             state: JobState::new(context, assignment),
         }
     }

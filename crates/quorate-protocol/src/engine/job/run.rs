@@ -81,9 +81,9 @@ impl Run {
                 openings.add_piece(context, job, sender, Piece::new(header, kind, payload))?
             }
             Body::Check(claim, vote) if is_trusted => {
-                certifier.add_vote(context, job.channel, sender, claim, vote)?
+                certifier.add_vote(context, job, sender, claim, vote)?
             }
-            Body::Certificate(other) => certifier.add_certificate(context, job.channel, other),
+            Body::Certificate(other) => certifier.add_certificate(context, job, other),
             Body::RequestPieces(layer) => openings.serve_pieces(context, job, sender, layer),
             Body::RequestValue(layer) => openings.serve_value(context, job, sender, layer),
             Body::RequestCertificate(layer) => certifier.serve_layer(context, job, sender, layer),

@@ -109,7 +109,7 @@ impl JobState {
             phase: RunPhase::Running(Run::from_inputs(context, &assignment, attempt)),
             reports: PeerReports::new(context.parameters, numbering),
             committee: Committee::new(context, &assignment),
-            commit: Commit::new(mode.has_private_masks),
+            commit: Commit::new(assignment.randomness.create_slots()),
             outcome: OutcomeAgreement::default(),
             is_admitted: false,
             grant: None,

@@ -1,6 +1,9 @@
 //! Randomness from PRSS. A party derives any mask at any time, so one copy of a certified snapshot
 //! is all that it needs to continue a job.
 
+mod slot;
+mod source;
+
 use std::time::Duration;
 
 use quorate_circuit::machine::BitShares;

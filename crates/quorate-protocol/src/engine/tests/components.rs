@@ -21,7 +21,7 @@ use crate::engine::progress::{Position, Progress};
 use crate::engine::resources::{JobContext, Resources};
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::SnapshotSource;
-use crate::engine::{Attempt, Body, PieceKind, RandomnessSource};
+use crate::engine::{Attempt, Body, DealtSource, PieceKind, RandomnessSource};
 use crate::ids::{Digest, JobDigest, PartyId};
 use crate::roster::Roster;
 use crate::time::Timestamp;
@@ -45,12 +45,12 @@ fn run_test(mode: Mode, test: impl FnOnce(&mut Job, &mut JobContext)) {
         roster.get_parties().without_party(party),
     );
     let dealer = PrssDealer::generate_seeds(parameters, random).unwrap();
-    let randomness = match mode {
-        Mode::Prss => RandomnessSource::Prss(dealer.build_party_keys(0).unwrap().into()),
-        Mode::Dealt => RandomnessSource::Dealt(
+    let randomness: Arc<dyn RandomnessSource> = match mode {
+        Mode::Prss => Arc::new(dealer.build_party_keys(0).unwrap()),
+        Mode::Dealt => Arc::new(DealtSource(
             PairwiseKeys::new(&roster, &identity, party).into(),
             JobDigest(Digest([1; 32])),
-        ),
+        )),
     };
     let mut assignment = build_assignment(mode, randomness);
     assignment.decided_plan = Some(DecidedPlan::from_test_digest(assignment.plan));
@@ -87,7 +87,7 @@ fn build_snapshot(job: &Job, needs_dealers: bool) -> CertifiedSnapshot {
     CertifiedSnapshot::new(
         Arc::new(snapshot),
         certificate,
-        &job.state.assignment.randomness,
+        &*job.state.assignment.randomness,
     )
     .unwrap()
 }
@@ -235,7 +235,7 @@ fn snapshot_is_rejected_under_other_keys_unless_it_has_no_key_digest() {
         let dealer = PrssDealer::generate_seeds(parameters, random).unwrap();
         let keys = dealer.build_party_keys(0).unwrap();
         let keys = keys.with_setup_digest([byte; 32]);
-        build_assignment(Mode::Prss, RandomnessSource::Prss(keys.into()))
+        build_assignment(Mode::Prss, Arc::new(keys))
     });
     let (plan, own_digest) = (assignments[0].plan, assignments[0].get_key_digest());
     for (key_digest, expected) in [(own_digest, [true, false]), (None, [true, true])] {
@@ -258,9 +258,10 @@ fn snapshot_is_rejected_under_other_keys_unless_it_has_no_key_digest() {
         });
         let votes = votes.collect();
         let certificate = Certificate { claim, votes };
-        let data = CertifiedSnapshot::new(snapshot.into(), certificate, &assignments[0].randomness)
-            .unwrap()
-            .encode_for_peer(false);
+        let data =
+            CertifiedSnapshot::new(snapshot.into(), certificate, &*assignments[0].randomness)
+                .unwrap()
+                .encode_for_peer(false);
         let is_accepted = |assignment| {
             CertifiedSnapshot::decode_verified(&data, assignment, &roster, None, false).is_some()
         };

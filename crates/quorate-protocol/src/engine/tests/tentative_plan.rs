@@ -10,8 +10,8 @@ use crate::action::{Action, Outbox};
 use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
 use crate::engine::{
-    self, Assignment, Body, Engine, EngineConfig, EngineEvent, OpenJob, PreparationGrant,
-    RandomnessSource,
+    self, Assignment, Body, DealtSource, Engine, EngineConfig, EngineEvent, OpenJob,
+    PreparationGrant, RandomnessSource,
 };
 use crate::message::Message;
 use crate::message::TaskOutput;
@@ -70,7 +70,7 @@ fn get_report_parameters() -> ReportParameters {
     }
 }
 
-pub(super) fn build_assignment(mode: Mode, randomness: RandomnessSource) -> Assignment {
+pub(super) fn build_assignment(mode: Mode, randomness: Arc<dyn RandomnessSource>) -> Assignment {
     Assignment {
         plan: PLAN,
         due_at: Timestamp::default(),
@@ -107,9 +107,9 @@ impl Cluster {
             let keys = (dealer.build_party_keys(party.to_index())).expect("a valid party");
             let (config, stored) = (EngineConfig::default(), StoredState::default());
             let mut engine = Engine::new(config, roster.clone(), Arc::new(identity), &stored);
-            let randomness = match mode {
-                Mode::Dealt => RandomnessSource::Dealt(pairwise_keys.clone(), JOB),
-                Mode::Prss => RandomnessSource::Prss(Arc::new(keys)),
+            let randomness: Arc<dyn RandomnessSource> = match mode {
+                Mode::Dealt => Arc::new(DealtSource(pairwise_keys.clone(), JOB)),
+                Mode::Prss => Arc::new(keys),
             };
             let assignment = build_assignment(mode, randomness);
             if mode == Mode::Dealt {

@@ -1,17 +1,15 @@
 //! The certified snapshot of a job: what is in memory, what is on disk and what is committed.
 
 mod reading;
-mod slots;
 mod summary;
 mod writing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use self::slots::Slots;
-pub use self::slots::list_snapshot_names;
 pub(crate) use self::summary::{Summary, get_summary_key};
 use crate::engine::progress::Position;
+use crate::engine::slots::Slots;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::ids::PartyId;
 use crate::storage::WriteId;
@@ -21,7 +19,6 @@ use crate::time::Timestamp;
 const MAX_FAILED_READ_COUNT: u32 = 5;
 
 /// The certified snapshot of a job, in memory and on disk.
-#[derive(Default)]
 pub(crate) struct Commit {
     /// `None` with a stored result means that the result is read on demand.
     cache: Option<Arc<CertifiedSnapshot>>,
@@ -40,16 +37,25 @@ pub(crate) struct Commit {
     /// The view and the token of each requested release.
     waiting_releases: Vec<(usize, u64)>,
     next_release_at: Timestamp,
-    /// Present if snapshots have private masks. Then `stored` is the snapshot that was last in use, and a
-    /// greater position does not stand in for a smaller one.
-    slots: Option<Slots>,
+    slots: Box<dyn Slots>,
 }
 
 impl Commit {
-    pub(crate) fn new(has_private_masks: bool) -> Self {
+    pub(crate) fn new(slots: Box<dyn Slots>) -> Self {
         Self {
-            slots: has_private_masks.then(Slots::default),
-            ..Self::default()
+            cache: None,
+            last_used_at: Timestamp::default(),
+            stored: None,
+            write: None,
+            next_write_at: Timestamp::default(),
+            is_reading: false,
+            failed_read_counts: [0; 2],
+            committed: None,
+            finished_at: None,
+            waiting_peers: BTreeMap::new(),
+            waiting_releases: Vec::new(),
+            next_release_at: Timestamp::default(),
+            slots,
         }
     }
 
@@ -64,20 +70,16 @@ impl Commit {
     }
 
     pub(crate) fn get_retained(&self) -> Option<Position> {
-        self.slots.as_ref()?.get_other_position(self.stored)
+        self.slots.get_other_position(self.stored)
     }
 
     /// Returns whether the snapshot at `position` needs no write.
     pub(crate) fn is_on_disk(&self, position: Position) -> bool {
-        self.slots
-            .as_ref()
-            .map_or(self.stored >= Some(position), |slots| {
-                slots.contains(position)
-            })
+        self.slots.contains(self.stored, position)
     }
 
     pub(crate) fn take_loaded_snapshots(&mut self) -> Vec<CertifiedSnapshot> {
-        (self.slots.as_mut()).map_or_else(Vec::new, Slots::take_loaded_snapshots)
+        self.slots.take_loaded_snapshots()
     }
 
     pub(crate) fn get_certified(&self) -> Option<Position> {
@@ -85,7 +87,7 @@ impl Commit {
             .cache
             .as_ref()
             .map(|certified| certified.snapshot.position);
-        let is_final = self.slots.is_none() || self.is_result_committed();
+        let is_final = !self.slots.allows_rollback() || self.is_result_committed();
         cached.or(self
             .stored
             .filter(|position| position.is_result && is_final))
@@ -118,10 +120,7 @@ impl Commit {
 
     /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.
     pub(crate) fn is_result_committed(&self) -> bool {
-        let is_committed = match self.slots {
-            Some(_) => self.committed == self.stored,
-            None => self.committed >= self.stored,
-        };
+        let is_committed = self.slots.covers_position(self.committed, self.stored);
         self.stored.is_some_and(|position| position.is_result) && is_committed
     }
 

@@ -35,8 +35,7 @@ impl Commit {
     /// Reads the snapshots on this party's disk.
     pub(crate) fn start_read(&mut self, context: &mut Context, plan: PlanDigest) {
         if !std::mem::replace(&mut self.is_reading, true) {
-            let slots = self.slots.as_mut();
-            for name in slots.map_or(vec![plan], |slots| slots.start_read(plan).to_vec()) {
+            for name in self.slots.start_read(plan) {
                 (context.outbox).push_action(Action::ReadBlob(BlobName::Checkpoint(name)));
             }
         }
@@ -60,23 +59,18 @@ impl Commit {
         (slot, certified): (usize, Option<&CertifiedSnapshot>),
         is_running: bool,
     ) -> DiskContent {
-        let mut content = DiskContent::default();
-        let Some(slots) = &mut self.slots else {
-            self.is_reading = false;
-            let position = certified.map(|certified| certified.snapshot.position);
-            content.is_result_lost = self.stored != position && self.discard_result(context, plan);
-            return content;
+        let (content, is_writing) = ((slot, certified), self.write.is_some());
+        let Some(content) = (self.slots).finish_read(content, self.stored, is_writing, is_running)
+        else {
+            return DiskContent::default();
         };
-        if let Some(positions) = slots.finish_read(slot, certified, self.write.is_some()) {
-            self.is_reading = false;
-            let found = positions.into_iter().flatten();
-            if self.stored.is_none() || !positions.contains(&self.stored) {
-                content.is_result_lost = !is_running && self.discard_result(context, plan);
-                self.stored = found.clone().max();
-            }
-            content.latest_attempt = found.map(|position| position.attempt).max();
+        self.is_reading = false;
+        let is_result_lost = content.is_stored_missing && self.discard_result(context, plan);
+        self.stored = content.replacement.unwrap_or(self.stored);
+        DiskContent {
+            is_result_lost,
+            latest_attempt: content.latest_attempt,
         }
-        content
     }
 
     /// Replaces the snapshot in memory. Without `used_at`, a result is evicted once it is committed.

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use super::{Commit, Summary, get_summary_key};
 use crate::engine::EngineEvent;
-use crate::engine::corroboration::Corroboration;
 use crate::engine::job::committee::Committee;
 use crate::engine::job::state::JobView;
 use crate::engine::message::Body;
-use crate::engine::progress::{Position, Progress};
+use crate::engine::progress::Position;
 use crate::engine::resources::JobContext;
 use crate::engine::round::compute_result_shares;
+use crate::engine::slots::KnownPositions;
 use crate::engine::task::JobOutput;
 use crate::ids::{PartyId, encode_value};
 use crate::peers::timeouts::SLOW_WRITE_DURATION;
@@ -56,8 +56,8 @@ impl Commit {
         let (_, position, _) = self.write.take()?;
         if !is_durable {
             self.next_write_at = now + RETRY_DELAY;
-        } else if let Some(slots) = &mut self.slots {
-            slots.finish_write(position);
+        } else {
+            self.slots.finish_write(position);
         }
         is_durable.then_some(position)
     }
@@ -79,24 +79,24 @@ impl Commit {
         };
         let position = certified.snapshot.position;
         let is_stored = self.is_on_disk(position);
-        let is_disk_free = self.write.is_none() && !(self.is_reading && self.slots.is_some());
+        let is_disk_free =
+            self.write.is_none() && !(self.is_reading && self.slots.allows_rollback());
         let is_withheld = position.is_result && !job.may_release;
         if !(is_stored || is_withheld || job.assignment.is_preparation())
             && is_disk_free
             && now >= self.next_write_at
             && let Some(data) = certified.disk_form.clone()
         {
-            let slots = self.slots.as_mut();
-            let name = slots.map_or(plan, |slots| slots.start_write(plan, self.committed));
+            let name = self.slots.start_write(plan, self.committed);
             let id = context.outbox.write_blob(BlobName::Checkpoint(name), data);
             self.write = Some((id, position, now));
-        } else if is_stored && is_disk_free && self.slots.is_some() {
+        } else if is_stored && is_disk_free && self.slots.allows_rollback() {
             // The slot with `position` becomes the one in use.
             if self.stored != Some(position) || (position.is_result && self.finished_at.is_none()) {
                 self.set_stored(context, job, members, position);
             }
-            if let (true, Some(slots)) = (self.is_result_committed(), &mut self.slots) {
-                slots.delete_other(context, plan, position);
+            if self.is_result_committed() {
+                self.slots.delete_other(context, plan, position);
             }
         }
         for (peer, has_preparation) in std::mem::take(&mut self.waiting_peers) {
@@ -146,48 +146,19 @@ impl Commit {
         job: &JobView,
         members: &Committee,
     ) {
-        let list_peers = || job.reports.iter_progress(context.peers);
-        let stored = list_peers().filter_map(|(_, peer)| peer.stored);
+        let stored = (job.reports.iter_progress(context.peers)).filter_map(|(_, peer)| peer.stored);
         let mut positions = Vec::from_iter(stored.chain(self.stored));
         positions.sort_unstable_by(|left, right| right.cmp(left));
-        let quorum_position = (positions.get(context.parameters.get_quorum_size() - 1)).copied();
-        let was_committed = self.is_result_committed();
-        self.committed = if self.slots.is_some() {
-            self.find_committed_slot(context, job, quorum_position)
-        } else {
-            // If t+1 peers report the result as committed, this party needs no count of its own.
-            let reports = list_peers()
-                .filter(|(_, progress)| progress.is_result_committed)
-                .filter_map(|(peer, progress)| Some((peer, progress.stored?)));
-            let reported = Corroboration::new(context.parameters).find_greatest(reports);
-            self.committed.max(quorum_position).max(reported)
+        let known = KnownPositions {
+            stored: self.stored,
+            committed: self.committed,
+            quorum: (positions.get(context.parameters.get_quorum_size() - 1)).copied(),
         };
+        let was_committed = self.is_result_committed();
+        self.committed = self.slots.find_committed(context, job.reports, known);
         if !was_committed {
             self.write_summary(context, job, members);
         }
-    }
-
-    /// Returns the committed snapshot with private masks, which 2t+1 parties must have as such.
-    fn find_committed_slot(
-        &self,
-        context: &JobContext,
-        job: &JobView,
-        quorum_position: Option<Position>,
-    ) -> Option<Position> {
-        let is_committed = |&position: &Position| {
-            let is_reported =
-                |peer: &Progress| peer.is_result_committed && peer.stored == Some(position);
-            let holders = job.reports.find_peers(context.peers, |peer| {
-                [peer.stored, peer.retained].contains(&Some(position))
-            });
-            self.committed == Some(position)
-                || holders.len() + usize::from(self.is_on_disk(position))
-                    >= context.parameters.get_quorum_size()
-                || job.reports.find_peers(holders, is_reported).len() > context.parameters.threshold
-        };
-        let own = self.stored.filter(is_committed);
-        let greatest = (own.max(self.committed)).max(quorum_position.filter(is_committed));
-        own.filter(|position| position.is_result).or(greatest)
     }
 
     fn write_summary(&self, context: &mut JobContext, job: &JobView, members: &Committee) {
