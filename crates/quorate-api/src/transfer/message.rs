@@ -7,6 +7,7 @@ use quorate_types::identity::Signature;
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use serde::{Deserialize, Serialize};
 
+use super::packing::PackedPart;
 use crate::client_frame::deserialize_blob;
 use crate::job_id::JobId;
 use crate::refusal::Refusal;
@@ -124,33 +125,33 @@ impl BundleData {
             return payload.clone();
         }
         let bundles = Vec::from_iter(payloads.iter().filter_map(Self::from_payload));
-        let lists = Vec::from_iter(bundles.iter().flat_map(|bundle| &bundle.part_lists));
+        let lists = bundles.iter().flat_map(|bundle| &bundle.part_lists);
         let header = bundles.first().map(|bundle| bundle.header.clone());
-        encode_value(&(header.unwrap_or_default(), lists)).into()
+        encode_lists(&header.unwrap_or_default(), lists)
     }
 
     /// Returns one encoding for each list.
     pub fn into_payloads(self) -> Vec<Bytes> {
-        let encode_list = |list| encode_value(&(&self.header, vec![list])).into();
-        self.part_lists.into_iter().map(encode_list).collect()
+        let encode_list = |list| encode_lists(&self.header, [list]);
+        self.part_lists.iter().map(encode_list).collect()
     }
 
     /// Returns one encoding for each list of `payload`, if it has one list or `party_count`.
     pub fn split_payload(payload: Bytes, party_count: usize) -> Option<Vec<Bytes>> {
-        let bundle = Self::from_payload(&payload)?;
-        match bundle.part_lists.len() {
+        match decode_lists(&payload)?.1.len() {
             1 => Some(vec![payload]),
-            count => (count == party_count).then(|| bundle.into_payloads()),
+            count if count == party_count => Self::from_payload(&payload).map(Self::into_payloads),
+            _ => None,
         }
     }
 
-    /// Decodes `payload` without copying it.
+    /// Decodes `payload`. Only the parts that were not packed keep it in memory.
     pub fn from_payload(payload: &Bytes) -> Option<Self> {
         let (header, lists) = decode_lists(payload)?;
-        let share_list = |list: Vec<_>| list.into_iter().map(|part| payload.slice_ref(part));
+        let unpack_list = |list: &PartList| list.iter().map(|part| part.to_part(payload)).collect();
         Some(Self {
-            header: payload.slice_ref(header),
-            part_lists: (lists.into_iter().map(|list| share_list(list).collect())).collect(),
+            header: Bytes::copy_from_slice(header),
+            part_lists: lists.iter().map(unpack_list).collect::<Option<_>>()?,
         })
     }
 
@@ -163,10 +164,15 @@ impl BundleData {
     }
 }
 
-type PartLists<'a> = Vec<Vec<&'a [u8]>>;
+type PartList<'a> = Vec<PackedPart<&'a [u8]>>;
 
-/// Checks each count before it allocates, since an empty part has one byte and its handle has 32.
-fn decode_lists(payload: &[u8]) -> Option<(&[u8], PartLists<'_>)> {
+fn encode_lists<'a>(header: &Bytes, lists: impl IntoIterator<Item = &'a Vec<Bytes>>) -> Bytes {
+    let pack_list = |list: &Vec<_>| Vec::from_iter(list.iter().map(PackedPart::from_part));
+    encode_value(&(header, Vec::from_iter(lists.into_iter().map(pack_list)))).into()
+}
+
+/// Checks each count before it allocates, since an empty part has two bytes and its handle has 32.
+fn decode_lists(payload: &[u8]) -> Option<(&[u8], Vec<PartList<'_>>)> {
     let mut input = postcard::Deserializer::from_bytes(payload);
     let header = Deserialize::deserialize(&mut input).ok()?;
     let is_allowed = |count: &usize| *count <= crate::limits::MAX_BUNDLE_PART_COUNT;

@@ -7,6 +7,7 @@
 
 mod message;
 mod outgoing;
+mod packing;
 mod route;
 mod sender;
 

@@ -13,6 +13,8 @@ use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
 
 const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(4);
+/// How long the second copy of a bundle at a silent forwarder yields to the first copies of others.
+const DEFERRAL_DURATION: Duration = Duration::from_secs(3);
 
 /// The state of the copy for one receiver.
 #[derive(Clone, Default)]
@@ -39,6 +41,10 @@ pub(super) struct Outgoing {
     storing_parties: PartySet,
     refusing_parties: PartySet,
     finished_at: Option<Timestamp>,
+    /// The number of transfers that the sender had started before this one.
+    sequence_number: u64,
+    /// Set once a silent forwarder has kept its copy. Until this time, later transfers go first.
+    deferred_until: Option<Timestamp>,
 }
 
 impl Outgoing {
@@ -47,6 +53,7 @@ impl Outgoing {
         payloads: Vec<Bytes>,
         receivers: PartySet,
         required_count: usize,
+        sequence_number: u64,
     ) -> Self {
         let copy_count = (receivers.iter().last()).map_or(0, |party| party.to_index() + 1);
         Self {
@@ -58,6 +65,8 @@ impl Outgoing {
             storing_parties: PartySet::default(),
             refusing_parties: PartySet::default(),
             finished_at: None,
+            sequence_number,
+            deferred_until: None,
         }
     }
 
@@ -147,6 +156,27 @@ impl Outgoing {
         let copy = self.copies.get(party.to_index())?;
         let is_complete = copy.confirmed_bytes == self.get_payload(party).len() as u64;
         (is_complete && !copy.targets.is_empty()).then_some(copy.changed_at)
+    }
+
+    /// Returns whether `party` has targets, and every range for it is queued or has arrived.
+    pub(super) fn is_delegated_to(&self, party: PartyId) -> bool {
+        self.copies.get(party.to_index()).is_some_and(|copy| {
+            !copy.targets.is_empty() && copy.sent_bytes == self.get_payload(party).len() as u64
+        })
+    }
+
+    /// Lets later transfers go first, because a forwarder that is only frozen completes this one.
+    pub(super) fn defer_transfer(&mut self, now: Timestamp) {
+        self.deferred_until.get_or_insert(now + DEFERRAL_DURATION);
+    }
+
+    pub(super) fn was_deferred(&self) -> bool {
+        self.deferred_until.is_some()
+    }
+
+    /// Returns the key by which the transfers share a link.
+    pub(super) fn get_sort_key(&self, now: Timestamp) -> (bool, u64) {
+        (Some(now) < self.deferred_until, self.sequence_number)
     }
 
     /// Asks the receiver `party` to forward the bundle to the receivers that have no outcome.

@@ -88,6 +88,8 @@ pub(super) enum Route {
 pub(super) struct RouteSelector {
     mode: Mode,
     failed_forwarders: PartySet,
+    /// The parties that are no candidates until they return the receipt of another party.
+    silent_parties: PartySet,
     /// When each party last answered, or owed no answer.
     heard_at: BTreeMap<PartyId, Timestamp>,
     rates: BTreeMap<PartyId, RateSample>,
@@ -105,6 +107,7 @@ impl RouteSelector {
         Self {
             mode: start_probe(now),
             failed_forwarders: PartySet::default(),
+            silent_parties: PartySet::default(),
             heard_at: BTreeMap::new(),
             rates: BTreeMap::new(),
             silence_timeout: MIN_SILENCE_TIMEOUT,
@@ -134,6 +137,9 @@ impl RouteSelector {
         status: &TransferStatus,
     ) {
         self.heard_at.insert(party, now);
+        if status.outcomes.iter().any(|(signer, _)| *signer != party) {
+            self.silent_parties = self.silent_parties.without_party(party);
+        }
         if !status.can_forward {
             self.failed_forwarders.insert(party);
         }
@@ -159,7 +165,9 @@ impl RouteSelector {
             Mode::Forwarding(forwarder) => *forwarder != party || now < self.saturated_until,
             Mode::Direct { .. } | Mode::Fallback(_) => false,
         };
-        self.rates.insert(party, rate);
+        if rate.size_bytes > 0 {
+            self.rates.insert(party, rate);
+        }
         let is_slower_than =
             |mbit| rate.duration > compute_transmission_time(rate.size_bytes, mbit);
         let min_bytes = if is_complete {
@@ -190,6 +198,14 @@ impl RouteSelector {
         }
     }
 
+    /// Returns what the link has carried to `party` since its last answer, if it is silent.
+    pub(super) fn estimate_buffered_bytes(&self, now: Timestamp, party: PartyId) -> Option<u64> {
+        let (rate, heard_at) = self.rates.get(&party).zip(self.heard_at.get(&party))?;
+        let sample_count = (now - *heard_at).div_duration_f64(rate.duration);
+        let size_bytes = (rate.size_bytes as f64 * sample_count) as u32;
+        (self.silent_parties.contains(party)).then_some(size_bytes.into())
+    }
+
     /// Returns the route for `transfers`, oldest first. `candidates` are reachable, nearest first.
     pub(super) fn select_route(
         &mut self,
@@ -212,7 +228,9 @@ impl RouteSelector {
                 self.restart_timers(now);
             }
             if self.has_mode_failed(now, transfers, candidates, has_direct_quorum) {
-                self.mode = start_probe(now);
+                let successor = self.find_successor(now, candidates);
+                self.heard_at.extend(successor.map(|party| (party, now)));
+                self.mode = successor.map_or(start_probe(now), Mode::Forwarding);
             }
             self.advance_probe(now, oldest, candidates);
         }
@@ -222,6 +240,19 @@ impl RouteSelector {
             Mode::Probing { parties, .. } => Route::Probe(parties.keys().copied().collect()),
             Mode::Forwarding(party) => Route::Through(*party),
         }
+    }
+
+    /// Returns the party that replaces a silent forwarder without a probe, which would send two copies
+    /// over a link that is known to be slow. The second failure in a row starts a probe.
+    fn find_successor(&self, now: Timestamp, candidates: &[PartyId]) -> Option<PartyId> {
+        let is_first_silence = self.silence_timeout <= 2 * MIN_SILENCE_TIMEOUT
+            && matches!(self.mode, Mode::Forwarding(party) if self.silent_parties.contains(party));
+        let successor = (candidates.iter().copied()).find(|&party| self.is_usable(party));
+        successor.filter(|_| is_first_silence && now < self.saturated_until)
+    }
+
+    fn is_usable(&self, party: PartyId) -> bool {
+        !(self.failed_forwarders | self.silent_parties).contains(party)
     }
 
     /// The answers that arrived during a freeze of this process may not have been read yet.
@@ -262,16 +293,24 @@ impl RouteSelector {
                 if !is_backlogged(party) {
                     self.heard_at.insert(party, now);
                 }
-                self.exclude_silent_parties(now, PartySet::from_iter([party]));
+                // Within a copy, the next confirmation needs no round trip. A false alarm wastes
+                // little, because the copy is not cancelled.
+                let is_within_copy = iter_unfinished().any(|transfer| {
+                    transfer.is_delegated_to(party)
+                        && transfer.get_confirmed_bytes(party) > 0
+                        && transfer.get_unconfirmed_bytes(party) > 0
+                });
+                let timeout = self.silence_timeout / if is_within_copy { 3 } else { 1 };
+                self.exclude_silent_parties(now, PartySet::from_iter([party]), timeout);
                 if iter_unfinished().any(|transfer| is_forwarding_overdue(now, transfer, party)) {
                     self.failed_forwarders.insert(party);
                 }
-                self.failed_forwarders.contains(party) || !candidates.contains(&party)
+                !self.is_usable(party) || !candidates.contains(&party)
             }
         }
     }
 
-    fn exclude_silent_parties(&mut self, now: Timestamp, parties: PartySet) {
+    fn exclude_silent_parties(&mut self, now: Timestamp, parties: PartySet, min_timeout: Duration) {
         let estimate_pause = |rate: &RateSample| {
             rate.duration
                 .min(MAX_SILENCE_TIMEOUT)
@@ -279,13 +318,13 @@ impl RouteSelector {
         };
         let is_silent = |party: &PartyId| {
             let rate = self.rates.get(party).filter(|rate| rate.size_bytes > 0);
-            let timeout = self.silence_timeout + rate.map_or(MIN_SILENCE_TIMEOUT, estimate_pause);
+            let timeout = min_timeout + rate.map_or(MIN_SILENCE_TIMEOUT, estimate_pause);
             (self.heard_at.get(party))
                 .is_some_and(|&time| now - time > timeout.min(MAX_SILENCE_TIMEOUT))
         };
         let silent_parties: PartySet = parties.iter().filter(is_silent).collect();
         if !silent_parties.is_empty() {
-            self.failed_forwarders = self.failed_forwarders | silent_parties;
+            self.silent_parties = self.silent_parties | silent_parties;
             self.silence_timeout = (self.silence_timeout * 2).min(MAX_SILENCE_TIMEOUT);
         }
     }
@@ -302,11 +341,12 @@ impl RouteSelector {
         let is_complete = |party| transfer.get_confirmed_bytes(party) == transfer.get_size_bytes();
         let awaited = (parties.iter())
             .filter(|&(&party, answered_at)| answered_at.is_none() || !is_complete(party));
-        self.exclude_silent_parties(now, awaited.map(|(&party, _)| party).collect());
+        let awaited = awaited.map(|(&party, _)| party).collect();
+        self.exclude_silent_parties(now, awaited, self.silence_timeout);
         let mut usable = candidates.to_vec();
-        usable.retain(|&party| !self.failed_forwarders.contains(party));
+        usable.retain(|&party| self.is_usable(party));
         if usable.is_empty() && !candidates.is_empty() {
-            self.failed_forwarders = PartySet::default();
+            (self.failed_forwarders, self.silent_parties) = Default::default();
             self.mode = Mode::Fallback(now + FALLBACK_DURATION);
             return;
         }

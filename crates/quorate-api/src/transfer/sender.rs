@@ -46,6 +46,7 @@ pub struct Sender {
     selector: RouteSelector,
     route: Route,
     transfers: Vec<Outgoing>,
+    started_count: u64,
     confirmed_bytes: u64,
     /// While explicit shares lack receipts, when their confirmed bytes no longer prove a fast link.
     saturated_at: Option<Timestamp>,
@@ -60,6 +61,7 @@ impl Sender {
             selector: RouteSelector::new(Timestamp::default()),
             route: Route::Probe(PartySet::default()),
             transfers: Vec::new(),
+            started_count: 0,
             confirmed_bytes: 0,
             saturated_at: None,
             outputs: Vec::new(),
@@ -76,7 +78,9 @@ impl Sender {
         required_count: usize,
     ) {
         self.remove_transfer(&id);
-        (self.transfers).push(Outgoing::new(id, payloads, receivers, required_count));
+        let transfer = Outgoing::new(id, payloads, receivers, required_count, self.started_count);
+        self.transfers.push(transfer);
+        self.started_count += 1;
     }
 
     /// Ends a transfer and cancels its queued ranges.
@@ -194,6 +198,7 @@ impl Sender {
         self.remove_transfers(|transfer| is_expired(now, transfer));
         self.limit_lingering_transfers();
         self.update_route(now, reachable_parties);
+        self.transfers.sort_by_key(|entry| entry.get_sort_key(now));
         let reachable: PartySet = reachable_parties.iter().copied().collect();
         let oldest_index = self.transfers.iter().position(|entry| !entry.is_finished());
         self.saturated_at = oldest_index.map(|_| {
@@ -206,6 +211,10 @@ impl Sender {
             let mut parties = match self.route {
                 Route::Direct | Route::Fallback => transfer.get_pending_receivers(),
                 Route::Probe(parties) if Some(index) == oldest_index => parties,
+                Route::Through(party) if transfer.is_finished() && transfer.was_deferred() => {
+                    cancel_copies(transfer, PartySet::from_iter([party]), &mut self.outputs);
+                    PartySet::default()
+                }
                 Route::Through(party)
                     if !transfer.is_finished() || transfer.get_confirmed_bytes(party) > 0 =>
                 {
@@ -262,6 +271,11 @@ impl Sender {
         if self.strategy == Strategy::Adaptive {
             tracing::debug!(?route, "the route of the uploads changed");
         }
+        if let (Route::Through(party), Route::Through(_)) = (previous, route)
+            && let Some(buffered_bytes) = self.selector.estimate_buffered_bytes(now, party)
+        {
+            return self.leave_silent_forwarder(now, party, buffered_bytes);
+        }
         let stopped_parties = match previous {
             // Its ranges are too large to measure a slow link with.
             Route::Direct => get_parties(previous),
@@ -273,6 +287,22 @@ impl Sender {
                 parties
                     .iter()
                     .for_each(|party| transfer.schedule_query(party));
+            }
+        }
+    }
+
+    /// Completes the copies of which `party` has probably got half, and cancels its others.
+    /// `buffered_bytes` have crossed the link without a confirmation.
+    fn leave_silent_forwarder(&mut self, now: Timestamp, party: PartyId, buffered_bytes: u64) {
+        let mut unconfirmed_bytes = 0;
+        for transfer in &mut self.transfers {
+            unconfirmed_bytes += transfer.get_unconfirmed_bytes(party);
+            if transfer.is_delegated_to(party)
+                && unconfirmed_bytes <= buffered_bytes + transfer.get_size_bytes() / 2
+            {
+                transfer.defer_transfer(now);
+            } else {
+                cancel_copies(transfer, PartySet::from_iter([party]), &mut self.outputs);
             }
         }
     }

@@ -128,6 +128,7 @@ impl Receiver {
                 let party = self.party;
                 self.get_sender(id)
                     .record_outcome(context.now, party, id, &outcome);
+                self.send_receipt_to_bank(context, id, &outcome);
                 self.publish_outcomes(context, id, vec![(party, outcome)]);
                 self.advance_transfer(context, id);
             }
@@ -390,6 +391,30 @@ impl Receiver {
                 self.handle_outcome(context, id, Some(Err(refusal)));
             }
             None => {}
+        }
+    }
+
+    /// Lets the receipt for a forwarded bundle bypass the forwarder, which may freeze before it has
+    /// returned it.
+    fn send_receipt_to_bank(
+        &self,
+        context: &mut Context,
+        id: &TransferId,
+        outcome: &StorageOutcome,
+    ) {
+        let bank = Upstream::Peer(id.bank);
+        let transfer = self.banks[id.bank.to_index()].transfers.get(id);
+        let mut upstreams = transfer.into_iter().flat_map(Incoming::iter_upstreams);
+        if outcome.is_ok()
+            && id.bank != self.party
+            && upstreams.all(|upstream| !upstream.is_client() && upstream != bank)
+        {
+            let status = TransferStatus {
+                can_forward: true,
+                outcomes: vec![(self.party, outcome.clone())],
+                ..TransferStatus::default()
+            };
+            send_status(context, bank, id, status);
         }
     }
 

@@ -33,6 +33,8 @@ struct Node {
     downlink_free_us: u64,
     sent_bytes: usize,
     is_frozen: bool,
+    /// The messages that have arrived during a freeze.
+    unread_messages: Vec<(PartyId, Message)>,
     drops_ranges: bool,
 }
 
@@ -76,6 +78,7 @@ impl Network {
             downlink_free_us: 0,
             sent_bytes: 0,
             is_frozen: false,
+            unread_messages: Vec::new(),
             drops_ranges: false,
         };
         Self {
@@ -139,11 +142,10 @@ impl Network {
                 .filter(|entry| entry.key().0 <= self.now_us)
             {
                 let (sender, party, message) = entry.remove();
-                self.run_party(party, |receiver, context| {
-                    receiver.handle_message(context, sender, message)
-                });
+                (self.nodes[party.to_index()].unread_messages).push((sender, message));
             }
             for party in PartySet::with_all(PARTY_COUNT).iter() {
+                self.deliver_messages(party);
                 if self.now_us.is_multiple_of(20_000) {
                     self.run_party(party, |receiver, context| {
                         receiver.handle_tick(context, &[])
@@ -151,6 +153,18 @@ impl Network {
                 }
                 self.transmit_ranges(party);
             }
+        }
+    }
+
+    fn deliver_messages(&mut self, party: PartyId) {
+        let node = &mut self.nodes[party.to_index()];
+        if node.is_frozen {
+            return;
+        }
+        for (sender, message) in std::mem::take(&mut node.unread_messages) {
+            self.run_party(party, |receiver, context| {
+                receiver.handle_message(context, sender, message)
+            });
         }
     }
 
@@ -396,4 +410,35 @@ fn the_burst_at_a_thawed_forwarder_is_not_taken_for_a_fast_link() {
         let copy_count = network.count_sent_copies(BANK);
         assert!(copy_count < 34.5, "{copy_count}");
     }
+}
+
+#[test]
+fn frozen_forwarders_cost_neither_idle_time_nor_a_second_copy() {
+    for first_freeze_ms in [1000, 1090, 1180] {
+        let mut network = Network::new(10);
+        network.start_transfers(30);
+        network.run_for(Duration::from_millis(first_freeze_ms));
+        // The first forwarder is chosen again after its freeze.
+        for index in [1, 2, 1] {
+            network.nodes[index].is_frozen = true;
+            network.run_for(Duration::from_secs(2));
+            network.nodes[index].is_frozen = false;
+        }
+        // 30 copies take 8,160 ms.
+        network.run_for(Duration::from_millis(2800 - first_freeze_ms));
+        assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 30);
+        let copy_count = network.count_sent_copies(BANK);
+        assert!(copy_count < 32.0, "{copy_count}");
+    }
+}
+
+#[test]
+fn bundles_at_a_forwarder_that_never_returns_do_not_wait_for_all_others() {
+    let mut network = Network::new(10);
+    network.start_transfers(30);
+    network.run_for(Duration::from_secs(1));
+    network.nodes[1].is_frozen = true;
+    network.run_for(Duration::from_millis(5500));
+    let stored = network.list_stored_transfers(QUORUM_SIZE);
+    assert!((0..15).all(|index| stored.contains(&index)), "{stored:?}");
 }
