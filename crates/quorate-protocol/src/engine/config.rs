@@ -16,8 +16,8 @@ pub struct EngineConfig {
     pub buffer_budget_bytes: usize,
     /// Catch-up data that may be requested and not yet received, across all jobs.
     pub catch_up_window_bytes: usize,
-    /// A layer of a report takes the two-hop coded form if that saves more than this many bytes.
-    /// A larger value makes a lone job faster, at the cost of traffic (`journal/wire-forms.md`).
+    /// A layer of a report takes the two-hop coded form if that saves more than this many bytes, or
+    /// twice as many while no other job runs. A larger value trades traffic for time (`journal/wire-forms.md`).
     pub coding_threshold_bytes: usize,
     /// What the party can send in the time of one hop without faults. The part that coded layers
     /// would leave idle is spent on direct ones.

@@ -9,6 +9,8 @@ use crate::ids::PlanDigest;
 
 /// In a degraded committee, the layers of all jobs are direct if that costs at most this many hops.
 const DEGRADED_HOP_COUNT: f64 = 2.0;
+/// A job that has the links to itself may add this multiple of [`Capacity::max_extra_bytes`].
+const LONE_JOB_TRAFFIC_FACTOR: f64 = 2.0;
 
 /// How a party sends its shares of a layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +45,7 @@ pub(crate) struct Capacity {
     pub is_degraded: bool,
     /// What the party can send in one hop of the whole committee.
     pub hop_bytes: usize,
-    /// The most traffic that the direct form may add.
+    /// The most traffic that the direct form may add while other jobs run.
     pub max_extra_bytes: usize,
 }
 
@@ -95,7 +97,8 @@ impl LinkLoad {
         // A direct layer also takes away its job's share of a hop.
         let has_bandwidth = job_count * extra_bytes <= hop_count * hop_bytes
             || position * (extra_bytes + hop_bytes / job_count) <= spare_bytes;
-        if has_bandwidth && extra_bytes <= capacity.max_extra_bytes as f64 {
+        let traffic_factor = others().next().map_or(LONE_JOB_TRAFFIC_FACTOR, |_| 1.0);
+        if has_bandwidth && extra_bytes <= traffic_factor * capacity.max_extra_bytes as f64 {
             WireForm::Direct
         } else if capacity.is_degraded
             && (own_bytes + other_bytes) * coded_factor * (absence_factor - 1.0) <= hop_bytes
@@ -137,6 +140,28 @@ mod tests {
     fn lone_layer_is_direct_while_that_costs_less_than_a_hop() {
         assert_eq!(choose_form(1, 0, 1_100_000, 11), WireForm::Direct);
         assert_eq!(choose_form(1, 0, 1_200_000, 11), WireForm::Coded);
+    }
+
+    #[test]
+    fn only_a_lone_job_exceeds_the_traffic_limit() {
+        let capacity = Capacity {
+            quorum_size: 7,
+            sender_count: 11,
+            committee_size: 11,
+            is_degraded: false,
+            hop_bytes: 8 << 20,
+            max_extra_bytes: 1_700_000,
+        };
+        let [plan, other_plan] = [0, 1].map(|index| PlanDigest(Digest([index; 32])));
+        let [medium, large] = [340_000, 500_000].map(|size_bytes| LayerDemand {
+            rank: 0,
+            size_bytes,
+        });
+        let mut load = LinkLoad::default();
+        assert_eq!(load.choose_form(plan, medium, capacity), WireForm::Direct);
+        assert_eq!(load.choose_form(plan, large, capacity), WireForm::Coded);
+        load.set_layer(other_plan, Some(medium));
+        assert_eq!(load.choose_form(plan, medium, capacity), WireForm::Coded);
     }
 
     #[test]
