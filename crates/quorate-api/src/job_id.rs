@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use crate::limits::MAX_JOB_NAME_BYTES;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct JobId {
-    name: String,
+    name: Arc<str>,
     occurrence: Option<u32>,
     report: Option<u8>,
 }
@@ -78,7 +79,7 @@ impl FromStr for JobId {
         let is_valid = (1..=MAX_JOB_NAME_BYTES).contains(&name.len())
             && name.bytes().all(is_allowed)
             && occurrence != Some(0);
-        let name = name.to_owned();
+        let name = name.into();
         (is_valid.then_some(Self {
             name,
             occurrence,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::action::{AllComponents, Delivery, Envelopes};
-use crate::directory::{ComparedLists, DecodedProgram, ExpiredGroups};
+use crate::directory::{Announcement, ComparedLists, DecodedProgram};
 use crate::ids::{PartyId, encode_value};
 use crate::inputs::{InputOutput, RepairMessage};
 use crate::peers::LinkReport;
@@ -37,8 +37,8 @@ pub enum DirectoryMessage {
     Content(content::Message),
     /// Generation of PRSS keys.
     KeySetup(key_setup::Message),
-    /// The register groups whose retention has ended by the sender's clock and settings.
-    Expired(ExpiredGroups),
+    /// The jobs and keys that the sender would archive or delete.
+    Retention(Announcement),
     /// A client's request or its response.
     Relay(RelayMessage),
     /// A bank's bundle on its way to the parties.
@@ -88,7 +88,7 @@ macro_rules! implement_from {
 implement_from!(Message {
     content::Message => |message| Self::Directory(DirectoryMessage::Content(message)),
     key_setup::Message => |message| Self::Directory(DirectoryMessage::KeySetup(message)),
-    ExpiredGroups => |message| Self::Directory(DirectoryMessage::Expired(message)),
+    Announcement => |message| Self::Directory(DirectoryMessage::Retention(message)),
     RelayMessage => |message| Self::Directory(DirectoryMessage::Relay(message)),
     transfer::Message => |message| Self::Directory(DirectoryMessage::Transfer(message)),
     RepairMessage => |message| Self::Directory(DirectoryMessage::Repair(message)),

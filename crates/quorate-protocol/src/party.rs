@@ -1,7 +1,6 @@
 //! One party: its components, and the routing between them and the peers.
 
 mod components;
-mod outcomes;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,10 +11,10 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use self::components::Components;
-pub use self::outcomes::SeriesOutcomes;
 use crate::action::{Action, Delivery, Outbox, TaskOutput};
 use crate::context::Context;
 use crate::dealing::SegmentId;
+pub use crate::directory::SeriesOutcomes;
 use crate::directory::{DirectoryConfig, Request};
 use crate::engine::{EngineConfig, EngineStatistics};
 use crate::entropy::Entropy;
@@ -53,6 +52,8 @@ pub struct PartyStatistics {
     pub is_ready: bool,
     /// Number of other parties that respond.
     pub responsive_peer_count: usize,
+    /// Number of retained jobs whose inputs are deleted.
+    pub archived_job_count: usize,
     /// Bytes that this party sent around cut links, its own and those of others.
     pub forwarded_bytes: u64,
     /// Bytes of other banks' inputs that came straight from their clients or parties.
@@ -286,11 +287,17 @@ impl Party {
         self.components.service.get_uploads().is_link_reserved(now)
     }
 
+    /// Returns whether the job `id` is archived, so that this party no longer holds inputs for it.
+    pub fn is_job_archived(&self, id: &quorate_api::job_id::JobId) -> bool {
+        (self.components.resources.directory.get_archive()).contains_job(id)
+    }
+
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         PartyStatistics {
             is_ready: self.components.resources.directory.is_ready(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
+            archived_job_count: (self.components.resources.directory.get_archive()).get_job_count(),
             forwarded_bytes: self.forwarded_bytes,
             received_upload_bytes: self.components.service.get_uploads().get_received_bytes(),
             clock_error_seconds: self.clocks.get_host_error_seconds(),
@@ -299,9 +306,9 @@ impl Party {
         }
     }
 
-    /// Returns the outcomes of each series. The time is linear in the number of jobs.
+    /// Returns the outcomes of the single jobs and of each series that is not cancelled.
     pub fn summarize_outcomes(&self) -> Vec<SeriesOutcomes> {
-        outcomes::summarize_outcomes(&self.components.resources.directory)
+        (self.components.resources.directory.get_history()).summarize_outcomes()
     }
 
     /// Returns the first violated invariant of any component. The time is linear in the number of jobs.

@@ -37,12 +37,16 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
-    /// Returns the default settings, with links whose latencies are within P3's factor of 3.
+    /// Returns the default settings, with a retention below the clock steps, and
+    /// links whose latencies are within P3's factor of 3.
     pub fn new(parameters: SharingParameters) -> Self {
         Self {
             parameters,
             engine: EngineConfig::default(),
-            directory: DirectoryConfig::default(),
+            directory: DirectoryConfig {
+                retention: Duration::from_secs(7 * 24 * 3600),
+                ..DirectoryConfig::default()
+            },
             latency: Duration::from_millis(60)..=Duration::from_millis(120),
             max_jitter: Duration::ZERO,
             link_bandwidth_mbit: 100,

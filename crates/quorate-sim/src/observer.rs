@@ -53,7 +53,8 @@ pub struct Observer {
 }
 
 impl Simulation {
-    /// Returns whether every party is ready, and holds every saved input and released result.
+    /// Returns whether every party is ready, and holds every released result and the saved
+    /// inputs of every job that is not archived.
     pub fn is_repaired(&self) -> bool {
         let failed_jobs = self.clients.read_events(|events| {
             let find_failure = |event: &Event| match &event.kind {
@@ -68,19 +69,23 @@ impl Simulation {
         let jobs = self.observer.required_blobs.iter();
         let required_blobs: Vec<_> = jobs
             .filter(|(job, _)| !failed_jobs.contains(*job))
-            .flat_map(|(_, blobs)| blobs)
+            .flat_map(|(job, blobs)| blobs.iter().map(move |&name| (job, name)))
             .collect();
         self.machines.iter().all(|machine| {
             let image = &machine.disk.image;
+            let is_archived = |job: &String| {
+                (machine.party.iter().zip(job.parse()))
+                    .any(|(party, id)| party.is_job_archived(&id))
+            };
             machine
                 .party
                 .as_ref()
                 .is_some_and(|party| party.get_statistics().is_ready)
                 && image.condition == DiskCondition::Intact
-                && required_blobs.iter().all(|&&name| match name {
+                && required_blobs.iter().all(|&(job, name)| match name {
                     BlobName::Checkpoint(plan) => (list_snapshot_names(plan).into_iter())
                         .any(|slot| image.blobs.contains_key(&BlobName::Checkpoint(slot))),
-                    name => image.blobs.contains_key(&name),
+                    name => image.blobs.contains_key(&name) || is_archived(job),
                 })
         })
     }

@@ -13,6 +13,7 @@ impl Content {
         let entry = self.entries.entry(id.digest).or_default();
         entry.size_bytes = id.size_bytes;
         entry.reference_count += 1;
+        self.sweep_candidates.remove(&id.digest);
         if !entry.is_durable() && entry.unwritten_data.is_none() {
             let is_lost = repair_at < self.recovery_ends_at;
             let not_before = if is_lost {
@@ -33,6 +34,7 @@ impl Content {
         entry.reference_count = entry.reference_count.saturating_sub(1);
         if entry.reference_count == 0 {
             entry.load_priority = None;
+            self.sweep_candidates.insert(digest);
             self.events.push_back(Event::Released(digest));
             self.fetcher.remove_blob(context, digest);
         }
@@ -58,6 +60,7 @@ impl Content {
         self.pin_blob(digest, now);
         if let Some(entry) = self.entries.get_mut(&digest) {
             entry.is_private = false;
+            self.sweep_candidates.insert(digest);
         }
     }
 
@@ -86,17 +89,21 @@ impl Content {
 
     /// Deletes the unreferenced blobs whose pin ends before `horizon`.
     pub(crate) fn sweep_blobs(&mut self, context: &mut Context, horizon: Timestamp) {
-        self.entries.retain(|digest, entry| {
-            let is_kept = entry.reference_count > 0
-                || entry.is_private
-                || entry.pinned_until >= horizon
-                || entry.unwritten_data.is_some()
-                || entry.is_reading;
-            if !is_kept && entry.file != FileState::Absent {
+        self.sweep_candidates.retain(|digest| {
+            let entry = self.entries.get(digest);
+            let Some(entry) = entry.filter(|entry| entry.reference_count == 0 && !entry.is_private)
+            else {
+                return false;
+            };
+            if entry.pinned_until >= horizon || entry.unwritten_data.is_some() || entry.is_reading {
+                return true;
+            }
+            if entry.file != FileState::Absent {
                 let name = BlobName::Content(*digest);
                 context.outbox.push_action(Action::DeleteBlob(name));
             }
-            is_kept
+            self.entries.remove(digest);
+            false
         });
     }
 }

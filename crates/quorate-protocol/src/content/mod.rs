@@ -90,6 +90,8 @@ struct Entry {
 /// The blobs of one party.
 pub struct Content {
     entries: BTreeMap<Digest, Entry>,
+    /// Includes every entry that is neither referenced nor private.
+    sweep_candidates: BTreeSet<Digest>,
     writes: BTreeMap<WriteId, Digest>,
     unwritten_bytes: usize,
     fetcher: Fetcher,
@@ -119,6 +121,7 @@ impl Content {
             _ => None,
         });
         Self {
+            sweep_candidates: entries.clone().map(|(digest, _)| digest).collect(),
             entries: entries.collect(),
             writes: BTreeMap::new(),
             unwritten_bytes: 0,
@@ -222,6 +225,7 @@ impl Content {
         data: Bytes,
         pinned_until: Timestamp,
     ) {
+        self.sweep_candidates.insert(digest);
         let entry = self.entries.entry(digest).or_default();
         entry.pinned_until = entry.pinned_until.max(pinned_until);
         if entry.unwritten_data.is_some() {
@@ -256,6 +260,7 @@ impl Content {
 
     /// Emits [`Event::Loaded`] with a blob that no peer has, as soon as it is stored here.
     pub(crate) fn load_private_blob(&mut self, context: &mut Context, digest: Digest) {
+        self.sweep_candidates.insert(digest);
         let entry = self.entries.entry(digest).or_default();
         entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
         if let Some(data) = &entry.unwritten_data {

@@ -70,6 +70,23 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
+    /// Returns the slot whose registers have decided `chain`.
+    pub(crate) fn from_chain(chain: Vec<SlotValue>) -> Self {
+        let is_decided = true;
+        let values = (chain.into_iter()).map(|value| Some(Candidate { value, is_decided }));
+        Self {
+            values: values.collect(),
+        }
+    }
+
+    /// Returns the decided values up to the end of the chain.
+    pub(crate) fn to_chain(&self) -> Vec<SlotValue> {
+        let end = self.find_end(Certainty::Decided);
+        (0..end.position + u32::from(!end.is_at_limit()))
+            .map_while(|position| self.get_value(position, Certainty::Decided).cloned())
+            .collect()
+    }
+
     pub(crate) fn record_value(&mut self, position: u32, candidate: Candidate<SlotValue>) {
         if position < MAX_SUBMISSION_COUNT && self.get_value(position, Certainty::Decided).is_none()
         {

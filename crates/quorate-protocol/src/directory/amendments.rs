@@ -72,6 +72,9 @@ impl Directory {
             .range(id.with_occurrence(None)..=id.with_report(None));
         let (_, job) = jobs.rev().find(|(id, _)| id.get_report().is_none())?;
         let mut instance = job.instance.clone();
+        if self.archive.contains_job(&job.get_id()) {
+            return (instance.occurrence == id.get_occurrence()).then_some((instance, true));
+        }
         loop {
             let chain = self.read_amendments(&instance);
             if let Some(amendment) = chain.last {
@@ -90,7 +93,11 @@ impl Directory {
         let Some(predecessor) = id.get_predecessor() else {
             return self.get_definition(id);
         };
-        if let Some(tombstone) = self.registers.get_tombstone(&predecessor.to_group()) {
+        let entry = self.archive.get_entry(&predecessor);
+        let tombstone = self.registers.get_tombstone(&predecessor.to_group());
+        if let Some(tombstone) =
+            (entry.as_ref().map(|entry| &entry.tombstone[..])).or(tombstone.map(|value| &value[..]))
+        {
             return match postcard::take_from_bytes::<Closing>(tombstone).ok()? {
                 (_, []) => self.get_definition(id),
                 (_, definition) => postcard::from_bytes(definition).ok(),

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
+use quorate_api::plan::{Closing, JobFailure, SlotValue};
 use quorate_api::specification::{JobInstance, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportSet, SetReport};
 
 use super::JobRegister;
+use super::archive::JobRecord;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
 use crate::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
@@ -82,6 +83,27 @@ impl Job {
         };
         job.reference_blobs(now, content, blobs.into_iter());
         job
+    }
+
+    /// Returns an archived job. It references no input.
+    pub(super) fn from_record(now: Timestamp, content: &mut Content, record: JobRecord) -> Self {
+        Self {
+            slots: record.slots.into_iter().map(Slot::from_chain).collect(),
+            closing: Some(Candidate {
+                value: record.closing,
+                is_decided: true,
+            }),
+            ..Self::new(now, content, record.instance, 0)
+        }
+    }
+
+    /// Returns the record of a job with a decided plan.
+    pub(super) fn build_record(&self) -> Option<JobRecord> {
+        Some(JobRecord {
+            closing: self.get_plan()?.value.closing,
+            instance: self.instance.clone(),
+            slots: self.slots.iter().map(Slot::to_chain).collect(),
+        })
     }
 
     /// Returns the job of this set's report with `index`. If `previous` has the same definition, they
@@ -300,7 +322,15 @@ impl Job {
     /// Moves a job without a decided plan to the phase that the time and its registers imply.
     pub(super) fn advance_phase(&mut self, context: &mut Context, content: &mut Content) {
         if let Some(plan) = self.build_plan(Certainty::Decided) {
-            self.release_unplanned_blobs(context, content, &plan.value);
+            // No job takes an input from the last occurrence of a series.
+            let inputs = (plan.value.inputs.iter().flatten())
+                .filter(|_| !plan.value.closing.is_end_of_series());
+            let planned_blobs = inputs.flat_map(|record| record.bundle.iter_content());
+            self.release_inputs_except(
+                context,
+                content,
+                &planned_blobs.map(|id| id.digest).collect(),
+            );
             self.phase = JobPhase::Running(plan);
         } else if let Some(defaults) = self.get_defaults() {
             defaults.has_refusal = false;
@@ -331,19 +361,19 @@ impl Job {
         }
     }
 
-    /// Releases the bundles that are not in the decided `plan`.
-    fn release_unplanned_blobs(
+    pub(super) fn release_inputs(&mut self, context: &mut Context, content: &mut Content) {
+        self.release_inputs_except(context, content, &BTreeSet::new());
+    }
+
+    fn release_inputs_except(
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        plan: &Plan,
+        input_digests: &BTreeSet<Digest>,
     ) {
         let specification_blobs = self.instance.get_specification().iter_content();
         let specification_digests: BTreeSet<_> = specification_blobs.map(|id| id.digest).collect();
-        let bundles = plan.inputs.iter().flatten().map(|record| &record.bundle);
-        let input_digests: BTreeSet<_> = (bundles.flat_map(|bundle| bundle.iter_content()))
-            .map(|id| id.digest)
-            .collect();
+
         self.referenced_blobs.retain(|digest| {
             if specification_digests.contains(digest) {
                 return true;

@@ -45,6 +45,10 @@ impl Directory {
         content: &mut Content,
         id: &JobId,
     ) -> bool {
+        let is_archived = self.archive.contains_job(id);
+        if is_archived && !self.jobs.contains_key(&id.with_report(None)) {
+            return false;
+        }
         self.apply_amendments(context.now, content, id);
         if !self.jobs.contains_key(id) {
             self.open_job(context, content, id);
@@ -67,7 +71,9 @@ impl Directory {
         let is_decided = job.get_plan().is_some();
         if let Some(plan) = job.get_plan().map(|plan| plan.value.clone()) {
             self.retain_carried_lists(context.now, content, id, &plan);
-            tracing::info!(job = %id, "the plan is decided");
+            if !is_archived {
+                tracing::info!(job = %id, "the plan is decided");
+            }
             self.open_jobs.remove(id);
         } else if job.is_closing() && id.get_report().is_none() {
             self.propose_closing(context, content, id);
@@ -88,9 +94,16 @@ impl Directory {
     /// Removes a job whose registers were deleted.
     pub(crate) fn remove_job(&mut self, context: &mut Context, content: &mut Content, id: JobId) {
         if let Some(job) = self.jobs.remove(&id) {
-            tracing::info!(job = %id, "the job is removed");
+            if !self.archive.contains_job(&id) {
+                tracing::info!(job = %id, "the job is removed");
+                self.history
+                    .remove_job(&id, job.instance.get_opening_time());
+            } else if id.get_report().is_none() {
+                self.retained_blobs.release_blobs(context, content, &id);
+            }
             job.release_blobs(context, content);
         }
+        self.loads.remove_job(&id);
         self.open_jobs.remove(&id);
         self.list_changes.remove_job(&id);
         self.changed_jobs.extend(id.get_successor());
@@ -161,7 +174,18 @@ impl Directory {
     }
 
     /// Adds a new job with the decisions of its registers, and loads its program.
-    fn insert_job(&mut self, context: &mut Context, content: &mut Content, id: &JobId, job: Job) {
+    pub(super) fn insert_job(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+        mut job: Job,
+    ) {
+        if let Some(entry) = self.archive.get_entry(id) {
+            job.record_outcome(context.now, entry.get_failure(id.get_report()).cloned());
+        } else if id.get_report().is_none() {
+            self.history.insert_job(id, job.instance.get_opening_time());
+        }
         let missing_program = job
             .get_program()
             .is_none()
@@ -181,15 +205,19 @@ impl Directory {
         }
     }
 
-    /// Marks the occurrences that start a run of undeleted ones, unless the series has a job.
+    /// Marks the occurrences that follow a deleted or archived one, unless the series has another job.
     fn mark_series_changed(&mut self, series: &JobId) {
-        if self.iter_occurrences(series).next().is_some() {
+        if (self.iter_occurrences(series).rev()).any(|(id, _)| !self.archive.contains_job(id)) {
             return;
         }
         let prefix = [series.to_group(), b"@".to_vec()].concat();
+        let archived =
+            (self.archive).iter_range(series.clone()..=series.with_occurrence(Some(u32::MAX)));
         let successors = (self.registers.iter_tombstones(&prefix))
             .filter_map(|(group, _)| JobId::from_group(group)?.get_successor())
+            .chain(archived.filter_map(JobId::get_successor))
             .chain([series.with_occurrence(Some(1))])
+            .filter(|id| !self.archive.contains_job(id))
             .filter(|id| self.registers.get_tombstone(&id.to_group()).is_none());
         self.changed_jobs.extend(successors);
     }

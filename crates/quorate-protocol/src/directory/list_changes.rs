@@ -15,7 +15,7 @@ use quorate_types::time::Timestamp;
 
 use super::Directory;
 use crate::action::CLIENT_PRIORITY;
-use crate::content::Content;
+use crate::content::{Content, ContentId};
 use crate::context::Context;
 
 /// By bank, the map from the rows of its input to those of the job.
@@ -98,6 +98,13 @@ impl ListChanges {
     }
 }
 
+/// Returns the lists that inputs of `plan` were made for, other than its own.
+pub(super) fn iter_carried_lists(plan: &Plan) -> impl Iterator<Item = ContentId> {
+    (plan.inputs.iter().flatten())
+        .filter_map(|record| Some(record.get_terms()?.rows?.list))
+        .filter(|&list| Some(list) != plan.job.get_specification().counterparties)
+}
+
 impl Directory {
     /// Checks the terms of every input of `plan`, and returns the maps of those that have another list.
     /// After `None`, the job `id` is advanced when the lists are compared.
@@ -151,9 +158,7 @@ impl Directory {
         id: &JobId,
         plan: &Plan,
     ) {
-        let lists = (plan.inputs.iter().flatten())
-            .filter_map(|record| Some(record.get_terms()?.rows?.list))
-            .filter(|&list| Some(list) != plan.job.get_specification().counterparties);
+        let lists = iter_carried_lists(plan);
         self.retained_blobs.add_blobs(now, content, id, lists);
     }
 

@@ -4,8 +4,13 @@
 //! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
 
 mod amendments;
+mod announcements;
+mod archive;
+mod archiver;
+mod archiving;
 #[cfg(test)]
 pub(crate) mod fixture;
+mod history;
 mod job;
 mod job_id;
 mod keys;
@@ -26,6 +31,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::announcements::Announcement;
+pub(crate) use self::archive::ArchiveEntry;
+use self::archive::{Archive, ArchiveLoads, PlanSummary};
+pub(crate) use self::archiver::Archiver;
+use self::history::History;
+pub use self::history::SeriesOutcomes;
 pub(crate) use self::job::Job;
 use self::job_id::GROUP_PREFIX;
 pub(crate) use self::job_id::JobId;
@@ -40,11 +51,11 @@ use self::list_changes::ListChanges;
 pub(crate) use self::programs::DecodedProgram;
 use self::programs::ProgramLoads;
 use self::retained_blobs::RetainedBlobs;
-pub(crate) use self::retention::ExpiredGroups;
+
 pub(crate) use self::retention::Retention;
 use crate::content::Content;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId};
+use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::key_setup;
 use crate::preparation::PreparedProgram;
 use crate::register::{RegisterEvent, RegisterKey, Registers};
@@ -56,9 +67,12 @@ pub(crate) use quorate_api::request::Request;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DirectoryConfig {
-    /// How long the inputs and the result of a job are kept after it became due.
+    /// How long the results of a job are kept after it became due.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// How long the inputs of an ended job are kept after its end, and after its restatement window.
+    #[serde(with = "humantime_serde")]
+    pub archive_delay: Duration,
     /// How often the PRSS keys are replaced; `None` keeps the first keys.
     #[serde(with = "humantime_serde")]
     pub key_rotation_period: Option<Duration>,
@@ -68,7 +82,8 @@ impl Default for DirectoryConfig {
     fn default() -> Self {
         const DAY: Duration = Duration::from_secs(24 * 3600);
         Self {
-            retention: 7 * DAY,
+            retention: 366 * DAY,
+            archive_delay: Duration::from_secs(60),
             key_rotation_period: Some(DAY),
         }
     }
@@ -82,8 +97,12 @@ pub(crate) enum Command {
     UpdateContinuity,
     /// A register of this job that belongs to the engine, with this index, is decided.
     PassDecision(JobId, u32, Bytes),
-    /// The registers of these jobs were deleted, or an amendment has superseded them.
+    /// These jobs were deleted, superseded by an amendment, or unloaded.
     RemoveJobs(Vec<JobId>),
+    /// This job was archived, and the party may lack its results.
+    RepairResults(JobId),
+    /// The archived job with the results of these plans was deleted.
+    DeleteResults(Vec<PlanDigest>),
 }
 
 /// The jobs and keys of one party.
@@ -91,7 +110,11 @@ pub(crate) struct Directory {
     roster: Arc<Roster>,
     registers: Registers,
     keys: KeyEpochs,
+    /// The jobs that are not archived, and the archived ones that are loaded.
     jobs: BTreeMap<JobId, Job>,
+    archive: Archive,
+    loads: ArchiveLoads,
+    history: History,
     /// The jobs without a decided plan.
     open_jobs: BTreeSet<JobId>,
     /// The jobs whose state or requests must be evaluated before the current event ends.
@@ -99,7 +122,7 @@ pub(crate) struct Directory {
     programs: ProgramLoads,
     list_changes: ListChanges,
     retained_blobs: RetainedBlobs,
-    /// The jobs that must be removed and opened again with an amended definition.
+    /// The jobs that must be removed, because an amendment or an archive entry replaces them.
     superseded_jobs: BTreeSet<JobId>,
     /// The undecided amendment registers for which this party has proposed the end of the chain.
     proposed_chain_ends: BTreeSet<RegisterKey>,
@@ -119,6 +142,9 @@ impl Directory {
         Self {
             changed_jobs: groups.into_iter().filter_map(JobId::from_group).collect(),
             jobs: BTreeMap::new(),
+            archive: Archive::default(),
+            loads: ArchiveLoads::default(),
+            history: History::default(),
             open_jobs: BTreeSet::new(),
             programs: ProgramLoads::default(),
             list_changes: ListChanges::default(),
@@ -164,12 +190,15 @@ impl Directory {
         data: &Bytes,
     ) {
         // A copy that was corrupted in memory would fail its jobs, or run another program.
-        if self.programs.is_awaited(digest) && Digest::from_bytes(data) != digest {
+        if (self.programs.is_awaited(digest) || self.loads.is_awaited(digest))
+            && Digest::from_bytes(data) != digest
+        {
             return content.load_blob(context, digest, crate::action::CLIENT_PRIORITY);
         }
 
         (self.programs).decode_programs(context, &self.roster, &self.jobs, digest, data);
         self.list_changes.handle_blob(context, digest, data);
+        self.open_archived_job(context, content, (digest, data));
     }
 
     pub(crate) fn install_program(&mut self, DecodedProgram(ids, program): DecodedProgram) {
@@ -204,8 +233,26 @@ impl Directory {
         id: &JobId,
         failure: Option<quorate_api::plan::JobFailure>,
     ) {
-        if let Some(job) = self.jobs.get_mut(id) {
-            job.record_outcome(now, failure);
+        let Some(job) = self.jobs.get_mut(id) else {
+            return;
+        };
+        job.record_outcome(now, failure);
+        let Some(plan) = job.get_plan().filter(|_| id.get_report().is_none()) else {
+            return;
+        };
+        let (plan, has_failed) = (&plan.value, job.get_failure().is_some());
+        if !self.archive.contains_job(id) {
+            (self.history).record_outcome(
+                id,
+                &PlanSummary::from_plan(plan),
+                plan.closing,
+                has_failed,
+            );
+            // The last occurrence stays in memory, and stands for its series.
+            if !plan.closing.is_end_of_series() {
+                (self.history)
+                    .insert_candidate(id, plan.get_restatement_deadline().unwrap_or_default());
+            }
         }
     }
 
@@ -256,7 +303,18 @@ impl Directory {
                     self.keys.handle_deletion(&group);
                     if let Some(id) = JobId::from_group(&group) {
                         self.retained_blobs.release_blobs(context, content, &id);
-                        return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
+                        let Some(plans) = self.remove_archived_job(context, content, &id) else {
+                            return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
+                        };
+                        self.unload_job(id);
+                        return Some(Command::DeleteResults(plans));
+                    }
+                }
+                RegisterEvent::Archived { group, value } => {
+                    if let Some(id) = JobId::from_group(&group) {
+                        self.insert_archived_job(context, content, &id, value);
+                        self.mark_changed(id.get_successor().into_iter().chain([id.clone()]));
+                        return Some(Command::RepairResults(id));
                     }
                 }
             }

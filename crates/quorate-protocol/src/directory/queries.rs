@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
+use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, SlotValue};
 use quorate_api::refusal::Refusal;
@@ -11,7 +13,7 @@ use quorate_api::specification::{Definition, JobInstance};
 use quorate_math::PrssKeys;
 
 use super::retention::Tombstone;
-use super::{Directory, Job, JobRegister, JobRegisters, KeyEpochs};
+use super::{Archive, Directory, History, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::context::Context;
 use crate::preparation::Claim;
 use crate::register::Registers;
@@ -43,6 +45,43 @@ impl Directory {
         &self.jobs
     }
 
+    pub(crate) fn get_archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    pub(crate) fn get_history(&self) -> &History {
+        &self.history
+    }
+
+    /// Returns the undeleted jobs with the ID and within the times of `filter`, in the order of a page.
+    pub(crate) fn iter_page<'a>(
+        &'a self,
+        filter: &'a JobFilter,
+    ) -> Box<dyn Iterator<Item = &'a JobId> + 'a> {
+        let Some(id) = &filter.id else {
+            return Box::new(self.history.iter_page(filter));
+        };
+        let end_times =
+            (filter.until.into_iter()).chain(filter.after.as_ref().map(|(time, _)| *time));
+        let find_last = || {
+            self.get_definition(id)?
+                .value
+                .find_occurrence(end_times.min()?)
+        };
+        let last = id.get_occurrence().or_else(find_last).or(Some(u32::MAX));
+        let range = id.with_report(None)..=id.with_occurrence(last);
+        let unarchived = (self.jobs.range(range.clone()).rev())
+            .filter(|(id, _)| id.get_report().is_none() && !self.archive.contains_job(id))
+            .map(|(id, job)| (job.instance.get_opening_time(), id));
+        let archived = (self.archive.iter_range(range).rev())
+            .filter_map(|id| Some((self.archive.get_entry(id)?.summary.opened_at, id)));
+        Box::new(
+            (unarchived.merge_by(archived, |left, right| left > right))
+                .take_while(|&(opened_at, _)| filter.since <= Some(opened_at))
+                .filter_map(|(opened_at, id)| filter.is_in_range(opened_at, id).then_some(id)),
+        )
+    }
+
     /// Returns the jobs without a decided plan.
     pub(crate) fn iter_open_jobs(&self) -> impl Iterator<Item = (&JobId, &Job)> + Clone {
         self.open_jobs.iter().map(|id| (id, &self.jobs[id]))
@@ -71,14 +110,27 @@ impl Directory {
         let key = id
             .with_occurrence(None)
             .to_register_key(JobRegister::Definition);
-        postcard::from_bytes(self.registers.get_decision(&key)?).ok()
+        match self.registers.get_decision(&key) {
+            Some(value) => postcard::from_bytes(value).ok(),
+            None => Some(
+                self.jobs
+                    .get(&id.with_occurrence(None))?
+                    .instance
+                    .definition
+                    .clone(),
+            ),
+        }
     }
 
     pub(super) fn get_tombstone(&self, id: &JobId) -> Option<Tombstone> {
-        postcard::from_bytes(self.registers.get_tombstone(&id.to_group())?).ok()
+        postcard::from_bytes(
+            self.registers
+                .get_tombstone(&id.with_report(None).to_group())?,
+        )
+        .ok()
     }
 
-    /// Returns the undeleted occurrences of the series with the name of `id`, oldest first.
+    /// Returns the occurrences in memory of the series with the name of `id`, oldest first.
     pub(crate) fn iter_occurrences(
         &self,
         id: &JobId,
@@ -96,7 +148,9 @@ impl Directory {
         self.check_not_deleted(id)?;
         let last_closing =
             (self.iter_occurrences(id).next_back()).and_then(|(_, job)| job.get_decided_closing());
-        if last_closing.is_some_and(Closing::is_end_of_series) {
+        let is_known =
+            self.archive.contains_job(id) || self.jobs.contains_key(&id.with_report(None));
+        if last_closing.is_some_and(Closing::is_end_of_series) && !is_known {
             return Err(Refusal::UnknownJob(id.clone()));
         }
         Ok(None)
@@ -153,7 +207,8 @@ impl Directory {
     pub(super) fn find_closing(&self, id: &JobId) -> Option<Closing> {
         match self.jobs.get(id) {
             Some(job) => job.get_decided_closing(),
-            None => self.get_tombstone(id).map(|Tombstone(closing)| closing),
+            None => (self.archive.get_entry(id).map(|entry| entry.closing))
+                .or_else(|| self.get_tombstone(id).map(|Tombstone(closing)| closing)),
         }
     }
 
@@ -167,6 +222,7 @@ impl Directory {
         if let Some(restatement) = instance.get_specification().get_restatement() {
             if restatement.bank.to_index() == bank
                 || self.check_not_deleted(&restatement.source).is_err()
+                || self.archive.contains_job(&restatement.source)
             {
                 return Some(SlotValue::Closed);
             }
@@ -205,7 +261,7 @@ impl Directory {
         }
         for successor in std::iter::successors(id.get_successor(), JobId::get_successor) {
             let Some(job) = self.jobs.get(&successor) else {
-                return self.get_tombstone(&successor).is_none();
+                return self.find_closing(&successor).is_none();
             };
             match job.get_plan().map(|plan| plan.value.closing) {
                 Some(Closing::Cancelled { ends_series: false }) => {}

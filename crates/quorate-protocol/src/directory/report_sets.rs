@@ -11,7 +11,7 @@ use crate::content::Content;
 use crate::time::Timestamp;
 
 impl Directory {
-    /// Yields the undeleted reports of the set `id`.
+    /// Yields the reports of the set `id`.
     pub(crate) fn iter_reports<'a>(
         &'a self,
         id: &JobId,
@@ -37,11 +37,12 @@ impl Directory {
         content: &mut Content,
         id: &JobId,
     ) -> Option<Job> {
-        let set =
-            (self.jobs.get(&id.with_report(None))).filter(|_| self.get_tombstone(id).is_none())?;
-        let previous =
-            (id.get_predecessor()).and_then(|set| self.jobs.get(&set.with_report(id.get_report())));
-        set.derive_report(now, content, id.get_report()?, previous)
+        let set = self.jobs.get(&id.with_report(None))?;
+        let mut neighbors = [id.get_predecessor(), id.get_successor()]
+            .into_iter()
+            .flatten();
+        let neighbor = neighbors.find_map(|set| self.jobs.get(&set.with_report(id.get_report())));
+        set.derive_report(now, content, id.get_report()?, neighbor)
     }
 
     /// Moves the report `id` to the phase of its set.
@@ -65,7 +66,7 @@ impl Directory {
                         |cause| JobFailure::Execution(format!("report {}: {cause}", report.name));
                     failure = failure.or_else(|| member.get_failure().map(describe_failure));
                 }
-                None if self.get_tombstone(&report_id).is_some() => {}
+
                 member => {
                     has_ended = false;
                     if *id == set_id && (member.is_none() || !job.is_collecting()) {

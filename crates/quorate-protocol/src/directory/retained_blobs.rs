@@ -48,14 +48,9 @@ impl RetainedBlobs {
         content: &mut Content,
         id: &JobId,
     ) {
-        let is_deleted =
-            |other: &JobId, _: &mut _| other == id || other.with_occurrence(None) == *id;
-        let range = id.with_occurrence(None)..=id.with_occurrence(Some(u32::MAX));
-        for digest in self
-            .0
-            .extract_if(range, is_deleted)
-            .flat_map(|(_, digests)| digests)
-        {
+        let range =
+            id.with_report(None)..=id.with_occurrence(id.get_occurrence().or(Some(u32::MAX)));
+        for digest in (self.0.extract_if(range, |_, _| true)).flat_map(|(_, digests)| digests) {
             content.remove_reference(context, digest);
         }
     }

@@ -1,23 +1,25 @@
 //! Deletes jobs, blobs and keys that are no longer needed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use itertools::Itertools;
 use quorate_api::plan::Closing;
 use serde::{Deserialize, Serialize};
 
+use super::announcements::{
+    Announcement, Announcements, MAX_ANNOUNCED_ITEM_COUNT, MAX_SCANNED_JOB_COUNT, SCAN_INTERVAL,
+};
 use super::{Directory, Job, JobRegisters};
 use crate::action::Delivery;
 use crate::content::Content;
 use crate::context::Context;
-use crate::ids::{PartyId, PlanDigest, encode_value};
+use crate::ids::{PartyId, PlanDigest};
 use crate::peers::ClockOffset;
 use crate::storage::{BlobName, StoredState};
 use crate::time::Timestamp;
 
-const SCAN_INTERVAL: Duration = Duration::from_secs(1);
-const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
-const MAX_ANNOUNCED_GROUP_COUNT: usize = 256;
 /// How long a party must have been part of a quorum before it deletes anything, and how long a blob
 /// outlives its last reference. Both give late decisions time to arrive.
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(60);
@@ -28,10 +30,6 @@ const MAX_RESULT_GRACE_PERIOD: Duration = Duration::from_secs(3600);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Tombstone(pub(super) Closing);
 
-/// The register groups whose retention has ended by the sender's clock and settings.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ExpiredGroups(BTreeSet<Vec<u8>>);
-
 #[derive(Default)]
 pub(crate) struct Retention {
     period: Duration,
@@ -41,9 +39,9 @@ pub(crate) struct Retention {
     clock_offset: ClockOffset,
     has_pinned_stored_blobs: bool,
     /// The plans that had a checkpoint at start, until the first scan.
-    stored_plans: BTreeSet<PlanDigest>,
+    stored_plans: Vec<PlanDigest>,
     /// The register groups that each peer last reported as expired.
-    announcements: BTreeMap<PartyId, (Timestamp, BTreeSet<Vec<u8>>)>,
+    announcements: Announcements<Vec<u8>>,
 }
 
 impl Retention {
@@ -63,11 +61,9 @@ impl Retention {
         &mut self,
         now: Timestamp,
         peer: PartyId,
-        groups: ExpiredGroups,
+        groups: BTreeSet<Vec<u8>>,
     ) {
-        if groups.0.len() <= MAX_ANNOUNCED_GROUP_COUNT {
-            self.announcements.insert(peer, (now, groups.0));
-        }
+        self.announcements.record_items(now, peer, groups);
     }
 
     /// Returns the monotonic time one grace period ago, if a scan is due.
@@ -103,16 +99,11 @@ impl Retention {
         let mut deletions = self.find_expired_jobs(context, directory);
         let key_groups = (directory.keys).find_expired_groups(&find_used_epochs(directory), cutoff);
         deletions.extend(key_groups.into_iter().map(|group| (group, Vec::new())));
-        deletions.truncate(MAX_ANNOUNCED_GROUP_COUNT);
-        let announcements = &mut self.announcements;
-        announcements
-            .retain(|_, (received_at, _)| context.now - *received_at <= ANNOUNCEMENT_LIFETIME);
+        deletions.truncate(MAX_ANNOUNCED_ITEM_COUNT);
         let mut undeleted_groups = BTreeSet::new();
         for (group, tombstone) in deletions {
-            let supporters = announcements
-                .values()
-                .filter(|(_, groups)| groups.contains(&group));
-            if supporters.count() < directory.roster.get_parameters().threshold {
+            let supporter_count = self.announcements.count_supporters(context.now, &group);
+            if supporter_count < directory.roster.get_parameters().threshold {
                 undeleted_groups.insert(group);
             } else if let Err(error) = directory
                 .registers
@@ -122,16 +113,33 @@ impl Retention {
             }
         }
         if !undeleted_groups.is_empty() {
-            let message = ExpiredGroups(undeleted_groups).into();
+            let message = Announcement::Expired(undeleted_groups).into();
             context
                 .outbox
                 .send_message(context.responsive_peers, message, Delivery::Control);
         }
     }
 
-    /// Returns the checkpoints that were on disk at start, on the first call.
-    pub(crate) fn take_stored_plans(&mut self) -> BTreeSet<PlanDigest> {
-        std::mem::take(&mut self.stored_plans)
+    /// On the first call, returns the checkpoints that were on disk at start and belong to no job.
+    /// `list_plans` returns the plans that a checkpoint can belong to.
+    pub(crate) fn take_orphaned_plans(
+        &mut self,
+        directory: &Directory,
+        list_plans: fn(PlanDigest) -> [PlanDigest; 2],
+    ) -> Vec<PlanDigest> {
+        let mut names = std::mem::take(&mut self.stored_plans);
+        let plans = LazyCell::new(|| {
+            BTreeSet::from_iter(
+                directory
+                    .jobs
+                    .values()
+                    .filter_map(|job| Some(job.get_plan()?.digest)),
+            )
+        });
+        let has_job =
+            |plan| plans.contains(&plan) || directory.archive.find_result_owner(plan).is_some();
+        names.retain(|&name| !list_plans(name).into_iter().any(has_job));
+        names
     }
 
     /// An uploaded bundle is pinned until the deadline of its job. The horizon stays before the
@@ -162,28 +170,33 @@ impl Retention {
         context: &Context,
         directory: &Directory,
     ) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let (history, archive) = (&directory.history, &directory.archive);
+        let has_elapsed = |time, duration| context.get_wall_time() >= time + duration;
+        let oldest = (history.iter_oldest_jobs())
+            .map_while(|(opened_at, id)| has_elapsed(opened_at, self.period).then_some(id));
+        // These can expire by the monotonic clock.
+        let candidates = history.iter_candidates(Timestamp(u64::MAX));
+        let ids =
+            (oldest.take(MAX_SCANNED_JOB_COUNT)).chain(candidates.take(MAX_ANNOUNCED_ITEM_COUNT));
         let mut deletions = Vec::new();
-        for (id, job) in &directory.jobs {
+        for id in ids.unique() {
+            if deletions.len() >= MAX_ANNOUNCED_ITEM_COUNT {
+                break;
+            }
+            if let Some(entry) = archive.get_entry(id) {
+                let is_expired = has_elapsed(entry.summary.due_at, self.period)
+                    && has_elapsed(entry.ended_at, self.period.min(MAX_RESULT_GRACE_PERIOD));
+                deletions.extend(is_expired.then(|| (id.to_group(), entry.tombstone)));
+                continue;
+            }
+            let job = &directory.jobs[id];
             let Some(closing) = self.find_expired_closing(context, job) else {
                 continue;
             };
-            let tombstone = encode_value(&Tombstone(closing));
-            if id.get_report().is_some() {
-                if self
-                    .find_expired_closing(context, directory.get_input_owner(job))
-                    .is_some()
-                {
-                    deletions.push((id.to_group(), tombstone));
-                }
-                continue;
-            }
             let tombstone = super::amendments::encode_tombstone(&job.instance, closing);
-            // Only its set names the register group of a report.
-            if directory.iter_reports(id).next().is_some() {
-                continue;
-            }
             if closing.is_end_of_series() {
-                if directory.iter_occurrences(id).count() == 1 {
+                let mut archived = archive.iter_range(id.with_occurrence(None)..=id.clone());
+                if directory.iter_occurrences(id).nth(1).is_none() && archived.next().is_none() {
                     deletions.push((id.with_occurrence(None).to_group(), tombstone.clone()));
                     deletions.push((id.to_group(), tombstone));
                 }
@@ -212,5 +225,6 @@ fn find_used_epochs(directory: &Directory) -> BTreeSet<u64> {
         Some(Closing::Cancelled { .. }) => None,
         None => Some(job.get_claim()?.get_key_epoch()),
     };
-    directory.jobs.values().filter_map(find_epoch).collect()
+    let epochs = directory.jobs.values().filter_map(find_epoch);
+    epochs.chain(directory.archive.iter_key_epochs()).collect()
 }

@@ -83,6 +83,16 @@ impl EarlyMessages {
         })
     }
 
+    /// Returns the plans with a message that does not just report a committed result.
+    pub(super) fn iter_requested_plans(&self) -> impl Iterator<Item = PlanDigest> {
+        let is_request = |entry: &Entry| match &entry.message {
+            Message::Progress { jobs, .. } => jobs.iter().any(|(_, job)| !job.is_result_committed),
+            _ => true,
+        };
+        (self.entries.iter())
+            .filter_map(move |(&plan, entries)| entries.iter().any(is_request).then_some(plan))
+    }
+
     pub(crate) fn take_messages(&mut self, plan: PlanDigest) -> Vec<(PartyId, Message)> {
         let taken = self.entries.remove(&plan).unwrap_or_default();
         self.size_bytes -= taken.iter().map(|entry| entry.size_bytes).sum::<usize>();

@@ -28,6 +28,7 @@ mod scheduler;
 mod slots;
 mod snapshot;
 mod source;
+mod stored;
 mod task;
 #[cfg(test)]
 mod tests;

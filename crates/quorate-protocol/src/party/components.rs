@@ -11,7 +11,7 @@ use crate::action::TaskOutput;
 use crate::content::{self, Content};
 use crate::context::Context;
 use crate::dealing::PairwiseKeys;
-use crate::directory::{Command, Directory, Job, KeyEpochs, Retention};
+use crate::directory::{Announcement, Archiver, Command, Directory, Job, KeyEpochs, Retention};
 use crate::engine::{Engine, EngineEvent, list_snapshot_names};
 use crate::entropy::Entropy;
 use crate::ids::PartyId;
@@ -29,6 +29,7 @@ pub(super) struct Components {
     pub service: Service,
     runs: Runs,
     retention: Retention,
+    archiver: Archiver,
 }
 
 impl Components {
@@ -53,16 +54,25 @@ impl Components {
             (Some(setup), Randomness::Prss, inputs)
         };
         let keys = KeyEpochs::new(setup, config.directory.key_rotation_period);
+        let mut directory = Directory::new(context.now, roster(), registers, keys);
+        let mut content = Content::new(context.now, stored);
+        directory.restore_archive(context, &mut content);
+        let resources = Resources {
+            directory,
+            content,
+            inputs,
+            preparations: Preparations::new(party, roster(), identity(), random.fork_source()),
+            engine: Engine::new(config.engine, roster(), identity(), stored),
+        };
+        let mut runs = Runs::new(parameters.party_count, randomness);
+        for id in resources.directory.get_archive().iter_jobs() {
+            runs.repair_results(&resources, id);
+        }
         Self {
-            resources: Resources {
-                directory: Directory::new(context.now, roster(), registers, keys),
-                content: Content::new(context.now, stored),
-                inputs,
-                preparations: Preparations::new(party, roster(), identity(), random.fork_source()),
-                engine: Engine::new(config.engine, roster(), identity(), stored),
-            },
+            resources,
+            archiver: Archiver::new(config.directory.archive_delay),
             service: Service::new(party, roster(), identity(), random),
-            runs: Runs::new(parameters.party_count, randomness),
+            runs,
             retention: Retention::new(config.directory.retention, stored),
         }
     }
@@ -106,7 +116,12 @@ impl Components {
             Relay(message) => service.handle_relay_message(context, peer, message),
             Repair(message) => (resources.inputs).handle_message(context, content, peer, message),
             LostInputs(message) => self.runs.handle_lost_inputs(message),
-            Expired(groups) => (self.retention).record_announcement(context.now, peer, groups),
+            Retention(Announcement::Expired(groups)) => {
+                (self.retention).record_announcement(context.now, peer, groups)
+            }
+            Retention(Announcement::Archivable(votes)) => {
+                self.archiver.record_votes(context.now, peer, votes)
+            }
         }
     }
 
@@ -133,6 +148,15 @@ impl Components {
         (resources.inputs).handle_tick(context, &mut resources.content, &resources.directory);
         resources.directory.handle_tick(context);
         resources.directory.detect_lost_lists(&resources.content);
+        resources.directory.detect_lost_records(&resources.content);
+        self.runs.advance_archive(context, resources);
+        let has_result = |plan| resources.engine.has_committed_result(plan);
+        (self.archiver).handle_tick(
+            context,
+            &mut resources.directory,
+            &mut resources.content,
+            has_result,
+        );
         self.apply_retention(context);
         self.runs.advance_backlog(context, &mut self.resources);
         self.runs.advance_preparations(context, &mut self.resources);
@@ -338,6 +362,12 @@ impl Components {
             Command::PassDecision(id, index, value) => {
                 Runs::handle_decision(context, resources, (&id, index), &value)
             }
+            Command::RepairResults(id) => self.runs.repair_results(resources, &id),
+            Command::DeleteResults(plans) => {
+                for plan in plans {
+                    resources.engine.remove_job(context, plan);
+                }
+            }
             Command::RemoveJobs(ids) => {
                 for id in ids {
                     self.runs.remove_job(context, resources, &id);
@@ -357,13 +387,7 @@ impl Components {
             retention.sweep_blobs(context, directory, &mut resources.content, cutoff);
         }
         // These are the checkpoints of jobs that were deleted before the engine got their plans.
-        let mut orphaned_plans = retention.take_stored_plans();
-        for plan in directory.get_jobs().values().filter_map(Job::get_plan) {
-            for name in list_snapshot_names(plan.digest) {
-                orphaned_plans.remove(&name);
-            }
-        }
-        for plan in orphaned_plans {
+        for plan in retention.take_orphaned_plans(directory, list_snapshot_names) {
             resources.engine.remove_job(context, plan);
         }
         retention.delete_agreed_groups(context, directory, cutoff);

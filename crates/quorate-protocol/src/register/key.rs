@@ -1,6 +1,6 @@
 //! The names of registers, and the limits on names and values.
 
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,9 @@ pub(crate) const MAX_GROUP_BYTES: usize = 256;
 
 /// The longest value or tombstone. Every party sends a value to every other party twice.
 pub(crate) const MAX_VALUE_BYTES: usize = 1 << 20;
+
+/// The group `a/b` is a subgroup of `a`, and is deleted and archived with it.
+const SUBGROUP_SEPARATOR: u8 = b'/';
 
 /// The name of a register. Keys are ordered by `group`, then by `index`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,17 +32,26 @@ impl RegisterKey {
         }
     }
 
-    /// Returns the range of all keys in `group`.
-    pub(super) fn get_group_range(group: &[u8]) -> RangeInclusive<Self> {
-        Self::new(group, 0)..=Self::new(group, u32::MAX)
+    /// Returns the ranges of all keys in `group`, and of those in its subgroups.
+    pub(super) fn list_group_ranges(group: &[u8]) -> [Range<Self>; 2] {
+        let append_byte = |byte| Self::new(&[group, &[byte]].concat(), 0);
+        [
+            Self::new(group, 0)..append_byte(0),
+            append_byte(SUBGROUP_SEPARATOR)..append_byte(SUBGROUP_SEPARATOR + 1),
+        ]
+    }
+
+    pub(super) fn get_parent_group(&self) -> Option<Bytes> {
+        let length = (self.group.iter()).position(|&byte| byte == SUBGROUP_SEPARATOR)?;
+        Some(self.group.slice(..length))
     }
 }
 
 /// Why a proposal or a deletion was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ProposeError {
-    /// The group has a tombstone.
-    #[error("the register's group was deleted")]
+    /// The group has a tombstone or an archive entry.
+    #[error("the register's group was deleted or archived")]
     Deleted,
     /// The group name exceeds [`MAX_GROUP_BYTES`].
     #[error("the group name has {0} bytes, and the limit is {MAX_GROUP_BYTES}")]

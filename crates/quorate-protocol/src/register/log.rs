@@ -19,9 +19,11 @@ const MAX_SEGMENT_COUNT: usize = 64;
 pub(super) enum Subject {
     Register(RegisterKey),
     Group(Bytes),
+    /// The group has ended, and the value stands for its decisions until a tombstone replaces it.
+    Archive(Bytes),
 }
 
-/// The decision of a register, or the tombstone of a group.
+/// The decision of a register, or the tombstone or the archive entry of a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub subject: Subject,
@@ -68,13 +70,18 @@ impl DecisionLog {
         Some(value)
     }
 
-    /// Returns the decision or the tombstone that ends voting on `key`.
-    pub(crate) fn find_outcome(&self, key: &RegisterKey) -> Option<Entry> {
+    /// Returns the decision, the tombstone or the archive entry that ends voting on `key`.
+    pub(super) fn find_outcome(&self, key: &RegisterKey) -> Option<Entry> {
+        let parent = key.get_parent_group();
         let subjects = [
-            Subject::Register(key.clone()),
-            Subject::Group(key.group.clone()),
+            Some(Subject::Register(key.clone())),
+            Some(Subject::Group(key.group.clone())),
+            parent.clone().map(Subject::Group),
+            Some(Subject::Archive(
+                parent.unwrap_or_else(|| key.group.clone()),
+            )),
         ];
-        subjects.into_iter().find_map(|subject| {
+        subjects.into_iter().flatten().find_map(|subject| {
             let value = self.get_entry(&subject)?.1.clone();
             Some(Entry { subject, value })
         })
@@ -88,16 +95,25 @@ impl DecisionLog {
         let entries = self.entries.range(Subject::Register(first)..);
         entries.map_while(|(subject, (_, value))| match subject {
             Subject::Register(key) => Some((key, value)),
-            Subject::Group(_) => None,
+            Subject::Group(_) | Subject::Archive(_) => None,
         })
     }
 
     /// Iterates over the tombstones from the group `first` on, in group order.
     pub(crate) fn iter_tombstones(&self, first: Bytes) -> impl Iterator<Item = (&Bytes, &Bytes)> {
         let entries = self.entries.range(Subject::Group(first)..);
-        entries.filter_map(|(subject, (_, value))| match subject {
-            Subject::Register(_) => None,
+        entries.map_while(|(subject, (_, value))| match subject {
             Subject::Group(group) => Some((group, value)),
+            Subject::Register(_) | Subject::Archive(_) => None,
+        })
+    }
+
+    /// Iterates over the archive entries, in group order.
+    pub(super) fn iter_archive_entries(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let entries = self.entries.range(Subject::Archive(Bytes::new())..);
+        entries.map_while(|(subject, (_, value))| match subject {
+            Subject::Archive(group) => Some((group, value)),
+            Subject::Register(_) | Subject::Group(_) => None,
         })
     }
 

@@ -81,6 +81,13 @@ pub enum RegisterEvent {
         /// The decisions that this party has removed.
         decisions: Vec<(RegisterKey, Bytes)>,
     },
+    /// This party or a peer replaced the decisions of a group with an archive entry.
+    Archived {
+        /// The group.
+        group: Bytes,
+        /// The entry.
+        value: Bytes,
+    },
     /// [`Registers::get_continuity`] has changed, and no earlier binding holds under the new value.
     ContinuityChanged,
     /// A job is bound to the plan that this party has requested.
@@ -183,6 +190,19 @@ impl Registers {
             value: tombstone,
         }]);
         Ok(())
+    }
+
+    /// Like [`Self::delete_group`], but a later tombstone replaces `value`.
+    pub(crate) fn archive_group(&mut self, group: Bytes, value: Bytes) -> Result<(), ProposeError> {
+        key::check_lengths(&group, &value)?;
+        let subject = Subject::Archive(group);
+        self.learn_entries([Entry { subject, value }]);
+        Ok(())
+    }
+
+    /// Iterates over the archived groups, with their entries.
+    pub(crate) fn iter_archive_entries(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        self.log.iter_archive_entries()
     }
 
     /// Returns an error if a register is known to have two decisions.

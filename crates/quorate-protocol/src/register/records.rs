@@ -82,10 +82,10 @@ impl Registers {
         }
     }
 
-    fn load_record(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
+    fn load_record(&mut self, key: &[u8], record: &Bytes) -> Option<()> {
         let name = key.strip_prefix(&[RECORD_PREFIX, FORMAT_VERSION])?;
         let name = postcard::from_bytes(name).ok()?;
-        match (name, postcard::from_bytes(value).ok()?) {
+        match (name, postcard::from_bytes(record).ok()?) {
             (RecordName::Incarnations, Record::Incarnations(vector)) => {
                 self.incarnations.merge_vector(&vector);
             }
@@ -103,6 +103,8 @@ impl Registers {
                 self.open_registers.entry(key).or_default().instance.vote = vote;
             }
             (RecordName::Subject(subject), Record::Entry { sequence, value }) => {
+                // The value ends the record, and shares the memory of the storage layer's copy.
+                let value = record.slice(record.len() - value.len()..);
                 self.log.insert_entry(sequence, Entry { subject, value });
             }
             _ => return None,

@@ -65,7 +65,7 @@ impl Registers {
     ) -> Result<(), ProposeError> {
         check_lengths(&key.group, &proposal.value)?;
         match self.log.find_outcome(&key).map(|entry| entry.subject) {
-            Some(Subject::Group(_)) => return Err(ProposeError::Deleted),
+            Some(Subject::Group(_) | Subject::Archive(_)) => return Err(ProposeError::Deleted),
             Some(Subject::Register(_)) => return Ok(()),
             None => {}
         }
@@ -252,6 +252,7 @@ impl Registers {
                 }
                 Subject::Group(group) if self.get_tombstone(&group).is_none() => {
                     self.append_entry(entry);
+                    self.remove_entry(Subject::Archive(group.clone()));
                     let decisions = self.remove_group(&group);
                     self.events.push_back(RegisterEvent::Deleted {
                         group,
@@ -259,28 +260,41 @@ impl Registers {
                         decisions,
                     });
                 }
-                Subject::Group(_) => {}
+                Subject::Archive(group)
+                    if self.get_tombstone(&group).is_none()
+                        && self.log.get_entry(&entry.subject).is_none() =>
+                {
+                    self.append_entry(entry);
+                    self.remove_group(&group);
+                    self.events
+                        .push_back(RegisterEvent::Archived { group, value });
+                }
+                Subject::Group(_) | Subject::Archive(_) => {}
             }
         }
     }
 
-    /// Removes the registers of `group` from memory and disk, and returns their decisions.
+    /// Removes the registers of `group` and of its subgroups, and returns their decisions.
     pub(super) fn remove_group(&mut self, group: &[u8]) -> Vec<(RegisterKey, Bytes)> {
         self.continuity.cancel_binding(group);
-        let decisions: Vec<_> = self
-            .iter_group(group)
-            .map(|(key, value)| (key.clone(), value.clone()))
-            .collect();
-        let undecided = self
-            .open_registers
-            .extract_if(RegisterKey::get_group_range(group), |_, _| true)
-            .map(|(key, _)| key);
-        for key in undecided.chain(decisions.iter().map(|(key, _)| key.clone())) {
-            let subject = Subject::Register(key);
-            self.log.remove_entry(&subject);
-            self.writer.mark_dirty(RecordName::Subject(subject));
+        let mut decisions = Vec::new();
+        for range in RegisterKey::list_group_ranges(group) {
+            let decided = (self.log.iter_decisions(range.start.clone()))
+                .take_while(|(key, _)| range.contains(key));
+            decisions.extend(decided.map(|(key, value)| (key.clone(), value.clone())));
+            for (key, _) in self.open_registers.extract_if(range, |_, _| true) {
+                self.writer.mark_vote_dirty(key);
+            }
+        }
+        for (key, _) in &decisions {
+            self.remove_entry(Subject::Register(key.clone()));
         }
         decisions
+    }
+
+    fn remove_entry(&mut self, subject: Subject) {
+        self.log.remove_entry(&subject);
+        self.writer.mark_dirty(RecordName::Subject(subject));
     }
 
     fn append_entry(&mut self, entry: Entry) {

@@ -69,6 +69,9 @@ impl Runs {
                 self.jobs_by_plan.insert(plan.digest, id.clone());
                 engine.start_job(context, assignment);
                 pass_decisions(context, directory, engine, job);
+                if directory.get_archive().contains_job(id) {
+                    engine.handle_outcome(context, plan.digest, &encode_value(&Outcome::Finished));
+                }
                 // The result may be on disk already, or have arrived before the plan's decision.
                 self.end_job(context, resources, plan.digest);
             }
@@ -94,7 +97,14 @@ impl Runs {
         if let Some(plan) = self.started_plans.remove(id) {
             self.jobs_by_plan.remove(&plan.digest);
             resources.inputs.cancel_requests(plan.digest);
-            resources.engine.remove_job(context, plan.digest);
+            match resources
+                .directory
+                .get_archive()
+                .find_result_owner(plan.digest)
+            {
+                Some(_) => resources.engine.unload_job(context, plan.digest),
+                None => resources.engine.remove_job(context, plan.digest),
+            }
         }
     }
 
@@ -113,7 +123,9 @@ impl Runs {
             RunState::Finished => None,
             RunState::Running | RunState::Paused => return None,
         };
-        tracing::info!(job = %id, ?failure, "the job ended");
+        if !resources.directory.get_archive().contains_job(id) {
+            tracing::info!(job = %id, ?failure, "the job ended");
+        }
         let had_ended = resources.directory.get_job(id)?.has_ended();
         resources.directory.record_outcome(context.now, id, failure);
         resources.directory.mark_changed([id.clone()]);

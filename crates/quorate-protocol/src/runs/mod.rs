@@ -1,5 +1,6 @@
 //! Selects the jobs of the directory that the engine works on, and records their outcomes.
 
+mod archive;
 mod backlog;
 mod execution;
 mod preparation;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 
+use self::archive::{ArchiveRepair, update_loaded_jobs};
 use self::backlog::Backlog;
 pub(crate) use self::randomness::Randomness;
 pub(crate) use self::repair::LostInputs;
@@ -38,6 +40,7 @@ pub(crate) struct Runs {
     backlog: Backlog,
     randomness: Randomness,
     repair_order: RepairOrder,
+    archive_repair: ArchiveRepair,
 }
 
 impl Runs {
@@ -49,6 +52,7 @@ impl Runs {
             backlog: Backlog::new(party_count),
             randomness,
             repair_order: RepairOrder::default(),
+            archive_repair: ArchiveRepair::default(),
         }
     }
 
@@ -168,6 +172,16 @@ impl Runs {
         (self.repair_order).handle_tick(context, resources, &self.backlog);
     }
 
+    /// Fetches the results that this party lacks of the archived job `id`.
+    pub(crate) fn repair_results(&mut self, resources: &Resources, id: &JobId) {
+        self.archive_repair.add_job(resources, id);
+    }
+
+    pub(crate) fn advance_archive(&mut self, context: &mut Context, resources: &mut Resources) {
+        self.archive_repair.handle_tick(context, resources);
+        update_loaded_jobs(context, resources);
+    }
+
     pub(crate) fn handle_lost_inputs(&mut self, message: LostInputs) {
         self.repair_order.handle_message(message);
     }
@@ -175,6 +189,7 @@ impl Runs {
     /// Returns the number of blobs, input shares and results that the party lacks and can still get.
     pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
         (self.repair_order).count_missing_blobs(context, resources, &self.backlog)
+            + self.archive_repair.count_jobs()
     }
 
     /// Lets a deferred `plan` that a client waits for start next.

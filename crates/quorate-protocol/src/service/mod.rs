@@ -260,7 +260,17 @@ impl Service {
             is_started,
             is_acknowledged,
         } = &mut request;
+        let (directory, content) = (&mut resources.directory, &mut resources.content);
+        let is_loaded = match body {
+            RequestBody::GetStatus(_) => Ok(true),
+            RequestBody::GetResult(_) if *is_started => Ok(true),
+            RequestBody::GetDefinition(_) => {
+                directory.load_job(context, content, &id.with_occurrence(None))
+            }
+            _ => directory.load_job(context, content, id),
+        };
         let outcome = match body {
+            _ if is_loaded != Ok(true) => is_loaded.map(|_| None),
             RequestBody::CreateJob(definition) => {
                 create_job(context, resources, runs, member, definition, is_started)
             }

@@ -24,15 +24,20 @@ use crate::signed::Signed;
 const RECEIPT_CHECK_COUNT: usize = 11;
 
 pub(super) fn create_job(
-    context: &Context,
+    context: &mut Context,
     resources: &mut Resources,
     runs: &Runs,
     member: MemberId,
     definition: &Signed<Definition>,
     is_started: &mut bool,
 ) -> Outcome {
-    let directory = &resources.directory;
     let specification = &definition.value.specification;
+    if let Some(restatement) = specification.get_restatement()
+        && !(resources.directory).load_job(context, &mut resources.content, &restatement.source)?
+    {
+        return Ok(Some(ResponseBody::Busy));
+    }
+    let directory = &resources.directory;
     let roster = directory.get_roster();
     let id = &specification.id;
     if roster.get_party(member).is_some() {

@@ -10,9 +10,9 @@ use quorate_api::request::{JobState, JobView, LinkStatus, PartyStatus, ResponseB
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
 use crate::decided_plan::Certainty;
-use crate::directory::Job;
-use crate::engine::RunState;
-use crate::ids::PartySet;
+use crate::directory::{ArchiveEntry, Job};
+use crate::engine::{RunState, RunStatus};
+use crate::ids::{PartySet, PlanDigest};
 use crate::runs::{Resources, Runs};
 use crate::storage::WriteError;
 
@@ -30,6 +30,10 @@ pub(super) fn read_status(
     id: &JobId,
 ) -> Outcome {
     let directory = &resources.directory;
+    if let Some(entry) = directory.get_archive().get_entry(id) {
+        let view = build_archived_view(context, resources, id, entry);
+        return Ok(Some(ResponseBody::Status(Box::new(view))));
+    }
     let Some(ResponseBody::Definition(definition)) = read_definition(directory, id)? else {
         return Ok(None);
     };
@@ -67,42 +71,27 @@ pub(super) fn list_jobs(
     filter: &JobFilter,
 ) -> ResponseBody {
     let directory = &resources.directory;
-    let candidates = match &filter.id {
-        None => directory.get_jobs().range::<JobId, _>(..),
-        Some(id) => {
-            let last = id.with_occurrence(id.get_occurrence().or(Some(u32::MAX)));
-            directory.get_jobs().range(id.clone()..=last)
-        }
-    };
-    let is_listed = |job: &&Job| {
-        let has_opened = job.instance.occurrence <= Some(1)
-            || job.instance.get_opening_time() <= context.get_wall_time();
-        let has_failed = job.get_failure().is_some();
-        let is_finished = job.has_ended() && !has_failed;
-        is_finished
+    let is_listed = |has_opened, has_failed: bool, has_ended| {
+        (has_ended && !has_failed)
             || match filter.state {
                 StateFilter::Any => has_opened,
                 StateFilter::NotFailed => has_opened && !has_failed,
                 StateFilter::Finished => false,
             }
     };
-    let mut jobs: Vec<&Job> = candidates
-        .filter(|(id, job)| filter.is_in_range(job.instance.get_opening_time(), id))
-        .map(|(_, job)| job)
-        .filter(|job| job.get_report().is_none())
-        .filter(is_listed)
-        .collect();
-    jobs.sort_by_cached_key(|job| std::cmp::Reverse(job.instance.get_opening_time()));
-    let max_count = filter
-        .max_count
-        .unwrap_or(usize::MAX)
-        .min(MAX_LISTED_JOB_COUNT);
-    let newest = jobs.into_iter().take(max_count);
-    ResponseBody::Jobs(
-        newest
-            .map(|job| build_view(context, resources, runs, job))
-            .collect(),
-    )
+    let views = directory.iter_page(filter).filter_map(|id| {
+        if let Some(entry) = directory.get_archive().get_entry(id) {
+            return is_listed(true, entry.failure.is_some(), true)
+                .then(|| build_archived_view(context, resources, id, entry));
+        }
+        let job = directory.get_job(id)?;
+        let has_opened = job.instance.occurrence <= Some(1)
+            || job.instance.get_opening_time() <= context.get_wall_time();
+        is_listed(has_opened, job.get_failure().is_some(), job.has_ended())
+            .then(|| build_view(context, resources, runs, job))
+    });
+    let max_count = (filter.max_count.unwrap_or(usize::MAX)).min(MAX_LISTED_JOB_COUNT);
+    ResponseBody::Jobs(views.take(max_count).collect())
 }
 
 pub(super) fn get_party_status(
@@ -139,20 +128,62 @@ pub(super) fn is_unfinished(context: &Context, resources: &Resources, id: &JobId
             run.is_some_and(|run| matches!(run.state, RunState::Running | RunState::Paused))
         })
     };
-    directory.is_synced() && directory.get_job(id).is_none_or(is_active)
+    directory.is_synced()
+        && !directory.get_archive().contains_job(id)
+        && directory.get_job(id).is_none_or(is_active)
+}
+
+/// A set shows the run of the report that is furthest behind, or that finished last.
+fn select_run(
+    context: &Context,
+    resources: &Resources,
+    plans: impl IntoIterator<Item = PlanDigest>,
+) -> Option<RunStatus> {
+    (plans.into_iter())
+        .filter_map(|plan| resources.engine.get_stored_status(context, plan))
+        .min_by_key(|run| (run.finished_at.map(std::cmp::Reverse), run.committed_layer))
+}
+
+fn build_archived_view(
+    context: &Context,
+    resources: &Resources,
+    id: &JobId,
+    entry: ArchiveEntry,
+) -> JobView {
+    let plan = entry.plan.derive_report(id.get_report());
+    let plans = (id.get_report()).map_or_else(|| entry.list_results(), |_| vec![plan]);
+    let run = select_run(context, resources, plans);
+    let (failure, summary) = (entry.get_failure(id.get_report()).cloned(), entry.summary);
+    JobView {
+        id: id.clone(),
+        state: failure
+            .as_ref()
+            .map_or(JobState::Finished, |_| JobState::Failed),
+        failure,
+        plan: Some(plan),
+        layer: run.as_ref().map_or(0, |run| run.layer),
+        committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
+        committee: run.as_ref().map(|run| run.committee).unwrap_or_default(),
+        handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
+        participation: summary.list_participation(),
+        input_times: summary.input_times,
+        lost_banks: PartySet::default(),
+        opened_at: summary.opened_at,
+        deadline_at: summary.deadline_at,
+        due_at: Some(summary.due_at),
+        finished_at: Some(entry.ended_at),
+    }
 }
 
 fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) -> JobView {
     let directory = &resources.directory;
     let started_plan = runs.get_started_plan(&job.get_id());
-    // A set shows the run of the report that is furthest behind, or that finished last.
+
     let report_plans = directory
         .iter_reports(&job.get_id())
         .filter_map(|report| runs.get_started_plan(&report.get_id()));
-    let run = report_plans
-        .chain(started_plan)
-        .filter_map(|plan| resources.engine.get_status(context, plan.digest))
-        .min_by_key(|run| (run.finished_at.map(std::cmp::Reverse), run.committed_layer));
+    let plans = report_plans.chain(started_plan).map(|plan| plan.digest);
+    let run = select_run(context, resources, plans);
     let state = match run.as_ref().map(|run| &run.state) {
         _ if job.get_failure().is_some() => JobState::Failed,
         _ if job.has_ended() => JobState::Finished,

@@ -17,10 +17,10 @@ use quorate_types::signed::Signed;
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
 
-const REPORTS: &str =
+pub const REPORTS: &str =
     "[[report]]\nname = 'all'\ntop = 3\n[[report]]\nname = 'parents'\ngroup_by = 'parent'\n";
 
-fn choose_parameters(is_dealt: bool) -> SharingParameters {
+pub fn choose_parameters(is_dealt: bool) -> SharingParameters {
     let parameters = SharingParameters::new(4, 1).unwrap();
     match is_dealt {
         true => parameters.with_dealt_randomness().unwrap(),
@@ -39,7 +39,7 @@ fn build_list(numbers: impl Iterator<Item = i128>) -> String {
 }
 
 /// Creates `hourly` over C0 to C99, with a period of 20 s and a deadline of 5 s.
-async fn create_series(cluster: &Cluster, reports: Option<&str>) -> Job {
+pub async fn create_series(cluster: &Cluster, reports: Option<&str>) -> Job {
     let mut options = JobOptions {
         every: Some(Duration::from_secs(20)),
         deadline: Some(Duration::from_secs(5)),
@@ -67,7 +67,7 @@ async fn amend_series(cluster: &Cluster, options: AmendmentOptions, list: Option
         .unwrap()
 }
 
-async fn amend_list(cluster: &Cluster, numbers: impl Iterator<Item = i128>) -> Job {
+pub async fn amend_list(cluster: &Cluster, numbers: impl Iterator<Item = i128>) -> Job {
     amend_series(
         cluster,
         AmendmentOptions::default(),
@@ -77,7 +77,7 @@ async fn amend_list(cluster: &Cluster, numbers: impl Iterator<Item = i128>) -> J
 }
 
 /// Submits `factor` times its number for each counterparty.
-async fn submit_input(
+pub async fn submit_input(
     cluster: &Cluster,
     job: &Job,
     bank: usize,
@@ -98,7 +98,7 @@ async fn submit_input(
 }
 
 /// Waits for `occurrence`, and submits with the factor 1, or 1,000 for the last bank.
-async fn submit_inputs(cluster: &Cluster, series: &Job, occurrence: u32, banks: Range<usize>) {
+pub async fn submit_inputs(cluster: &Cluster, series: &Job, occurrence: u32, banks: Range<usize>) {
     let opens_at = series
         .with_occurrence(occurrence)
         .unwrap()
@@ -131,7 +131,7 @@ async fn get_report(
 }
 
 /// Returns each row as `ID=TOTAL`, followed by the banks that lack it.
-async fn format_rows(cluster: &Cluster, id: &str, name: Option<&str>) -> String {
+pub async fn format_rows(cluster: &Cluster, id: &str, name: Option<&str>) -> String {
     let rows = get_report(cluster, id, name)
         .await
         .unwrap()
@@ -150,7 +150,7 @@ async fn format_rows(cluster: &Cluster, id: &str, name: Option<&str>) -> String 
 }
 
 #[track_caller]
-fn assert_error<T: std::fmt::Debug>(outcome: Result<T, ClientError>, expected: &[&str]) {
+pub fn assert_error<T: std::fmt::Debug>(outcome: Result<T, ClientError>, expected: &[&str]) {
     let message = outcome.unwrap_err().to_string();
     assert!(
         expected.iter().all(|part| message.contains(part)),
@@ -391,7 +391,7 @@ async fn the_last_bank_can_replace_its_input_to_a_job_that_waits_for_its_deadlin
     assert_eq!(cluster.wait_for_total(&job).await, 13);
 }
 
-async fn restate_occurrence(
+pub async fn restate_occurrence(
     cluster: &Cluster,
     source: &str,
     new_id: &str,

@@ -168,6 +168,15 @@ impl Cluster {
             .collect()
     }
 
+    /// Returns the number of archived jobs at each running party.
+    pub fn count_archived_jobs(&self) -> Vec<usize> {
+        let world = self.lock_world();
+        let parties = world.nodes.iter().flat_map(|node| &node.party);
+        parties
+            .map(|party| party.get_statistics().archived_job_count)
+            .collect()
+    }
+
     pub async fn create_job(&self, parameters: &JobParameters) -> Result<Job, ClientError> {
         self.desk.create_job(parameters, self.get_deadline()).await
     }

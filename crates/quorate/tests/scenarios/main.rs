@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod amendments;
+mod archive;
 mod cluster;
 mod creation;
 mod faulty_party;

@@ -120,6 +120,7 @@ async fn a_series_stays_flat_through_restarts_lost_disks_and_key_rotation() {
     let config = DirectoryConfig {
         retention: PERIOD / 2,
         key_rotation_period: Some(4 * PERIOD),
+        ..DirectoryConfig::default()
     };
     let cluster = Cluster::start_with(4, 1, config).await;
     let series = create_series(&cluster, 100 * PERIOD).await;

@@ -212,6 +212,23 @@ async fn check_repair(upgraded: &UpgradedCluster) {
     check_finished_reports(upgraded).await;
 }
 
+/// The release's finished jobs are archived, and a lost disk is then repaired without their inputs.
+async fn check_archive(upgraded: &UpgradedCluster) {
+    sleep_seconds(150).await;
+    assert!(
+        upgraded
+            .cluster
+            .count_archived_jobs()
+            .iter()
+            .all(|&count| count >= 3)
+    );
+    upgraded.cluster.lock_world().wipe_disk(0);
+    upgraded.cluster.start_parties([0]);
+    sleep_seconds(10).await;
+    upgraded.cluster.stop_parties([3]);
+    check_finished_reports(upgraded).await;
+}
+
 macro_rules! define_tests {
     ($archive:literal) => {
         define_tests!(
@@ -222,6 +239,7 @@ macro_rules! define_tests {
             an_open_program_counts_the_saved_input: check_open_program,
             a_running_report_finishes: check_running_report,
             a_series_carries_a_saved_input_forward: check_series,
+            finished_reports_keep_their_results_in_the_archive: check_archive,
             a_lost_disk_is_repaired_from_the_stored_data: check_repair
         );
     };

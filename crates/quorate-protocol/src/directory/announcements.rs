@@ -1,0 +1,58 @@
+//! What each peer has recently announced for archiving or deletion.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// The interval at which a party looks for jobs to archive or delete, and announces them.
+pub(super) const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The most jobs that one scan examines.
+pub(super) const MAX_SCANNED_JOB_COUNT: usize = 8192;
+pub(super) const MAX_ANNOUNCED_ITEM_COUNT: usize = 512;
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
+
+/// What the sender supports by its own clock, settings and disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Announcement {
+    /// The register groups whose retention has ended.
+    Expired(BTreeSet<Vec<u8>>),
+    /// The votes of the jobs whose record and results the sender has stored, and whose inputs it does not need.
+    Archivable(BTreeSet<Digest>),
+}
+
+#[derive(Default)]
+pub(super) struct Announcements<T>(BTreeMap<PartyId, (Timestamp, BTreeSet<T>)>);
+
+impl<T: Ord> Announcements<T> {
+    /// Replaces the previous announcement of `peer`.
+    pub(super) fn record_items(&mut self, now: Timestamp, peer: PartyId, items: BTreeSet<T>) {
+        if items.len() <= MAX_ANNOUNCED_ITEM_COUNT {
+            self.0.insert(peer, (now, items));
+        }
+    }
+
+    pub(super) fn count_supporters(&self, now: Timestamp, item: &T) -> usize {
+        (self.0.values())
+            .filter(|(time, items)| now - *time <= ANNOUNCEMENT_LIFETIME && items.contains(item))
+            .count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_latest_announcement_of_a_peer_counts_and_it_expires() {
+        let (mut announcements, now) = (Announcements::default(), Timestamp(0));
+        for (peer, item) in [(1, 'a'), (2, 'a'), (2, 'b')] {
+            announcements.record_items(now, PartyId(peer), [item].into());
+        }
+        assert_eq!(announcements.count_supporters(now, &'a'), 1);
+        let later = now + 2 * ANNOUNCEMENT_LIFETIME;
+        assert_eq!(announcements.count_supporters(later, &'a'), 0);
+    }
+}

@@ -1,0 +1,161 @@
+//! The stored forms of an archived job.
+
+use bytes::Bytes;
+use quorate_api::content_id::ContentId;
+use quorate_api::plan::{Closing, JobFailure, Participation, Plan, SlotValue};
+use quorate_api::specification::JobInstance;
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest, encode_value};
+use quorate_types::time::Timestamp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of an entry and of a record.
+const FORMAT_VERSION: u8 = 1;
+
+pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
+    Bytes::copy_from_slice(&encode_value(&(FORMAT_VERSION, value)))
+}
+
+pub(crate) fn decode_versioned<T: DeserializeOwned>(data: &[u8]) -> Option<T> {
+    postcard::from_bytes(data.strip_prefix(&[FORMAT_VERSION])?).ok()
+}
+
+/// The decisions that the plan and the receipts of a job derive from. It is a blob, equal at all parties.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JobRecord {
+    pub instance: JobInstance,
+    pub closing: Closing,
+    /// By bank, the chain of its slot.
+    pub slots: Vec<Vec<SlotValue>>,
+}
+
+/// What lists and metrics show of a plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PlanSummary {
+    pub opened_at: Timestamp,
+    pub deadline_at: Timestamp,
+    pub due_at: Timestamp,
+    /// By bank, when its input was saved.
+    pub input_times: Vec<Option<Timestamp>>,
+    pub stale_banks: PartySet,
+    /// The suppliers without an input.
+    pub absent_banks: PartySet,
+}
+
+impl PlanSummary {
+    pub(crate) fn from_plan(plan: &Plan) -> Self {
+        let find_banks = |kind| {
+            let banks = plan.find_banks(&[kind]).into_iter();
+            banks.map(|bank| PartyId(bank as u8)).collect()
+        };
+        Self {
+            opened_at: plan.job.get_opening_time(),
+            deadline_at: plan.job.get_deadline(),
+            due_at: plan.get_due_time(),
+            input_times: (plan.inputs.iter())
+                .map(|input| Some(input.as_ref()?.committed_at))
+                .collect(),
+            stale_banks: find_banks(Participation::Stale),
+            absent_banks: find_banks(Participation::Absent),
+        }
+    }
+
+    pub(crate) fn list_participation(&self) -> Vec<Participation> {
+        let classify_input = |(bank, time): (u8, &Option<Timestamp>)| match time {
+            None => Participation::Absent,
+            Some(_) if self.stale_banks.contains(PartyId(bank)) => Participation::Stale,
+            Some(_) => Participation::Fresh,
+        };
+        (0..).zip(&self.input_times).map(classify_input).collect()
+    }
+}
+
+/// What replaces the registers of a job and of its reports. It suffices to list, repair and delete them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ArchiveEntry {
+    /// The [`JobRecord`].
+    pub record: ContentId,
+    /// The programs and lists that recipients read with the results.
+    pub public_blobs: Vec<ContentId>,
+    pub plan: PlanDigest,
+    pub closing: Closing,
+    pub summary: PlanSummary,
+    /// When the job ended at the party that wrote the entry.
+    pub ended_at: Timestamp,
+    pub failure: Option<JobFailure>,
+    /// One element per report of a set.
+    pub report_failures: Vec<Option<JobFailure>>,
+    /// What replaces this entry when the job is deleted.
+    pub tombstone: Vec<u8>,
+}
+
+impl ArchiveEntry {
+    pub(crate) fn iter_blobs(&self) -> impl Iterator<Item = ContentId> {
+        std::iter::once(self.record).chain(self.public_blobs.iter().copied())
+    }
+
+    /// Returns the failure of the report with this index, or that of the job.
+    pub(crate) fn get_failure(&self, report: Option<u8>) -> Option<&JobFailure> {
+        let failure = report.and_then(|index| self.report_failures.get(usize::from(index)));
+        failure.unwrap_or(&self.failure).as_ref()
+    }
+
+    /// Returns the digests of the plans that have a result.
+    pub(crate) fn list_results(&self) -> Vec<PlanDigest> {
+        let reports = (0..self.report_failures.len() as u8).map(Some);
+        (reports.chain(self.report_failures.is_empty().then_some(None)))
+            .filter(|&report| self.get_failure(report).is_none())
+            .map(|report| self.plan.derive_report(report))
+            .collect()
+    }
+
+    /// Returns the digest of everything that parties must agree on before one of them writes its entry.
+    pub(crate) fn compute_vote(&self) -> Digest {
+        let content = (self.record, &self.public_blobs, self.list_results());
+        Digest::from_value("quorate v2 archive vote", &content)
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    pub(crate) fn build_entry(byte: u8, report_failures: Vec<Option<JobFailure>>) -> ArchiveEntry {
+        ArchiveEntry {
+            record: ContentId {
+                digest: Digest([byte; 32]),
+                size_bytes: 9,
+            },
+            public_blobs: Vec::new(),
+            plan: PlanDigest(Digest([byte; 32])),
+            closing: Closing::Run { key_epoch: 7 },
+            summary: PlanSummary {
+                input_times: vec![Some(Timestamp(5)), None],
+                ..PlanSummary::default()
+            },
+            ended_at: Timestamp(6),
+            failure: report_failures.iter().flatten().next().cloned(),
+            report_failures,
+            tombstone: vec![0, 7],
+        }
+    }
+
+    #[test]
+    fn a_stored_entry_keeps_its_encoding() {
+        let entry = build_entry(3, vec![None]);
+        let tail = [0, 7, 0, 0, 0, 2, 1, 5, 0, 0, 0, 6, 0, 1, 0, 2, 0, 7];
+        let expected = [&[1][..], &[3; 32], &[9, 0], &[3; 32], &tail].concat();
+        assert_eq!(encode_versioned(&entry), expected);
+        assert_eq!(decode_versioned(&expected), Some(entry));
+    }
+
+    #[test]
+    fn a_failed_report_leaves_the_results_of_the_others() {
+        let partial = build_entry(1, vec![Some(JobFailure::Cancelled), None]);
+        let expected = partial.plan.derive_report(Some(1));
+        assert_eq!(partial.list_results(), [expected]);
+        let complete = build_entry(1, vec![None, None]);
+        assert_ne!(partial.compute_vote(), complete.compute_vote());
+        assert_eq!(build_entry(1, Vec::new()).list_results(), [partial.plan]);
+    }
+}

@@ -1,0 +1,171 @@
+//! Moves jobs into the archive, and loads them from it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
+use quorate_api::refusal::Refusal;
+use quorate_types::ids::{Digest, PlanDigest};
+use quorate_types::time::Timestamp;
+
+use super::amendments::encode_tombstone;
+use super::archive::{ArchiveEntry, PlanSummary, decode_versioned, encode_versioned};
+use super::list_changes::iter_carried_lists;
+use super::{Directory, Job, JobRegisters};
+use crate::action::CLIENT_PRIORITY;
+use crate::content::{Content, ContentId};
+use crate::context::Context;
+
+impl Directory {
+    /// Returns the entry and the encoded record of `job`, if it and all of its reports have ended.
+    pub(super) fn build_archive_entry(
+        &self,
+        context: &Context,
+        job: &Job,
+    ) -> Option<(ArchiveEntry, Bytes)> {
+        let (plan, ended_at) = (job.get_plan()?, job.get_end_time()?);
+        let reports = Vec::from_iter(self.iter_reports(&job.get_id()));
+        // Only the program tells whether the job has reports.
+        let is_program_known = job.get_program().is_some()
+            || matches!(job.get_failure(), Some(JobFailure::Execution(_)));
+        let report_count = job.get_report_set().map_or(0, |set| set.reports.len());
+        let ended_count = reports.iter().filter(|report| report.has_ended()).count();
+        if !is_program_known || ended_count != report_count {
+            return None;
+        }
+        let public_blobs = (job.instance.get_specification().iter_content())
+            .chain(reports.iter().map(|report| report.get_program_blob()))
+            .chain(iter_carried_lists(&plan.value));
+        let public_blobs = BTreeMap::from_iter(public_blobs.map(|blob| (blob.digest, blob)));
+        let record = encode_versioned(&job.build_record()?);
+        let entry = ArchiveEntry {
+            record: ContentId::from_bytes(&record),
+            public_blobs: public_blobs.into_values().collect(),
+            plan: plan.digest,
+            closing: plan.value.closing,
+            summary: PlanSummary::from_plan(&plan.value),
+            ended_at: context.wall_clock.offset.to_wall_time(ended_at),
+            failure: job.get_failure().cloned(),
+            report_failures: (reports.iter())
+                .map(|report| report.get_failure().cloned())
+                .collect(),
+            tombstone: encode_tombstone(&job.instance, plan.value.closing),
+        };
+        Some((entry, record))
+    }
+
+    /// Indexes the archived jobs that the registers had at start.
+    pub(crate) fn restore_archive(&mut self, context: &mut Context, content: &mut Content) {
+        let entries = self.registers.iter_archive_entries();
+        let entries = entries.filter_map(|(group, data)| Some((JobId::from_group(group)?, data)));
+        for (id, data) in Vec::from_iter(entries.map(|(id, data)| (id, data.clone()))) {
+            self.insert_archived_job(context, content, &id, data);
+        }
+    }
+
+    /// Applies the encoded entry `data` of the job `id`, and releases its inputs.
+    pub(super) fn insert_archived_job(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+        data: Bytes,
+    ) {
+        let Some(entry) = self.archive.insert_job(id, data) else {
+            return tracing::error!(job = %id, "an archive entry does not decode");
+        };
+        for blob in entry.iter_blobs() {
+            content.add_reference(blob, context.now);
+        }
+        self.history.insert_job(id, entry.summary.opened_at);
+        (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
+        self.history.remove_candidate(id);
+        let is_equal = |job: &Job| {
+            job.get_plan().is_some_and(|plan| plan.digest == entry.plan)
+                && job.get_failure().or(entry.failure.as_ref()).is_none()
+        };
+        match self.jobs.get_mut(id) {
+            // Requests and transfers of the result continue.
+            Some(job) if is_equal(job) => {
+                job.release_inputs(context, content);
+                (self.loads).add_job(context.now, id.clone(), entry.record.digest, true);
+            }
+            Some(_) => self.unload_job(id.clone()),
+            None => self.retained_blobs.release_blobs(context, content, id),
+        }
+    }
+
+    /// Removes a deleted job from the archive, and returns the plans of its results.
+    pub(super) fn remove_archived_job(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+    ) -> Option<Vec<PlanDigest>> {
+        let entry = self.archive.remove_job(id)?;
+        for blob in entry.iter_blobs() {
+            content.remove_reference(context, blob.digest);
+        }
+        self.history.remove_job(id, entry.summary.opened_at);
+        Some(entry.list_results())
+    }
+
+    /// Returns false while the job `id` is archived and not in memory. It changes once it is loaded.
+    pub(crate) fn load_job(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+    ) -> Result<bool, Refusal> {
+        let Some(ArchiveEntry { record, .. }) = self.archive.get_entry(id) else {
+            return Ok(true);
+        };
+        let id = id.with_report(None);
+        if !self.loads.renew_job(context.now, &id) {
+            (self.loads).add_job(context.now, id.clone(), record.digest, false);
+            content.load_blob(context, record.digest, CLIENT_PRIORITY);
+        }
+        match self.loads.is_awaited(record.digest) {
+            true if content.is_lost(record.digest) => Err(Refusal::InvalidRequest(format!(
+                "the record of job {id} is lost: no party still holds it"
+            ))),
+            is_awaited => Ok(!is_awaited),
+        }
+    }
+
+    /// Opens the job that waits for the record `data`.
+    pub(super) fn open_archived_job(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        (digest, data): (Digest, &Bytes),
+    ) -> Option<()> {
+        let id = self.loads.finish_load(digest)?;
+        let job = Job::from_record(context.now, content, decode_versioned(data)?);
+        self.insert_job(context, content, &id, job);
+        self.changed_jobs.insert(id);
+        Some(())
+    }
+
+    /// Returns the archived jobs that are loaded or loading, with the times of their last requests.
+    pub(crate) fn iter_loaded_jobs(&self) -> impl Iterator<Item = (&JobId, Timestamp)> {
+        self.loads.iter_jobs()
+    }
+
+    pub(crate) fn is_job_loaded(&self, id: &JobId) -> bool {
+        self.loads.contains_job(id)
+    }
+
+    /// Removes an archived job from memory.
+    pub(crate) fn unload_job(&mut self, id: JobId) {
+        self.superseded_jobs.insert(id);
+    }
+
+    /// Lets the requests end that wait for a record that no party holds.
+    pub(crate) fn detect_lost_records(&mut self, content: &Content) {
+        let lost =
+            (self.loads.iter_awaited_records()).filter(|(record, _)| content.is_lost(**record));
+        self.changed_jobs.extend(lost.map(|(_, id)| id.clone()));
+    }
+}
