@@ -1,7 +1,7 @@
 //! Runs one report in cleartext and prints what each stage opens.
 //!
 //! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
-//! default), rounding unit, 1 for a ranks view, 1 for the radix select or 2 for the tournament, 1 for a
+//! default), rounding unit, 1 for a ranks view, 1 for the radix select or 2 to filter first, 1 for a
 //! preparation, and the number of bit inputs.
 
 use std::time::Instant;
@@ -9,7 +9,7 @@ use std::time::Instant;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
-use quorate_circuit::stage::{Encoding, InputSource, Opening, Step};
+use quorate_circuit::stage::{Encoding, InputSource, Opening, Stage, Step};
 use quorate_circuit::{CostEstimate, Phase, Program, ProgramContext};
 use quorate_math::SharingParameters;
 use rand::{Rng, SeedableRng};
@@ -107,10 +107,7 @@ fn print_stages(
         let sizes: Vec<usize> = (0..stage.get_round_count())
             .map(|round| stage.get_round_size_bytes(round))
             .collect();
-        let mask_bit_count: usize = (stage.openings.iter())
-            .filter(|opening| opening.encoding != Encoding::Elements && !opening.is_revealed)
-            .map(Opening::get_mask_length)
-            .sum();
+        let mask_bit_count = count_mask_bits(&stage);
         println!(
             "stage {}: {} bytes {sizes:?}, {mask_bit_count} mask bits, {} nodes, {} openings, {:?} MB of memory, built in {build_time:.1?}",
             evaluator.get_revealed().len(),
@@ -130,5 +127,17 @@ fn print_stages(
         "counted: {total:?}\nestimated: {:?}",
         program.estimate_cost(context)?
     );
+    if let Some(stages) = program.predict_stages(context, &[]) {
+        let counts = Vec::from_iter(stages.iter().map(count_mask_bits));
+        let total_count: usize = counts.iter().sum();
+        println!("dealt from stage 1 on: {total_count} mask bits {counts:?}");
+    }
     Ok(())
+}
+
+fn count_mask_bits(stage: &Stage) -> usize {
+    (stage.openings.iter())
+        .filter(|opening| opening.encoding != Encoding::Elements && !opening.is_revealed)
+        .map(Opening::get_mask_length)
+        .sum()
 }

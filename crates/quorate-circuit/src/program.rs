@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::custom::CustomProgram;
-use crate::report::tournament::{self, Tournament};
+use crate::report::filter_first::{self, FilterFirst};
 use crate::report::{self, ReportParameters, ReportSet, RowMap};
 use crate::stage::{Release, Stage, Step, VariableId};
 
@@ -257,9 +257,9 @@ impl Program {
                 mapping.bank_count, cluster.party_count
             )));
         }
-        match self.get_tournament_report() {
+        match self.get_filter_first_report() {
             Some(_) if !cluster.is_dealt => Err(ProgramError::InvalidParameters(
-                "algorithm is Tournament, which needs a cluster with dealt randomness".into(),
+                "algorithm is FilterFirst, which needs a cluster with dealt randomness".into(),
             )),
             _ => Ok(()),
         }
@@ -302,8 +302,8 @@ impl Program {
     /// Returns the number of dealers of a plan in which some, but not all, of the included banks are
     /// [`ProgramContext::bit_input_banks`]. Only the dealers' mask converts between the encodings.
     pub fn get_mixed_dealer_count(&self, cluster: SharingParameters) -> usize {
-        if self.get_tournament_report().is_some() {
-            return tournament::count_dealers(cluster.threshold);
+        if self.get_filter_first_report().is_some() {
+            return filter_first::count_dealers(cluster.threshold);
         }
         (self.get_shuffle_report()).map_or(0, |_| {
             report::count_dealers(cluster.threshold, cluster.is_dealt)
@@ -330,8 +330,8 @@ impl Program {
 
     /// Returns whether a stage after those with the outputs `revealed` may read a dealer's part.
     pub fn needs_dealers(&self, context: &ProgramContext, revealed: &[Bytes]) -> bool {
-        if self.get_tournament_report().is_some() {
-            return revealed.len() < tournament::DEALER_STAGE_COUNT;
+        if self.get_filter_first_report().is_some() {
+            return revealed.len() < filter_first::DEALER_STAGE_COUNT;
         }
         (self.get_shuffle_report()).is_some_and(|parameters| {
             revealed.len() < report::count_dealer_stages(parameters, context)
@@ -349,8 +349,9 @@ impl Program {
         (self.get_report()).filter(|report| report.algorithm == report::TopKAlgorithm::Shuffle)
     }
 
-    fn get_tournament_report(&self) -> Option<&ReportParameters> {
-        self.get_report().filter(|report| report.has_tournament())
+    fn get_filter_first_report(&self) -> Option<&ReportParameters> {
+        self.get_report()
+            .filter(|report| report.is_filtered_first())
     }
 
     /// Returns about the size of the result of the preparation, if every plan of the program has one.
@@ -402,9 +403,9 @@ impl Program {
                 &get_variable_length,
             );
         }
-        if let Some(parameters) = self.get_tournament_report() {
+        if let Some(parameters) = self.get_filter_first_report() {
             self.validate_parameters()?;
-            return Tournament::new(parameters, context)?
+            return FilterFirst::new(parameters, context)?
                 .build_release(revealed, &get_variable_length);
         }
         match self.build_step(context, revealed)? {
@@ -428,8 +429,8 @@ impl Program {
         context: &ProgramContext,
         revealed: &[Bytes],
     ) -> Option<Vec<Stage>> {
-        let tournament = Tournament::new(self.get_tournament_report()?, context).ok()?;
-        tournament.predict_stages(revealed).ok()
+        let report = FilterFirst::new(self.get_filter_first_report()?, context).ok()?;
+        report.predict_stages(revealed).ok()
     }
 
     /// Returns the typical cost of one run. It takes as long as building all stages of that run.

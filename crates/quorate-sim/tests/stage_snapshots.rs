@@ -109,7 +109,7 @@ fn the_stages_of_a_tournament_match_their_snapshot() {
     }));
     assert_eq!(
         Digest::from_value("snapshot", &digests).to_string(),
-        "4dde3052d2b58d21f5346ed565d3562f5540fca2978ad1ef227d4bf2d7288ca4"
+        "3531d951f58c7c0fd10a13e53eab1b7e75f170d197fcd52f38f69902282ece3e"
     );
 }
 

@@ -19,13 +19,33 @@ pub fn extend_comparison(
     right: &[NodeId],
     low_result: Option<NodeId>,
 ) -> NodeId {
+    let chain = build_comparison_chain(builder, left, right, low_result);
+    evaluate_chain(builder, &chain, |layer| layer | 1)
+}
+
+/// Like [`extend_comparison`], with the result in an even layer at most, for a product in the next round.
+pub fn compare_for_product(
+    builder: &mut Builder,
+    left: &[NodeId],
+    right: &[NodeId],
+    low_result: NodeId,
+) -> NodeId {
+    let chain = build_comparison_chain(builder, left, right, Some(low_result));
+    evaluate_chain(builder, &chain, |layer| layer.next_multiple_of(2))
+}
+
+fn build_comparison_chain(
+    builder: &mut Builder,
+    left: &[NodeId],
+    right: &[NodeId],
+    low_result: Option<NodeId>,
+) -> Vec<AffineMap> {
     let compute_propagate = |(&left, &right)| {
         let one = builder.create_constant(1, builder.get_length(left));
         builder.add_values(&[left, right, one])
     };
     let propagates: Vec<NodeId> = left.iter().zip(right).map(compute_propagate).collect();
-    let chain = build_carry_chain(builder, left, &propagates, low_result);
-    evaluate_chain(builder, &chain)
+    build_carry_chain(builder, left, &propagates, low_result)
 }
 
 /// Returns `left > right` from the bits `left > right` and `left < right` of each digit, the least
@@ -39,13 +59,17 @@ pub fn combine_digit_orders(builder: &mut Builder, orders: &[[NodeId; 2]]) -> No
         }
     };
     let chain: Vec<AffineMap> = orders.iter().map(create_map).collect();
-    evaluate_chain(builder, &chain)
+    evaluate_chain(builder, &chain, |layer| layer | 1)
 }
 
-/// Returns the image of zero under all maps of `chain`.
-fn evaluate_chain(builder: &mut Builder, chain: &[AffineMap]) -> NodeId {
+/// Returns the image of zero under all maps of `chain`, in `round_layer` of the earliest layer possible.
+fn evaluate_chain(
+    builder: &mut Builder,
+    chain: &[AffineMap],
+    round_layer: fn(usize) -> usize,
+) -> NodeId {
     let (layer, depth) = measure_chain(builder, chain);
-    let depth = ((layer + depth) | 1) - layer;
+    let depth = round_layer(layer + depth) - layer;
     TreePlan::new(chain.len(), depth)
         .compose_maps(builder, chain, depth, true)
         .offset

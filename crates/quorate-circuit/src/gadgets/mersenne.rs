@@ -37,11 +37,12 @@ pub fn compress_difference(
 }
 
 /// Returns the `bit_count` low planes of `x`: the sum of `2^i` times each plane in the 61 `columns`,
-/// modulo `p`. Some bit of each element must be zero. The planes are for one opening each.
+/// modulo `p`. Some bit of each element must be zero.
 pub fn sum_columns_modulo_prime(
     builder: &mut Builder,
     mut columns: Vec<Vec<NodeId>>,
     bit_count: usize,
+    reader: SumReader,
 ) -> Vec<NodeId> {
     let length = builder.get_length(columns[0][0]);
     let mut layer = 0;
@@ -60,15 +61,11 @@ pub fn sum_columns_modulo_prime(
     }
     let zero = builder.create_constant(0, length);
     columns.iter_mut().for_each(|column| column.resize(2, zero));
-    let carry = compute_end_around_carry(builder, [columns[TOP_BIT][0], columns[TOP_BIT][1]]);
-    columns.truncate(bit_count);
-    sum_columns_with_carry(
-        builder,
-        columns,
-        Some(carry),
-        length,
-        SumReader::PlaneOpenings,
-    )
+    // With a carry of 1 into the top column, the carry out of it is that of `compute_end_around_carry`.
+    columns.rotate_right(1);
+    columns.truncate(1 + bit_count);
+    let one = builder.create_constant(1, length);
+    sum_columns_with_carry(builder, columns, Some(one), length, reader).split_off(1)
 }
 
 /// Returns whether two integers with these `top_bits` add up to `x + p` and not to `x`.

@@ -12,7 +12,9 @@ mod tests;
 pub use adder::{
     SumReader, add_three_planes, divide_by_constant, sum_columns, sum_columns_with_carry,
 };
-pub use comparator::{combine_digit_orders, compare_greater, extend_comparison};
+pub use comparator::{
+    combine_digit_orders, compare_for_product, compare_greater, extend_comparison,
+};
 pub use mersenne::{ReducedMask, compress_difference, sum_columns_modulo_prime};
 
 use crate::Builder;
@@ -28,6 +30,13 @@ pub fn pack_planes(builder: &mut Builder, planes: &[NodeId]) -> Vec<NodeId> {
         builder.sum_terms(builder.get_length(bits[0]), terms)
     };
     planes.chunks(8).map(pack_byte).collect()
+}
+
+/// Returns the bit planes of `length` secret uniform integers of `plane_count` bits.
+pub fn sample_planes(builder: &mut Builder, plane_count: usize, length: usize) -> Vec<NodeId> {
+    (0..plane_count)
+        .map(|_| builder.sample_bits(length))
+        .collect()
 }
 
 /// Returns the one-hot array `[value][element]` of the integers with the bit planes `planes`, of

@@ -6,9 +6,9 @@ use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::checksum::write_checksum;
+use super::filter_first::get_bundle_layout;
 use super::layout::{Layout, MASK_BIT_PART, MASK_INTEGER_PART, SampleLayout, ShuffleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
-use super::tournament::get_bundle_layout;
 use crate::InputPart;
 use crate::machine::Buffer;
 

@@ -10,7 +10,7 @@ use crate::{InputKind, Program};
 /// one byte per bit.
 const INTEGER_TRAFFIC_PERCENT: u64 = 550;
 const SHUFFLE_TRAFFIC_PERCENT: u64 = 1100;
-const TOURNAMENT_TRAFFIC_PERCENT: u64 = 1600;
+const FILTER_FIRST_TRAFFIC_PERCENT: u64 = 1600;
 /// A byte of a dealer's bundle is sent once, before the job is due. It counts more because it is held
 /// until then, and because spare dealers send bundles too.
 const BUNDLE_WEIGHT_PERCENT: u64 = 150;
@@ -23,8 +23,8 @@ const MAX_STORED_BYTES_PER_ROW: usize = 28 << 10;
 /// A shorter list may store as much as one of this length. Padding dominates its shares, and the
 /// radix select would take several times its rounds.
 const MIN_LIMITED_ROW_COUNT: usize = 40_000;
-/// A tournament converts all rows in one stage, whose segment has up to 6 times its opened bytes.
-const MAX_TOURNAMENT_BYTES: u64 = 150 << 20;
+/// Filter first converts all rows in one stage, whose segment has up to 6 times its opened bytes.
+const MAX_FILTER_FIRST_BYTES: u64 = 150 << 20;
 
 /// What a candidate costs with dealt randomness. The earlier field decides first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,7 +80,7 @@ impl ReportParameters {
         let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
             TopKAlgorithm::Shuffle => SHUFFLE_TRAFFIC_PERCENT,
-            TopKAlgorithm::Tournament => TOURNAMENT_TRAFFIC_PERCENT,
+            TopKAlgorithm::Tournament => FILTER_FIRST_TRAFFIC_PERCENT,
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
         let weighted_bytes =
@@ -89,7 +89,7 @@ impl ReportParameters {
             MAX_STORED_BYTES_PER_ROW * self.counterparty_count.max(MIN_LIMITED_ROW_COUNT);
         Some(DealtCost {
             exceeds_storage_limit: match self.algorithm {
-                TopKAlgorithm::Tournament => cost.opened_bytes > MAX_TOURNAMENT_BYTES,
+                TopKAlgorithm::Tournament => cost.opened_bytes > MAX_FILTER_FIRST_BYTES,
                 _ => bundle_bytes * cluster.party_count > max_stored_bytes,
             },
             weighted_bytes: weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES,
@@ -112,7 +112,7 @@ mod tests {
     }
 
     #[test]
-    fn main_job_uses_the_shuffle_with_prss_and_the_tournament_with_dealt_randomness() {
+    fn main_job_uses_the_shuffle_with_prss_and_filter_first_with_dealt_randomness() {
         for party_count in [4, 11, 13, 14, 16, 20, 31, 40, 64, 100] {
             let expected = match party_count {
                 ..14 => TopKAlgorithm::Shuffle,
@@ -136,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn reports_that_are_too_large_for_a_tournament_have_an_algorithm() {
+    fn reports_that_are_too_large_to_filter_first_have_an_algorithm() {
         let ranked = ReportParameters {
             has_ranks_view: true,
             ..ReportParameters::new(70_000, 60_000)

@@ -9,7 +9,6 @@ use super::clos::ClosNetwork;
 use super::keys::KeyTable;
 use super::mapping::ReportMapping;
 use super::parameters::ReportParameters;
-use super::tournament::Shape;
 use super::tuning::{self, FilterPlan};
 use crate::gadgets::count_bits;
 use crate::stage::PRIME_BIT_COUNT;
@@ -53,7 +52,7 @@ pub(super) struct Layout {
     pub plane_stride_bits: usize,
     /// Bits of the complemented index, the low part of a key. No row's field is zero.
     pub index_bit_count: usize,
-    /// `None` if the parties compare nothing, or run a tournament.
+    /// `None` if the parties compare nothing, or filter first.
     pub shuffle: Option<ShuffleLayout>,
 }
 
@@ -83,14 +82,11 @@ pub(super) struct SampleLayout {
 
 impl Layout {
     pub fn new(parameters: &ReportParameters) -> Self {
-        let shuffle = (parameters.has_comparisons() && !parameters.has_tournament())
+        let shuffle = (parameters.has_comparisons() && !parameters.is_filtered_first())
             .then(|| ShuffleLayout::new(parameters));
-        let shape = (parameters.has_tournament()).then(|| Shape::new(parameters));
-        let row_count = match (&shuffle, shape.flatten()) {
-            (Some(shuffle), _) => shuffle.network.get_row_count(),
-            (None, Some(shape)) => shape.get_row_count(),
-            (None, None) => parameters.counterparty_count,
-        };
+        let row_count = (shuffle.as_ref()).map_or(parameters.counterparty_count, |shuffle| {
+            shuffle.network.get_row_count()
+        });
         let is_signed = !parameters.is_floored;
         Self {
             counterparty_count: parameters.counterparty_count,

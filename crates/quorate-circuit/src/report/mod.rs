@@ -10,6 +10,7 @@ mod clos;
 mod contributors;
 mod cost;
 mod digits;
+pub(crate) mod filter_first;
 mod ids;
 mod input;
 mod keys;
@@ -30,7 +31,6 @@ mod set;
 mod shuffle;
 mod stages;
 mod totals;
-pub(crate) mod tournament;
 mod tuning;
 mod variables;
 
@@ -48,7 +48,7 @@ pub(crate) use cost::estimate_reveals;
 pub(crate) use release::build_stored_release;
 pub(crate) use stages::count_dealer_stages;
 
-use self::tournament::Tournament;
+use self::filter_first::FilterFirst;
 use crate::stage::Step;
 use crate::{CostEstimate, ProgramContext, ProgramError};
 
@@ -60,8 +60,8 @@ pub(crate) fn build_step(
 ) -> Result<Step, ProgramError> {
     parameters.validate_inputs(context)?;
     match parameters.algorithm {
-        _ if parameters.has_tournament() => {
-            Tournament::new(parameters, context)?.build_step(revealed)
+        _ if parameters.is_filtered_first() => {
+            FilterFirst::new(parameters, context)?.build_step(revealed)
         }
         TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
             stages::build_step(parameters, context, revealed)
@@ -78,7 +78,9 @@ pub(crate) fn estimate_cost(
     context: &ProgramContext,
 ) -> Result<CostEstimate, ProgramError> {
     match parameters.algorithm {
-        _ if parameters.has_tournament() => Tournament::new(parameters, context)?.estimate_cost(),
+        _ if parameters.is_filtered_first() => {
+            FilterFirst::new(parameters, context)?.estimate_cost()
+        }
         TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
             cost::estimate_cost(parameters, context)
         }

@@ -1,6 +1,6 @@
 //! The recipient's side: a released view becomes rows.
 //!
-//! A view of a shuffle or a tournament is one byte with the number of included banks, followed by one little-endian key per
+//! A view of either shuffled algorithm is one byte with the number of included banks, followed by one little-endian key per
 //! row. The low field of a key is the complemented index. The high field is the offset total in
 //! rounding units, and the ranks view omits it. All exact totals of ring inputs are instead elements of
 //! the prime field: a zero, which is no number of banks, followed by the totals in list order. With limits, the high

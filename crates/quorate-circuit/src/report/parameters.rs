@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::clos::ClosNetwork;
+use super::filter_first::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use super::mapping::ReportMapping;
-use super::tournament::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use crate::ProgramError;
 use crate::integer::MAX_RANKED_COUNT;
 
@@ -51,7 +51,7 @@ pub enum TopKAlgorithm {
     /// Integers: an oblivious radix select, whose cost does not depend on the threshold. With
     /// rounded totals or a ranks view, it releases at most 1,024 rows.
     RadixSelect,
-    /// Bits: the maxima of groups, then revealed comparisons of two short lists, which are shuffled
+    /// Bits: a filter by a secret pivot, then revealed comparisons of the rows above it, which are shuffled
     /// without dealers. It needs dealt randomness.
     Tournament,
 }
@@ -126,15 +126,15 @@ impl ReportParameters {
         !self.has_all_rows() || self.is_sorted_by_parties()
     }
 
-    /// Returns whether the parties run a tournament. All exact totals need none.
-    pub(crate) fn has_tournament(&self) -> bool {
+    /// Returns whether the parties run [`TopKAlgorithm::Tournament`]. All exact totals need no top-k.
+    pub(crate) fn is_filtered_first(&self) -> bool {
         self.algorithm == TopKAlgorithm::Tournament && self.has_comparisons()
     }
 
-    pub(super) fn get_tournament_shape(&self) -> Result<Shape, ProgramError> {
+    pub(super) fn get_filter_first_shape(&self) -> Result<Shape, ProgramError> {
         Shape::new(self).ok_or_else(|| {
             ProgramError::InvalidParameters(format!(
-                "a tournament for top_count {} of {} counterparties would shuffle more than \
+                "FilterFirst for top_count {} of {} counterparties would shuffle more than \
                  {MAX_SHUFFLED_ROW_COUNT} rows",
                 self.top_count, self.counterparty_count
             ))
@@ -172,8 +172,8 @@ impl ReportParameters {
                  a radix select with rounded totals or a ranks view"
             ));
         }
-        if self.has_tournament() {
-            self.get_tournament_shape()?;
+        if self.is_filtered_first() {
+            self.get_filter_first_shape()?;
         }
         let Some(stage_count) = self.shuffle_stage_count else {
             return Ok(());

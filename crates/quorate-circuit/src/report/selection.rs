@@ -3,7 +3,7 @@
 //! Rows are positions after the shuffle. Their keys are distinct and in uniformly random order, so
 //! everything here has the same distribution for all inputs.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use super::query::{Partitions, Query};
 use super::tuning::{self, FilterPlan, count_pairs};
@@ -12,8 +12,6 @@ use super::tuning::{self, FilterPlan, count_pairs};
 #[derive(Clone, Debug)]
 pub(super) struct Selection {
     top_count: usize,
-    /// The number of selected rows, which include the `top_count` greatest.
-    selected_count: usize,
     is_sorted: bool,
     order: Vec<u32>,
     /// The unordered ranges of `order` that affect the result.
@@ -25,19 +23,14 @@ pub(super) struct Selection {
 impl Selection {
     /// Starts to find the `top_count` greatest rows, and with `is_sorted` their order too.
     pub fn new(row_count: usize, top_count: usize, is_sorted: bool) -> Self {
-        Self::with_rows(
-            (0..row_count as u32).collect(),
-            top_count..=top_count,
-            is_sorted,
-        )
+        Self::with_rows((0..row_count as u32).collect(), top_count, is_sorted)
     }
 
-    /// Starts to find `counts.end()` rows of `order` that include its `counts.start()` greatest.
-    pub fn with_rows(order: Vec<u32>, counts: RangeInclusive<usize>, is_sorted: bool) -> Self {
-        let (row_count, (top_count, selected_count)) = (order.len(), counts.into_inner());
+    /// Like [`Self::new`], for the rows in `order`.
+    pub fn with_rows(order: Vec<u32>, top_count: usize, is_sorted: bool) -> Self {
+        let row_count = order.len();
         let mut selection = Self {
             top_count,
-            selected_count,
             is_sorted,
             order,
             buckets: Vec::new(),
@@ -52,10 +45,7 @@ impl Selection {
     ///
     /// Returns `None` if `revealed` has the wrong length.
     pub fn apply_sample(&mut self, plan: FilterPlan, revealed: &[u8]) -> Option<()> {
-        let mut bits = read_bits(revealed, count_pairs(plan.sample_size))?;
-        let ranks = rank_rows(plan.sample_size, plan.sample_size, &mut bits);
-        let mut draws: Vec<usize> = (0..plan.sample_size).collect();
-        draws.sort_by_key(|&draw| ranks[draw]);
+        let draws = order_draws(plan.sample_size, revealed)?;
         let pivot_ranks = std::iter::successors(Some(plan.pivot_rank), |rank| Some(2 * rank));
         self.filters = pivot_ranks
             .map_while(|rank| draws.get(rank - 1))
@@ -96,12 +86,7 @@ impl Selection {
 
     /// Returns the selected rows of a finished selection.
     pub fn get_top_rows(&self) -> &[u32] {
-        &self.order[..self.selected_count]
-    }
-
-    /// Returns all rows.
-    pub fn get_rows(&self) -> &[u32] {
-        &self.order
+        &self.order[..self.top_count]
     }
 
     /// Returns the partitions with the most pivots per bucket, at least one, that take at most
@@ -169,7 +154,7 @@ impl Selection {
     fn add_bucket(&mut self, bucket: Range<usize>) -> bool {
         let is_relevant = bucket.len() > 1
             && bucket.start < self.top_count
-            && (self.is_sorted || bucket.end > self.selected_count);
+            && (self.is_sorted || bucket.end > self.top_count);
         if is_relevant {
             self.buckets.push(bucket);
         }
@@ -198,6 +183,16 @@ impl Selection {
         }
         partitions
     }
+}
+
+/// Returns the draws of a sample, the greatest first, from the results of all their pairs. Returns `None`
+/// if `revealed` has the wrong length.
+pub(super) fn order_draws(sample_size: usize, revealed: &[u8]) -> Option<Vec<usize>> {
+    let mut bits = read_bits(revealed, count_pairs(sample_size))?;
+    let ranks = rank_rows(sample_size, sample_size, &mut bits);
+    let mut draws: Vec<usize> = (0..sample_size).collect();
+    draws.sort_by_key(|&draw| ranks[draw]);
+    Some(draws)
 }
 
 /// Returns, per row, the number of greater pivots, from the results of [`Partitions::list_operands`].

@@ -36,14 +36,20 @@ pub(super) enum VariableArray {
     MergedMatrices,
     /// The public bit planes of the totals plus their prepared masks.
     MaskedTotals,
-    /// In a tournament: the bit planes of the totals.
+    /// Filter first: the bit planes of the totals.
     TotalBits,
-    /// In a tournament: the one-hot digits of the cells that each shuffle has drawn.
+    /// Filter first: the one-hot digits of the cells that the shuffle has drawn.
     CellDigits,
+    /// Filter first: whether each digit of the sample's indices reaches each bound.
+    SampleDigits,
+    /// Filter first: the masks of the prefix sums.
+    CounterMasks,
+    /// Filter first: the one-hot ordinals of the survivors within their groups.
+    Ordinals,
 }
 
 impl VariableArray {
-    pub fn get_id(self, index: usize) -> VariableId {
+    pub const fn get_id(self, index: usize) -> VariableId {
         VariableId((self as u32) << 8 | index as u32)
     }
 }

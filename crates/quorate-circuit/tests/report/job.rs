@@ -232,7 +232,7 @@ impl Job {
         Ok(Outcome { revealed, views })
     }
 
-    fn decode_views(&self, views: &[Vec<u8>]) -> TestResult<Vec<Vec<ReportRow>>> {
+    pub fn decode_views(&self, views: &[Vec<u8>]) -> TestResult<Vec<Vec<ReportRow>>> {
         let views = [ReportView::Totals, ReportView::Ranks]
             .into_iter()
             .zip(views);

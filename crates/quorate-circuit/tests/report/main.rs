@@ -1,10 +1,10 @@
 //! The report against a cleartext sort.
 
 mod dealers;
+mod filter_first;
 mod job;
 mod mapping;
 mod radix;
-mod tournament;
 
 use std::collections::BTreeSet;
 

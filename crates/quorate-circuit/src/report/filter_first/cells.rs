@@ -11,12 +11,12 @@ use quorate_math::MatrixShape;
 
 use super::shape::{BYTE_COST, GATE_COST, KEY_SIZE_BYTES};
 use crate::Builder;
-use crate::gadgets::{encode_one_hot, pack_planes};
+use crate::gadgets::{encode_one_hot, pack_planes, sample_planes};
 use crate::integer::multiply_matrix;
 use crate::report::keys::KeyTable;
 use crate::report::selection::read_bits;
 use crate::report::variables::{KEY_BITS, VariableArray};
-use crate::stage::{NodeId, Term, VariableId};
+use crate::stage::{NodeId, Term};
 
 /// Equal tags of different cells only waste a draw.
 const TAG_SIZE_BYTES: usize = 3;
@@ -24,9 +24,8 @@ const TAG_SIZE_BYTES: usize = 3;
 /// The dimensions of one shuffle.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CellShuffle {
-    /// Distinguishes the variables of the shuffles of one report.
-    index: usize,
-    pub row_count: usize,
+    /// The most rows.
+    pub capacity: usize,
     draw_count: usize,
     /// The radices of the high and of the low digit of a cell.
     radices: [usize; 2],
@@ -34,29 +33,30 @@ pub(super) struct CellShuffle {
 
 impl CellShuffle {
     /// Returns a shuffle whose draws have too few distinct tags with probability below 2^-40.
-    pub fn new(index: usize, row_count: usize) -> Self {
+    pub fn new(capacity: usize) -> Self {
         // The margin covers Azuma's bound of 3.73 * sqrt(draw_count), and the collisions of tags.
-        let mean_count = row_count + 5 * row_count.isqrt() + 40 + (row_count.pow(2) >> 23);
-        let cell_count = (mean_count * 5).div_ceil(3).next_power_of_two();
-        // -ln(1 - x) <= x / sqrt(1 - x).
-        let squared_count =
-            (mean_count as u128).pow(2) * cell_count as u128 / (cell_count - mean_count) as u128;
-        let create_candidate = |low_bit_count: u32| Self {
-            index,
-            row_count,
-            draw_count: squared_count.isqrt() as usize + 1,
-            radices: [cell_count >> low_bit_count, 1 << low_bit_count],
+        let mean_count = capacity + 5 * capacity.isqrt() + 40 + (capacity.pow(2) >> 23);
+        let min_cell_count = (mean_count * 4).div_ceil(3).next_power_of_two();
+        let iter_candidates = |cell_count: usize| {
+            // -ln(1 - x) <= x / sqrt(1 - x).
+            let squared_count = (mean_count as u128).pow(2) * cell_count as u128
+                / (cell_count - mean_count) as u128;
+            (1..cell_count.ilog2()).map(move |low_bit_count| Self {
+                capacity,
+                draw_count: squared_count.isqrt() as usize + 1,
+                radices: [cell_count >> low_bit_count, 1 << low_bit_count],
+            })
         };
-        ((2..cell_count.ilog2()).map(create_candidate)).fold(create_candidate(1), |best, other| {
-            std::cmp::min_by_key(best, other, Self::estimate_cost)
-        })
+        (iter_candidates(min_cell_count).chain(iter_candidates(2 * min_cell_count)))
+            .min_by_key(Self::estimate_cost)
+            .expect("there are at least 64 cells")
     }
 
     /// Returns the traffic in the units of [`GATE_COST`].
     pub fn estimate_cost(&self) -> usize {
         let [high_radix, low_radix] = self.radices;
         self.draw_count * (high_radix * GATE_COST + low_radix * TAG_SIZE_BYTES * BYTE_COST)
-            + self.row_count * low_radix * KEY_SIZE_BYTES * BYTE_COST
+            + self.capacity * low_radix * KEY_SIZE_BYTES * BYTE_COST
             + self.get_cell_count() * 8 * KEY_SIZE_BYTES * GATE_COST
     }
 
@@ -82,10 +82,10 @@ impl CellShuffle {
     pub fn draw_cells(&self, builder: &mut Builder) {
         let draw_count = self.draw_count;
         let [high, low] = [0, 1].map(|digit| {
-            let planes = sample_planes(builder, self.radices[digit].ilog2(), draw_count);
+            let planes = sample_planes(builder, self.radices[digit].ilog2() as usize, draw_count);
             let one_hot = encode_one_hot(builder, &planes);
             let one_hot = builder.open_sum(one_hot);
-            builder.store_variable(self.get_variable(digit), one_hot);
+            builder.store_variable(VariableArray::CellDigits.get_id(digit), one_hot);
             one_hot
         });
         let [high_radix, low_radix] = self.radices;
@@ -105,32 +105,26 @@ impl CellShuffle {
         builder.reveal_value(tags);
     }
 
-    /// Keeps the variables of [`Self::draw_cells`] for a later stage.
-    pub fn retain_cells(&self, builder: &mut Builder) {
-        (0..2).for_each(|digit| builder.retain_variable(self.get_variable(digit)));
-    }
-
     /// Returns the draw of each row, or `None` if too few of the `tags` are distinct.
-    pub fn assign_draws(&self, tags: &[u8]) -> Option<Arc<[u32]>> {
+    pub fn assign_draws(&self, tags: &[u8], row_count: usize) -> Option<Arc<[u32]>> {
         let mut seen_tags = BTreeSet::new();
         let is_first = |&draw: &u32| {
             let bytes = tags.iter().skip(draw as usize).step_by(self.draw_count);
             seen_tags.insert(bytes.fold(0, |tag, &byte| tag << 8 | u32::from(byte)))
         };
-        let draws: Arc<[u32]> = ((0..self.draw_count as u32)
-            .filter(is_first)
-            .take(self.row_count))
-        .collect();
-        (draws.len() == self.row_count).then_some(draws)
+        let draws: Arc<[u32]> =
+            ((0..self.draw_count as u32).filter(is_first).take(row_count)).collect();
+        (draws.len() == row_count).then_some(draws)
     }
 
     /// Moves the `keys` `[row][byte]` to the cells of `draws`, stores the bits of the table, and reveals
     /// which cells are occupied.
     pub fn scatter_rows(&self, builder: &mut Builder, keys: NodeId, draws: &Arc<[u32]>) {
-        let (row_count, draw_count) = (self.row_count, self.draw_count);
+        let (row_count, draw_count) = (draws.len(), self.draw_count);
         let [high, low] = [0, 1].map(|digit| {
             let radix = self.radices[digit];
-            let one_hot = builder.read_bits(self.get_variable(digit), radix * draw_count);
+            let one_hot =
+                builder.read_bits(VariableArray::CellDigits.get_id(digit), radix * draw_count);
             let planes = Vec::from_iter((0..radix).map(|value| {
                 let plane = builder.gather_strided(one_hot, value * draw_count, &[(draw_count, 1)]);
                 builder.gather_list(plane, draws.clone())
@@ -153,34 +147,24 @@ impl CellShuffle {
     }
 
     /// Returns the occupied cells, or `None` unless the `output` of [`Self::scatter_rows`] has one per row.
-    pub fn list_occupied_cells(&self, output: &[u8]) -> Option<Vec<u32>> {
+    pub fn list_occupied_cells(&self, output: &[u8], row_count: usize) -> Option<Vec<u32>> {
         let flags = (0..).zip(read_bits(output, self.get_cell_count())?);
         let cells =
             Vec::from_iter(flags.filter_map(|(cell, is_occupied)| is_occupied.then_some(cell)));
-        (cells.len() == self.row_count).then_some(cells)
+        (cells.len() == row_count).then_some(cells)
     }
-
-    fn get_variable(&self, digit: usize) -> VariableId {
-        VariableArray::CellDigits.get_id(2 * self.index + digit)
-    }
-}
-
-fn sample_planes(builder: &mut Builder, plane_count: u32, length: usize) -> Vec<NodeId> {
-    (0..plane_count)
-        .map(|_| builder.sample_bits(length))
-        .collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::report::tournament::shape::MAX_SHUFFLED_ROW_COUNT;
+    use crate::report::filter_first::shape::MAX_SHUFFLED_ROW_COUNT;
 
     /// The count of distinct tags is a martingale with steps in a range of 1.
     #[test]
     fn too_few_distinct_tags_have_a_probability_below_two_to_the_minus_40() {
         for row_count in 1..=MAX_SHUFFLED_ROW_COUNT {
-            let shuffle = CellShuffle::new(0, row_count);
+            let shuffle = CellShuffle::new(row_count);
             let count_distinct = |draws: f64, values: f64| values * (1.0 - (-draws / values).exp());
             let draw_count = shuffle.draw_count as f64;
             let mean_count = count_distinct(draw_count, shuffle.get_cell_count() as f64)

@@ -1,6 +1,6 @@
-//! The report with the tournament.
+//! The report that filters first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
@@ -12,6 +12,11 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::job::Job;
 use crate::{DISTRIBUTIONS, Distribution, TestResult, draw_heavy_tail};
+
+/// The stages of a run that filters with its first sample.
+const CONVERSION_STAGE: usize = 1;
+const SAMPLE_STAGE: usize = 2;
+const COUNT_STAGE: usize = 3;
 
 fn create_parameters(row_count: usize, top_count: usize) -> ReportParameters {
     ReportParameters {
@@ -55,6 +60,7 @@ fn the_result_equals_a_sort_for_every_distribution() -> TestResult {
         (1023, 200, 31),
         (9001, 1, 64),
         (20_011, 200, 4),
+        (32_768, 3000, 4),
     ] {
         for (seed, draw) in (0..).zip(DISTRIBUTIONS) {
             create_job(
@@ -70,7 +76,7 @@ fn the_result_equals_a_sort_for_every_distribution() -> TestResult {
 }
 
 #[test]
-fn top_rows_in_few_groups_or_in_all_groups_equal_a_sort() -> TestResult {
+fn adjacent_and_periodic_top_rows_equal_a_sort() -> TestResult {
     let patterns: [Distribution; 4] = [
         |_, row| row as i64,
         |_, row| (row % 1000) as i64,
@@ -84,7 +90,7 @@ fn top_rows_in_few_groups_or_in_all_groups_equal_a_sort() -> TestResult {
 }
 
 #[test]
-fn a_list_with_more_groups_than_one_selector_equals_a_sort() -> TestResult {
+fn a_list_with_more_rows_than_the_counter_has_values_equals_a_sort() -> TestResult {
     create_job(create_parameters(150_000, 1000), 4, draw_heavy_tail, 1)?.verify_result()?;
     Ok(())
 }
@@ -132,29 +138,68 @@ fn the_revealed_order_is_uniform_for_ties_and_for_arbitrary_elements() -> TestRe
 }
 
 #[test]
-fn the_tags_and_the_occupied_cells_do_not_depend_on_the_inputs() -> TestResult {
-    let collect_shuffle_outputs = |job: &Job| -> TestResult<Vec<Bytes>> {
-        let outputs = collect_outputs(job, 0)?;
-        let stores_keys = |&(index, _): &(usize, &Bytes)| {
-            let step = job
+fn the_tags_the_occupied_cells_and_the_mask_products_do_not_depend_on_the_inputs() -> TestResult {
+    for (row_count, stage_count) in [(900, 3), (9000, 2)] {
+        let mut job = create_job(create_parameters(row_count, 20), 4, draw_heavy_tail, 1)?;
+        let expected = collect_outputs(&job, 0)?;
+        let elements = Field::Prime.sample_vector(row_count, &mut ChaCha8Rng::seed_from_u64(1));
+        job.get_part_mut(InputSource::Bank(0), 0)
+            .copy_from_slice(&elements);
+        let actual = collect_outputs(&job, 0)?;
+        assert_eq!(actual[..stage_count], expected[..stage_count]);
+        assert_ne!(actual[stage_count], expected[stage_count]);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_revealed_counts_are_uniform_although_most_are_zero() -> TestResult {
+    const COUNT_LENGTH: usize = 40_000 / 4;
+    let job = create_job(create_parameters(40_000, 1), 4, |_, row| row as i64, 1)?;
+    let outputs = collect_outputs(&job, 0)?;
+    let counts: &[u8; 2 * COUNT_LENGTH] = outputs[COUNT_STAGE].last_chunk().ok_or("no counts")?;
+    let (low, high) = counts.split_at(COUNT_LENGTH);
+    let distinct_count = BTreeSet::from_iter(low.iter().zip(high)).len();
+    // The mean for uniform elements is 9,274, and the standard deviation 24.
+    assert!((9150..9400).contains(&distinct_count), "{distinct_count}");
+    Ok(())
+}
+
+#[test]
+fn a_pivot_of_an_unusual_rank_leads_to_a_second_sample() -> TestResult {
+    let job = create_job(create_parameters(20_000, 1000), 4, draw_heavy_tail, 1)?;
+    let expected = job.run_phase(Phase::Whole)?;
+    // Constant results make the pivot an arbitrary draw, and inverted ones one of the lowest.
+    let alterations: [fn(u8) -> u8; 3] = [|_| 0, |_| u8::MAX, |byte| !byte];
+    let mut second_sample_count = 0;
+    for alter_byte in alterations {
+        let outcome = job.run_stages(Phase::Whole, |index, output| match index {
+            SAMPLE_STAGE => output.iter().copied().map(alter_byte).collect(),
+            _ => output.clone(),
+        })?;
+        assert!(job.decode_views(&outcome.views)? == job.decode_views(&expected.views)?);
+        let sizes = [CONVERSION_STAGE, COUNT_STAGE + 1].map(|index| outcome.revealed[index].len());
+        second_sample_count += usize::from(sizes[0] == sizes[1]);
+    }
+    assert!(second_sample_count > 0);
+    Ok(())
+}
+
+#[test]
+fn the_main_job_usually_takes_at_most_30_rounds() -> TestResult {
+    let job = create_job(create_parameters(40_000, 200), 16, draw_heavy_tail, 1)?;
+    for seed in 0..5 {
+        let (outputs, mut round_count) = (collect_outputs(&job, seed)?, 0);
+        for index in 0..outputs.len() {
+            if let Step::Stage(stage) = job
                 .get_program()
-                .build_step(&job.context, &outputs[..index]);
-            matches!(step, Ok(Step::Stage(stage)) if !stage.outputs.is_empty())
-        };
-        Ok(outputs
-            .iter()
-            .enumerate()
-            .filter(stores_keys)
-            .map(|(_, output)| output.clone())
-            .collect())
-    };
-    let mut job = create_job(create_parameters(9000, 20), 4, draw_heavy_tail, 1)?;
-    let expected = collect_shuffle_outputs(&job)?;
-    assert_eq!(expected.len(), 4);
-    let elements = Field::Prime.sample_vector(9000, &mut ChaCha8Rng::seed_from_u64(1));
-    job.get_part_mut(InputSource::Bank(0), 0)
-        .copy_from_slice(&elements);
-    assert_eq!(collect_shuffle_outputs(&job)?, expected);
+                .build_step(&job.context, &outputs[..index])?
+            {
+                round_count += stage.get_round_count();
+            }
+        }
+        assert!(round_count <= 30, "{round_count} rounds with seed {seed}");
+    }
     Ok(())
 }
 

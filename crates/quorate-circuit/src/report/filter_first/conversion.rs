@@ -1,7 +1,7 @@
 //! Converts the totals from the prime field to bits, under a mask that `extraction` derives.
 
 use super::extraction::Extraction;
-use crate::gadgets::sum_columns_modulo_prime;
+use crate::gadgets::{SumReader, sum_columns_modulo_prime};
 use crate::integer::combine_values;
 use crate::report::contributors::Contributor;
 use crate::report::layout::Layout;
@@ -49,13 +49,18 @@ impl<'a> Conversion<'a> {
     }
 
     /// Returns the `bit_count` low planes of the totals, in the stage after [`Self::publish_totals`].
-    pub fn compute_planes(&self, builder: &mut Builder, bit_count: usize) -> Vec<NodeId> {
+    pub fn compute_planes(
+        &self,
+        builder: &mut Builder,
+        bit_count: usize,
+        reader: SumReader,
+    ) -> Vec<NodeId> {
         let dealt = self.get_bundle_reader().read_mask_summands(builder);
         let mut columns = (self.extraction).extract_columns(builder, &dealt, self.row_count);
         for (bit, column) in columns.iter_mut().enumerate() {
             column.push(builder.read_published_bits(MASKED_SUM, bit, self.row_count));
         }
-        sum_columns_modulo_prime(builder, columns, bit_count)
+        sum_columns_modulo_prime(builder, columns, bit_count, reader)
     }
 
     fn get_bundle_reader(&self) -> Totals<'_> {

@@ -1,0 +1,215 @@
+//! The sizes of the filter and of the selection, from a model of their traffic with dealt randomness.
+//!
+//! They depend only on the report's parameters. The release of a stored result replays its selection
+//! with them, so a change to this model takes a new [`crate::report::TopKAlgorithm`].
+
+use super::cells::CellShuffle;
+use super::compaction::{Compaction, MAX_SLOT_COUNT};
+use super::pivot::Sample;
+use crate::report::parameters::ReportParameters;
+use crate::report::tuning::count_pairs;
+
+/// What a party receives for one product of bits, in half bytes.
+pub(super) const GATE_COST: usize = 5;
+/// The same for one product of bytes.
+pub(super) const BYTE_COST: usize = 12;
+pub(super) const COMPARISON_COST: usize = 90 * GATE_COST;
+const ROUND_COST: usize = 3 << 20;
+/// The size of a key of the main job.
+pub(super) const KEY_SIZE_BYTES: usize = 10;
+
+/// The time of a shuffle is quadratic in its rows.
+pub(in crate::report) const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 16;
+
+/// The rounds of the sample, the filter and the compaction.
+const FILTER_ROUND_COUNT: usize = 10;
+const SAMPLE_SIZES: [usize; 10] = [64, 96, 128, 160, 192, 224, 256, 384, 512, 768];
+/// The limit of the probability of too few survivors, and of that of too many.
+const RESAMPLING_PROBABILITY: f64 = 0.002;
+
+/// The first two stages of a selection compare each row with at least this many pivots, on average.
+const PIVOT_COUNT: usize = 6;
+/// In a list of up to [`MAX_SHORT_ROW_COUNT`] rows, the first stage takes enough pivots that the second
+/// can usually compare all pairs that remain.
+const SHORT_PIVOT_COUNT: usize = 12;
+const MAX_SHORT_ROW_COUNT: usize = 4096;
+/// The least limit of the first two stages, which covers all pairs of 157 rows.
+const MIN_COMPARISON_LIMIT: usize = 12 << 10;
+
+/// How a report finds its top rows.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::report) struct Shape {
+    /// `None` if all rows are shuffled.
+    pub(super) filter: Option<Filter>,
+    pub(super) shuffle: CellShuffle,
+    is_sorted: bool,
+}
+
+/// The *survivors* of a filter are the rows above the draw with `pivot_rank` in the sample.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Filter {
+    pub sample: Sample,
+    /// The number of greater draws.
+    pub pivot_rank: usize,
+    pub compaction: Compaction,
+}
+
+impl Shape {
+    /// Returns the cheapest shape, or `None` if each shuffles over [`MAX_SHUFFLED_ROW_COUNT`] rows.
+    pub fn new(parameters: &ReportParameters) -> Option<Self> {
+        let row_count = parameters.counterparty_count;
+        let unfiltered = (row_count <= MAX_SHUFFLED_ROW_COUNT).then(|| Self {
+            filter: None,
+            shuffle: CellShuffle::new(row_count),
+            is_sorted: parameters.is_sorted_by_parties(),
+        });
+        let filtered = SAMPLE_SIZES.map(|draw_count| Self::with_sample(parameters, draw_count));
+        ([unfiltered].into_iter().chain(filtered).flatten()).min_by_key(Self::estimate_cost)
+    }
+
+    /// Returns whether the list is so short that its selection usually ends with all pairs in the second
+    /// stage.
+    pub(super) fn is_short(&self) -> bool {
+        self.shuffle.capacity <= MAX_SHORT_ROW_COUNT
+    }
+
+    /// Returns the most comparisons of the zero-based comparison stage `step`.
+    pub(super) fn get_comparison_limit(&self, step: usize) -> usize {
+        let row_count = self.shuffle.capacity;
+        let limit = match step {
+            0 if self.is_short() => (SHORT_PIVOT_COUNT * row_count).max(MIN_COMPARISON_LIMIT),
+            2.. if !self.is_sorted => row_count.max(MIN_COMPARISON_LIMIT / 4),
+            _ => (PIVOT_COUNT * row_count).max(MIN_COMPARISON_LIMIT),
+        };
+        limit.min(count_pairs(row_count))
+    }
+
+    /// Returns the number of comparison stages that are dealt ahead.
+    pub(super) fn get_planned_step_count(&self) -> usize {
+        let pair_count = count_pairs(self.shuffle.capacity);
+        match self.get_comparison_limit(0) == pair_count {
+            true => pair_count.min(1),
+            false => 3,
+        }
+    }
+
+    /// Returns `None` if a sample of `draw_count` rows cannot bound the survivors.
+    fn with_sample(parameters: &ReportParameters, draw_count: usize) -> Option<Self> {
+        let (row_count, top_count) = (
+            parameters.counterparty_count,
+            parameters.get_result_row_count(),
+        );
+        let sample = Sample::new(row_count, draw_count);
+        let iter_distribution = |top_row_count: usize| {
+            let probability = top_row_count as f64 * sample.get_row_probability();
+            iter_binomial_distribution(draw_count, probability)
+        };
+        let (mut capacity, mut max_capacity) = (top_count, MAX_SLOT_COUNT.min(row_count * 3 / 5));
+        // At least `count` rows survive unless more than `pivot_rank` draws hit the top `count` rows.
+        let pivot_rank = iter_distribution(top_count.min(max_capacity))
+            .position(|probability| probability >= 1.0 - RESAMPLING_PROBABILITY)?;
+        let is_sufficient = |capacity: usize| {
+            (iter_distribution(capacity + 1).nth(pivot_rank))
+                .is_some_and(|probability| probability <= RESAMPLING_PROBABILITY)
+        };
+        if capacity >= max_capacity || !is_sufficient(max_capacity) {
+            return None;
+        }
+        while capacity < max_capacity {
+            let middle = capacity.midpoint(max_capacity);
+            match is_sufficient(middle) {
+                true => max_capacity = middle,
+                false => capacity = middle + 1,
+            }
+        }
+        Some(Self {
+            filter: Some(Filter {
+                sample,
+                pivot_rank,
+                compaction: Compaction::new(row_count),
+            }),
+            shuffle: CellShuffle::new(capacity),
+            is_sorted: parameters.is_sorted_by_parties(),
+        })
+    }
+
+    fn estimate_cost(&self) -> usize {
+        let filter_cost = self.filter.map_or(0, |filter| {
+            filter.sample.estimate_cost()
+                + filter.compaction.get_row_count() * COMPARISON_COST
+                + filter.compaction.estimate_cost(self.shuffle.capacity)
+                + FILTER_ROUND_COUNT * ROUND_COST
+        });
+        let step_costs = (0..self.get_planned_step_count())
+            .map(|step| self.get_comparison_limit(step) * COMPARISON_COST + 4 * ROUND_COST);
+        filter_cost + self.shuffle.estimate_cost() + step_costs.sum::<usize>()
+    }
+}
+
+/// Yields the probability of at most 0, 1, .. `trial_count - 1` successes. It uses only operations that
+/// IEEE 754 rounds exactly, so all parties get the same values.
+fn iter_binomial_distribution(trial_count: usize, probability: f64) -> impl Iterator<Item = f64> {
+    let first_mass = (0..trial_count).fold(1.0, |mass, _| mass * (1.0 - probability));
+    let odds = probability / (1.0 - probability);
+    (0..trial_count).scan((0.0, first_mass), move |(sum, mass), count| {
+        *sum += *mass;
+        *mass *= odds * (trial_count - count) as f64 / (count + 1) as f64;
+        Some(*sum)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::report::query::Query;
+    use crate::report::selection::Selection;
+
+    fn draw_survivor_count(shape: Shape, rng: &mut ChaCha8Rng) -> usize {
+        let filter = shape.filter.unwrap();
+        let draw_rank = |_| (rng.random::<f64>() / filter.sample.get_row_probability()) as usize;
+        let mut ranks = Vec::from_iter((0..filter.sample.draw_count).map(draw_rank));
+        *ranks.select_nth_unstable(filter.pivot_rank).1
+    }
+
+    #[test]
+    fn a_second_sample_is_rare() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for (row_count, top_count) in [(9001, 1), (40_000, 200), (40_000, 5000), (900_000, 200)] {
+            let shape = Shape::new(&ReportParameters::new(row_count, top_count)).unwrap();
+            let counts = (0..10_000).map(|_| draw_survivor_count(shape, &mut rng));
+            let usable_counts = top_count..=shape.shuffle.capacity;
+            let count = counts
+                .filter(|count| !usable_counts.contains(count))
+                .count();
+            assert!((5..65).contains(&count), "{count} of 10,000: {shape:?}");
+        }
+    }
+
+    #[test]
+    fn the_main_job_usually_ends_with_all_pairs_in_its_second_comparison_stage() {
+        let shape = Shape::new(&ReportParameters::new(40_000, 200)).unwrap();
+        let (mut rng, mut run_counts) = (ChaCha8Rng::seed_from_u64(1), [0; 8]);
+        for _ in 0..2000 {
+            let row_count = draw_survivor_count(shape, &mut rng).clamp(200, shape.shuffle.capacity);
+            let mut keys = Vec::from_iter(0..row_count as u32);
+            keys.shuffle(&mut rng);
+            let (mut selection, mut step) = (Selection::new(row_count, 200, false), 0);
+            while !selection.is_finished() {
+                let partitions = selection.limit_partitions(shape.get_comparison_limit(step));
+                assert!(partitions.count_comparisons() <= shape.get_comparison_limit(step));
+                let results = Query::Partitions(partitions.clone()).evaluate_cleartext(&keys, &[]);
+                selection.apply_partitions(&partitions, &results).unwrap();
+                step += 1;
+            }
+            run_counts[step] += 1;
+        }
+        assert!(
+            run_counts[3] < 200 && run_counts[4..].iter().sum::<usize>() < 10,
+            "runs by stage count: {run_counts:?}"
+        );
+    }
+}
