@@ -1,4 +1,4 @@
-//! Seed-compressed Shamir sharings from one dealer, and extraction from those of 2t+1 dealers.
+//! Seed-compressed Shamir sharings from one dealer, and extraction from those of many dealers.
 //!
 //! The dealer has one keystream in common with each party. The parties that follow the dealer in
 //! cyclic order are *seeded*: their keystream is their share, which fixes the polynomial. Every
@@ -107,11 +107,11 @@ impl Dealing {
     }
 }
 
-/// Overwrites `outputs` with one party's shares of t+1 vectors that any t dealers know nothing about.
+/// Overwrites `outputs` with one party's shares of m vectors that any t dealers know nothing about.
 ///
-/// `dealings` has the keystream and the correction from each of 2t+1 dealers. Each has the
+/// `dealings` has the keystream and the correction from each of t+m dealers. Each has the
 /// size of one output, which must be a multiple of 8 bytes. The map is the systematic
-/// generator matrix of a Reed-Solomon code, any t+1 columns of which are invertible.
+/// generator matrix of a Reed-Solomon code, any m columns of which are invertible.
 ///
 /// With `is_bits`, each 8 sharings of bits count as one element of GF(2^8). Every output is then
 /// a plain sum of dealt sharings, so it is a sharing of a bit.
@@ -123,7 +123,7 @@ pub fn extract_sharings(
     outputs: &mut [&mut [u8]],
 ) {
     let (output_count, size_bytes) = (outputs.len(), outputs[0].len());
-    assert_eq!(dealings.len(), 2 * output_count - 1, "dealing count");
+    assert!(dealings.len() > output_count, "dealing count");
     assert_eq!(size_bytes % 8, 0, "output size modulo 8");
     if size_bytes == 0 {
         return;

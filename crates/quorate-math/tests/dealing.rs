@@ -113,8 +113,13 @@ fn extracted_bits_are_balanced_bits() {
     }
 }
 
-/// Returns the change of the outputs when byte `index` of the dealing at `position` is 1.
-fn extract_unit(field: Field, is_bits: bool, position: usize, index: usize) -> Vec<u64> {
+/// Returns the change of the outputs of 7 dealings when byte `index` of the dealing at `position` is 1.
+fn extract_unit(
+    (field, is_bits): (Field, bool),
+    output_count: usize,
+    position: usize,
+    index: usize,
+) -> Vec<u64> {
     let keystream = Keystream::new([0; 16]);
     let mut zero = [0; 8];
     keystream.add_bytes(STREAM, 0, &mut zero);
@@ -128,7 +133,7 @@ fn extract_unit(field: Field, is_bits: bool, position: usize, index: usize) -> V
             )
         })
         .collect();
-    let mut output = [0; 32];
+    let mut output = vec![0; 8 * output_count];
     extract_sharings(
         field,
         is_bits,
@@ -140,21 +145,23 @@ fn extract_unit(field: Field, is_bits: bool, position: usize, index: usize) -> V
 }
 
 #[test]
-fn any_t_plus_one_honest_dealers_make_the_outputs_uniform() {
+fn any_m_honest_dealers_make_m_outputs_uniform() {
     for (field, is_bits) in [
         (Field::Prime, false),
         (Field::Binary, false),
         (Field::Binary, true),
     ] {
         let element_count = 8 / field.get_element_size_bytes();
-        for honest_dealers in (0..128u32).filter(|dealers| dealers.count_ones() == 4) {
+        for honest_dealers in (0..128u32).filter(|dealers| matches!(dealers.count_ones(), 4 | 5)) {
+            let output_count = honest_dealers.count_ones() as usize;
             let rows = (0..7)
                 .filter(|position| honest_dealers >> position & 1 == 1)
                 .flat_map(|position| {
-                    (0..element_count)
-                        .map(move |index| extract_unit(field, is_bits, position, index))
+                    (0..element_count).map(move |index| {
+                        extract_unit((field, is_bits), output_count, position, index)
+                    })
                 });
-            assert_eq!(field.compute_rank(rows), 4 * element_count);
+            assert_eq!(field.compute_rank(rows), output_count * element_count);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Segments, explicit input shares and share recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
@@ -56,19 +56,25 @@ impl Cluster {
     }
 
     fn deal_segment(&self, id: SegmentId) -> Vec<Segment> {
-        let dealers: PartySet = (3..14).map(PartyId).collect();
-        let dealings: Vec<_> = (dealers.iter())
-            .map(|dealer| {
-                (
-                    dealer,
-                    id.deal_corrections(&self.keys[dealer.to_index()], self.roster.get_parties()),
-                )
-            })
-            .collect();
+        self.deal_parts(id, (3..14).map(PartyId).collect(), 1)
+    }
+
+    fn deal_parts(&self, id: SegmentId, dealers: PartySet, part_count: usize) -> Vec<Segment> {
         let extract = |keys: &PairwiseKeys| {
-            let corrections = (dealings.iter())
-                .filter_map(|(dealer, dealing)| Some((*dealer, dealing.get(&keys.party)?.clone())));
-            id.extract_segment(keys, dealers, &corrections.collect())
+            let receivers = PartySet::from_iter([keys.party]);
+            let deal_part = |index| {
+                let deal = |dealer: PartyId| {
+                    let dealer_keys = &self.keys[dealer.to_index()];
+                    let mut dealing = id.get_part(index).deal_corrections(dealer_keys, receivers);
+                    Some((dealer, dealing.remove(&keys.party)?))
+                };
+                dealers.iter().filter_map(deal).collect()
+            };
+            id.extract_segment(
+                keys,
+                dealers,
+                &Vec::from_iter((0..part_count).map(deal_part)),
+            )
         };
         self.keys.iter().map(extract).collect()
     }
@@ -151,6 +157,40 @@ fn a_segment_has_elements_bits_and_zeros() {
 }
 
 #[test]
+fn every_number_of_parts_fills_a_segment_with_distinct_sharings() {
+    const SIZE_BYTES: usize = 100_000;
+    let (cluster, field) = (Cluster::new(), Field::Binary);
+    let demand = Demand {
+        field,
+        element_bytes: SIZE_BYTES,
+        bit_bytes: SIZE_BYTES,
+        zero_bytes: SIZE_BYTES,
+    };
+    let id = SegmentId {
+        demand,
+        ..build_id(field)
+    };
+    let dealer_counts = id.list_dealer_counts(cluster.roster.get_parameters());
+    assert_eq!(dealer_counts, [15, 13, 11]);
+    // Two parts with the same stream would repeat a window.
+    let has_distinct_windows =
+        |bytes: &[u8]| BTreeSet::from_iter(bytes.windows(64)).len() == SIZE_BYTES - 63;
+    for (index, dealer_count) in dealer_counts.into_iter().enumerate() {
+        let segments = cluster.deal_parts(id, PartySet::with_all(dealer_count), index + 1);
+        let open = |degree, section| open_section(field, degree, &segments, SIZE_BYTES, section);
+        assert!(has_distinct_windows(
+            &open(THRESHOLD, |segment| &segment.elements)
+        ));
+        let bits = open(THRESHOLD, |segment| &segment.bits);
+        assert!(has_distinct_windows(&bits) && bits.iter().all(|&bit| bit <= 1));
+        assert!(open(2 * THRESHOLD, |segment| &segment.zeros) == [0; SIZE_BYTES]);
+        assert!(has_distinct_windows(
+            &segments[0].zeros.get_shares(0..SIZE_BYTES).to_buffer()
+        ));
+    }
+}
+
+#[test]
 fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
     let (cluster, id) = (Cluster::new(), build_id(Field::Prime));
     let open_prefix = |id| {
@@ -201,7 +241,9 @@ fn a_new_roster_with_the_same_identities_deals_other_shares() {
     let other_roster = Roster::new(cluster.roster.get_parameters(), members).unwrap();
     let deal_corrections = |roster: &Roster| {
         let keys = PairwiseKeys::new(roster, &cluster.identities[0], PartyId(0));
-        build_id(Field::Binary).deal_corrections(&keys, roster.get_parties())
+        build_id(Field::Binary)
+            .get_part(0)
+            .deal_corrections(&keys, roster.get_parties())
     };
     assert!(deal_corrections(&cluster.roster) != deal_corrections(&other_roster));
 }
@@ -209,8 +251,9 @@ fn a_new_roster_with_the_same_identities_deals_other_shares() {
 #[test]
 fn dealing_and_bundle_match_their_snapshots() {
     let cluster = Cluster::new();
-    let corrections =
-        build_id(Field::Binary).deal_corrections(&cluster.keys[0], cluster.roster.get_parties());
+    let corrections = build_id(Field::Binary)
+        .get_part(0)
+        .deal_corrections(&cluster.keys[0], cluster.roster.get_parties());
     let digests = [
         Digest::from_value("test", &corrections),
         Digest::from_bytes(&cluster.create_bundle().header),

@@ -10,4 +10,4 @@ pub(crate) use quorate_api::pairwise_keys::PairwiseKeys;
 pub use recovery::ShareRecovery;
 pub use section::Section;
 pub(crate) use section::ShareParts;
-pub use segment::{Demand, Segment, SegmentId};
+pub use segment::{Demand, PartId, Segment, SegmentId};

@@ -42,16 +42,16 @@ impl DealtParties {
         let dealings = Vec::from_iter(
             self.keys
                 .iter()
-                .map(|keys| id.deal_corrections(keys, parties)),
+                .map(|keys| id.get_part(0).deal_corrections(keys, parties)),
         );
         let extract_segment = |keys: &PairwiseKeys| {
             let corrections = (parties.iter().zip(&dealings))
                 .filter_map(|(dealer, dealing)| Some((dealer, dealing.get(&keys.party)?.clone())));
             let dealers = parties
                 .iter()
-                .take(keys.parameters.get_quorum_size())
+                .take(id.list_dealer_counts(keys.parameters)[0])
                 .collect();
-            Arc::new(id.extract_segment(keys, dealers, &corrections.collect()))
+            Arc::new(id.extract_segment(keys, dealers, &[corrections.collect()]))
         };
         self.keys.iter().map(extract_segment).collect()
     }

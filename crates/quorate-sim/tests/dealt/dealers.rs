@@ -6,6 +6,7 @@ use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::history::{DealingFault, FaultKind};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_types::ids::PartyId;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::{
@@ -150,4 +151,38 @@ fn open_jobs_share_half_the_budget_and_a_cancelled_one_frees_its_stock() -> Test
     simulation.finish_run()?;
     assert_eq!(get_stock_bytes(&simulation), 0);
     Ok(())
+}
+
+/// Returns what party 0 of 16 deals for an open job while the last `faulty_count` have `fault`.
+fn count_dealt_bytes(fault: FaultKind, faulty_count: u8) -> TestResult<u64> {
+    let mut simulation = start_cluster(build_config(16), 1)?;
+    simulation.start_fault(fault, select_parties(16 - faulty_count..16));
+    simulation.run_for(Duration::from_secs(1));
+    simulation.start_job(JobScript {
+        shape: ReportShape {
+            counterparty_count: 2000,
+            top_count: 5,
+        },
+        ..build_open_job(Duration::from_secs(60))
+    });
+    simulation.run_for(Duration::from_secs(6));
+    let statistics = simulation.get_statistics(PartyId(0));
+    let statistics = statistics.expect("party 0 runs").engine;
+    assert_eq!(
+        statistics.early_segment_count, 2,
+        "{faulty_count} x {fault:?}"
+    );
+    Ok(statistics.dealt_sent_bytes)
+}
+
+#[test]
+fn dealings_are_only_as_long_as_the_number_of_absent_or_slow_dealers_requires() -> TestResult {
+    let full_bytes = count_dealt_bytes(FaultKind::Kill, 5)?;
+    // 11 dealings yield 6 outputs, 13 yield 8, and 15 yield 10.
+    for (absent_count, expected_percent) in [(3, 75), (1, 60)] {
+        let percent = 100 * count_dealt_bytes(FaultKind::Kill, absent_count)? / full_bytes;
+        assert!(percent.abs_diff(expected_percent) <= 1, "{percent}%");
+    }
+    // Their corrections outlast the run, and no claim waits for them.
+    count_dealt_bytes(FaultKind::SlowUplink, 5).map(drop)
 }

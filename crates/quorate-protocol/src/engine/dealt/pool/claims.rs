@@ -26,7 +26,7 @@ pub(crate) struct Claim {
     /// The only attempt that may consume the segment.
     pub attempt: Attempt,
     pub demand: Demand,
-    /// 2t+1 parties.
+    /// Their number is one of [`SegmentId::list_dealer_counts`].
     pub dealers: PartySet,
 }
 
@@ -138,12 +138,10 @@ impl SegmentPool {
         let Some(entry) = self.entries.get_mut(&id) else {
             return;
         };
-        entry.dealers = Some(claim.dealers);
-        (entry.corrections).retain(|dealer, _| claim.dealers.contains(*dealer));
-        entry.selection.clear_holdings();
-        if !claim.dealers.contains(context.party) {
-            self.cancel_corrections(context, context.peers, id);
-        }
+        let part_count = entry.parts.len();
+        entry.set_dealers(claim.dealers);
+        let used_count = entry.parts.len() * usize::from(claim.dealers.contains(context.party));
+        self.cancel_corrections(context, context.peers, id, used_count..part_count);
     }
 
     /// Returns the first generation of `stage_index` that is unclaimed, or that the current attempt

@@ -10,7 +10,7 @@ use super::entry::Entry;
 use super::{PoolBody, PoolOutput, SegmentPool};
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
-use crate::dealing::SegmentId;
+use crate::dealing::{PartId, SegmentId};
 use crate::engine::resources::JobContext;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::peers::timeouts::CORRECTION_TIMEOUT;
@@ -21,12 +21,16 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(12);
 impl SegmentPool {
     /// Asks `peer` for the corrections that may have been lost on its link.
     pub(crate) fn request_lost_corrections(&self, context: &mut Context, peer: PartyId) {
-        for (&id, entry) in &self.entries {
-            if entry.has_received()
-                && (entry.dealers.unwrap_or(context.peers) - entry.held).contains(peer)
-            {
-                let body = PoolBody::RequestCorrection(id);
-                self.send_control(context, PartySet::from_iter([peer]), body);
+        for (&id, entry) in self
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.has_received())
+        {
+            for (part, missing) in list_missing_corrections(id, entry, context.peers) {
+                if missing.contains(peer) {
+                    let body = PoolBody::RequestCorrection(part);
+                    self.send_control(context, PartySet::from_iter([peer]), body);
+                }
             }
         }
     }
@@ -35,21 +39,25 @@ impl SegmentPool {
         &mut self,
         context: &JobContext,
         dealer: PartyId,
-        id: SegmentId,
+        id: PartId,
         correction: Bytes,
     ) {
         let is_over_budget = context.engine.memory.is_buffer_full();
         let is_awaited = self.consumer.is_admitted
-            || self.consumer.handoff_stages.contains(&id.stage_index)
+            || self
+                .consumer
+                .handoff_stages
+                .contains(&id.segment.stage_index)
             || dealer == context.party;
         if (is_awaited || !is_over_budget)
+            && let Some(entry) = self.open_entry(id.segment)
+            && entry.dealers.is_none_or(|dealers| dealers.contains(dealer))
+            && let Some(part) = entry.parts.get_mut(id.index)
             && correction.len()
                 == id.get_correction_size_bytes(context.parameters, dealer, context.party)
-            && let Some(entry) = self.open_entry(id)
-            && entry.dealers.is_none_or(|dealers| dealers.contains(dealer))
-            && entry.held.insert(dealer)
+            && part.held.insert(dealer)
         {
-            entry.corrections.insert(dealer, correction);
+            part.corrections.insert(dealer, correction);
             if dealer != context.party {
                 entry.received_at = context.now;
             }
@@ -58,10 +66,13 @@ impl SegmentPool {
     }
 
     /// Deals to `receiver` again. A claimed segment is served even if this party does not need it.
-    pub(super) fn queue_correction(&mut self, receiver: PartyId, id: SegmentId) {
-        let is_claimed = id.job == self.job && self.claims.find_dealers(id).is_some();
-        if is_claimed || self.is_usable(id) {
-            self.is_changed |= self.insert_entry(id).requesters.insert(receiver);
+    pub(super) fn queue_correction(&mut self, receiver: PartyId, id: PartId) {
+        let is_claimed =
+            id.segment.job == self.job && self.claims.find_dealers(id.segment).is_some();
+        if (is_claimed || self.is_usable(id.segment))
+            && let Some(part) = self.insert_entry(id.segment).parts.get_mut(id.index)
+        {
+            self.is_changed |= part.requesters.insert(receiver);
         }
     }
 
@@ -70,24 +81,21 @@ impl SegmentPool {
         &mut self,
         context: &JobContext,
         receiver: PartyId,
-        id: SegmentId,
+        id: PartId,
     ) {
-        let is_old = match self
-            .entries
-            .get(&id)
-            .filter(|entry| !entry.served.is_empty())
-        {
-            Some(entry) => (entry.dealt_at).is_some_and(|time| {
+        let part = (self.entries.get(&id.segment)).and_then(|entry| entry.parts.get(id.index));
+        let is_old = match part.filter(|part| !part.served.is_empty()) {
+            Some(part) => (part.dealt_at).is_some_and(|time| {
                 context.now - time >= context.engine.health.get_timeout(CORRECTION_TIMEOUT)
             }),
-            None => self.claims.find_dealers(id).is_some(),
+            None => self.claims.find_dealers(id.segment).is_some(),
         };
         if is_old {
             self.queue_correction(receiver, id);
         }
     }
 
-    /// Deals the earliest segment that a party lacks. Standbys get it too, so that replacing a dead
+    /// Deals the earliest part that a party lacks. Standbys get it too, so that replacing a dead
     /// or slow member does not depend on that member's dealing.
     pub(super) fn start_dealing(&mut self, context: &mut JobContext) {
         if self.is_dealing {
@@ -98,27 +106,34 @@ impl SegmentPool {
             let is_open = entry.dealers.is_none()
                 && ((self.consumer.is_admitted && self.window.contains(&id))
                     || (self.consumer.lacks_base && entry.has_received()));
-            if !is_open && entry.dealers.is_none() && entry.served.is_empty() {
-                return None;
-            }
-            let repeated = std::mem::take(&mut entry.requesters);
-            let receivers = match is_open {
-                true => repeated | (parties - entry.served),
-                false => repeated,
-            };
-            let is_first = entry.served.is_empty() && !receivers.is_empty();
-            if is_first && !is_open && id.stage_index >= self.consumer.stage_index {
-                context.engine.statistics.repeated_dealing_count += 1;
-            }
-            entry.served = entry.served | receivers;
-            (!receivers.is_empty()).then_some((id, receivers, repeated & context.peers))
+            let parts = entry.parts[..entry.active_part_count].iter_mut();
+            parts.enumerate().find_map(|(index, part)| {
+                if !is_open && entry.dealers.is_none() && part.served.is_empty() {
+                    return None;
+                }
+                let repeated = std::mem::take(&mut part.requesters);
+                let receivers = match is_open {
+                    true => repeated | (parties - part.served),
+                    false => repeated,
+                };
+                let is_first = index == 0 && part.served.is_empty() && !receivers.is_empty();
+                if is_first && !is_open && id.stage_index >= self.consumer.stage_index {
+                    context.engine.statistics.repeated_dealing_count += 1;
+                }
+                part.served = part.served | receivers;
+                (!receivers.is_empty()).then_some((
+                    id.get_part(index),
+                    receivers,
+                    repeated & context.peers,
+                ))
+            })
         });
         let Some((id, receivers, repeated)) = due else {
             return;
         };
         self.is_dealing = true;
         if !repeated.is_empty() {
-            self.cancel_corrections(context, repeated, id);
+            self.cancel_corrections(context, repeated, id.segment, id.index..id.index + 1);
         }
         let keys = self.keys.clone();
         self.spawn_task(context, move || {
@@ -132,19 +147,23 @@ impl SegmentPool {
     pub(super) fn send_corrections(
         &mut self,
         context: &mut JobContext,
-        id: SegmentId,
+        id: PartId,
         corrections: BTreeMap<PartyId, (u32, Bytes)>,
     ) {
         self.is_dealing = false;
-        let is_dealer = match self.claims.get_claim(id) {
-            Some(claim) => claim.dealers.contains(context.party),
-            None => !self.claims.is_decided(id) && self.entries.contains_key(&id),
+        let segment = id.segment;
+        let is_dealer = match self.claims.find_dealers(segment) {
+            Some(dealers) => {
+                dealers.contains(context.party)
+                    && dealers.len() <= segment.list_dealer_counts(context.parameters)[id.index]
+            }
+            None => !self.claims.is_decided(segment) && self.entries.contains_key(&segment),
         };
         if !is_dealer {
             return;
         }
-        if let Some(entry) = self.entries.get_mut(&id) {
-            entry.dealt_at.get_or_insert(context.now);
+        if let Some(entry) = self.entries.get_mut(&segment) {
+            entry.parts[id.index].dealt_at.get_or_insert(context.now);
         }
         // The openings of the job go first.
         let delivery = Delivery::Bulk {
@@ -152,7 +171,7 @@ impl SegmentPool {
             priority: self.consumer.rank.saturating_add(1),
             tag: Some(SendTag {
                 group: self.job.0.to_prefix(),
-                sequence: compute_sequence(id),
+                sequence: compute_sequence(segment) + id.index as u64,
             }),
         };
         for (receiver, (checksum, correction)) in corrections {
@@ -174,10 +193,14 @@ impl SegmentPool {
         for (&id, entry) in &mut self.entries {
             if let Some(dealers) = entry.dealers
                 && id.stage_index >= self.consumer.stage_index
-                && (dealers - entry.held).is_empty()
+                && entry.get_missing_dealers().is_empty()
                 && !std::mem::replace(&mut entry.is_extracted, true)
             {
-                extractions.push((id, dealers, std::mem::take(&mut entry.corrections)));
+                let corrections = entry
+                    .parts
+                    .iter_mut()
+                    .map(|part| std::mem::take(&mut part.corrections));
+                extractions.push((id, dealers, Vec::from_iter(corrections)));
             }
         }
         for (id, dealers, corrections) in extractions {
@@ -203,7 +226,7 @@ impl SegmentPool {
                 || (entry.dealers.is_some()
                     && id.stage_index >= self.consumer.stage_index
                     && self.consumer.handoff_stages.contains(&id.stage_index));
-            let missing = entry.dealers.unwrap_or(context.peers) - entry.held;
+            let missing = list_missing_corrections(id, entry, context.peers);
             if !is_needed || missing.is_empty() {
                 continue;
             }
@@ -219,15 +242,21 @@ impl SegmentPool {
             let timeout = Backoff::from_failure_count(selection.request_count).get_delay(
                 context.engine.health.get_timeout(CORRECTION_TIMEOUT)..=MAX_REQUEST_INTERVAL,
             );
-            if is_missed || now - self.active_at.max(waiting_since) >= timeout {
+            let is_overdue = is_missed || now - self.active_at.max(waiting_since) >= timeout;
+            if is_overdue {
                 selection.waiting_since = Some(now);
                 selection.request_count += 1;
-                requests.push((PoolBody::RequestCorrection(id), missing));
-            } else if is_new && now - entry.received_at >= timeout {
-                requests.push((PoolBody::RequestOldCorrection(id), missing));
             }
-            if missing.contains(context.party) && !entry.served.contains(context.party) {
-                self.is_changed |= entry.requesters.insert(context.party);
+            for (id, dealers) in missing {
+                if is_overdue {
+                    requests.push((PoolBody::RequestCorrection(id), dealers));
+                } else if is_new && now - entry.received_at >= timeout {
+                    requests.push((PoolBody::RequestOldCorrection(id), dealers));
+                }
+                let part = &mut entry.parts[id.index];
+                if dealers.contains(context.party) && !part.served.contains(context.party) {
+                    self.is_changed |= part.requesters.insert(context.party);
+                }
             }
         }
         for (request, dealers) in requests {
@@ -241,9 +270,14 @@ impl SegmentPool {
         context: &mut Context,
         receivers: PartySet,
         id: SegmentId,
+        part_indices: Range<usize>,
     ) {
-        let sequence = compute_sequence(id);
-        self.cancel_sends(context, receivers, sequence..sequence + 1);
+        if !part_indices.is_empty() {
+            let sequence = compute_sequence(id);
+            let sequences =
+                sequence + part_indices.start as u64..sequence + part_indices.end as u64;
+            self.cancel_sends(context, receivers, sequences);
+        }
     }
 
     pub(super) fn cancel_sends(
@@ -260,7 +294,20 @@ impl SegmentPool {
     }
 }
 
-/// Returns the sequence number in the tag of the corrections of `id`, which is below 2^63.
+/// Returns the active parts of `id` that lack corrections, each with the dealers of those.
+fn list_missing_corrections(
+    id: SegmentId,
+    entry: &Entry,
+    peers: PartySet,
+) -> Vec<(PartId, PartySet)> {
+    let dealers = entry.dealers.unwrap_or(peers);
+    (entry.parts[..entry.active_part_count].iter().enumerate())
+        .map(|(index, part)| (id.get_part(index), dealers - part.held))
+        .filter(|(_, missing)| !missing.is_empty())
+        .collect()
+}
+
+/// Returns the sequence number in the tag of the first part of `id`, which is below 2^63.
 fn compute_sequence(id: SegmentId) -> u64 {
     Digest::from_value("quorate v1 correction tag", &id).to_prefix() >> 1
 }

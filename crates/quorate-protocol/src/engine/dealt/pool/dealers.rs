@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::entry::Entry;
 use super::{Claim, Decision, PoolBody, SegmentPool};
 use crate::dealing::SegmentId;
 use crate::engine::attempt::AttemptNumbering;
@@ -19,10 +20,12 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// What a party knows and has said about the dealings of one segment.
 #[derive(Default)]
 pub(super) struct Selection {
-    /// The dealers that each peer has announced.
-    holdings: BTreeMap<PartyId, PartySet>,
-    announced: Option<(PartySet, Timestamp)>,
-    /// Since when some 2t+1 dealers have had a quorum of holders.
+    /// The dealers that each peer has announced, by part.
+    holdings: BTreeMap<PartyId, Vec<PartySet>>,
+    announced: Option<(Vec<PartySet>, Timestamp)>,
+    /// The last result of [`count_quorum_holdings`], and when it changed.
+    progress: Option<(usize, Timestamp)>,
+    /// Since when the dealers of a possible claim have had a quorum of holders.
     viable_since: Option<Timestamp>,
     is_proposed: bool,
     /// Since when this party has needed the segment, or when it last asked for corrections.
@@ -33,6 +36,15 @@ pub(super) struct Selection {
 impl Selection {
     pub(crate) fn clear_holdings(&mut self) {
         self.holdings.clear();
+    }
+
+    /// Returns true once per `timeout` for which `progress` has not changed.
+    fn poll_stall(&mut self, now: Timestamp, progress: usize, timeout: Duration) -> bool {
+        self.progress.take_if(|(known, _)| *known != progress);
+        let (_, changed_at) = *self.progress.get_or_insert((progress, now));
+        self.progress
+            .take_if(|_| now - changed_at >= timeout)
+            .is_some()
     }
 
     /// Ends the backoff of requests, and allows another proposal.
@@ -86,17 +98,82 @@ fn choose_dealers(
     )
 }
 
+/// Returns the dealers that each of `holdings` has up to the part with `index`.
+fn select_part(holdings: &[&[PartySet]], index: usize) -> Vec<PartySet> {
+    holdings.iter().map(|parts| parts[index]).collect()
+}
+
+/// Returns a number of corrections that `quorum_size` of `holdings` have reached. A minority of slow
+/// receivers does not affect it.
+fn count_quorum_holdings(holdings: &[&[PartySet]], quorum_size: usize) -> usize {
+    let count_corrections = |parts: &&[PartySet]| parts.iter().map(|held| held.len()).sum();
+    let mut counts: Vec<usize> = holdings.iter().map(count_corrections).collect();
+    *counts.select_nth_unstable(holdings.len() - quorum_size).1
+}
+
+/// Returns the dealers of the claim with the most holders, and the number of those. Among equals, it
+/// has the fewest dealers. Other `candidates` than the `preferred` ones are a last resort.
+fn choose_claim(
+    entry: &Entry,
+    holdings: &[&[PartySet]],
+    (preferred, candidates): (PartySet, PartySet),
+    quorum_size: usize,
+) -> Option<(PartySet, usize)> {
+    let choose = |index: usize, dealers| {
+        choose_dealers(
+            &select_part(holdings, index),
+            dealers,
+            entry.parts[index].dealer_count,
+        )
+    };
+    let is_viable = |&(_, holder_count): &(PartySet, usize)| holder_count >= quorum_size;
+    let claims = (0..entry.parts.len()).map(|index| choose(index, preferred));
+    (claims
+        .max_by_key(|&(_, holder_count)| holder_count)
+        .filter(is_viable))
+    .or_else(|| (preferred != candidates).then(|| choose(entry.parts.len() - 1, candidates)))
+    .filter(is_viable)
+}
+
 impl SegmentPool {
+    /// Returns the responsive parties without those that a claim should leave out.
+    fn find_preferred_dealers(&self, context: &JobContext) -> PartySet {
+        let candidates = context.get_responsive_parties();
+        select_preferred_dealers(
+            candidates,
+            context.engine.faults.select_excluded_parties(candidates),
+            AttemptNumbering::WITH_EPOCHS.count_retries(self.consumer.attempt) as usize,
+            context.parameters.get_quorum_size(),
+        )
+    }
+
+    /// Activates as many parts of each unclaimed segment as the preferred dealers need to fill it.
+    pub(super) fn activate_needed_parts(&mut self, context: &JobContext) {
+        let is_extensible = |entry: &Entry| entry.active_part_count < entry.parts.len();
+        if !self.entries.values().any(is_extensible) {
+            return;
+        }
+        let dealers = self.find_preferred_dealers(context);
+        for entry in self.entries.values_mut() {
+            let part_count = entry.count_needed_parts(dealers.len());
+            if context.is_quorum(dealers) && part_count > entry.active_part_count {
+                entry.active_part_count = part_count;
+                (self.active_at, self.is_changed) = (context.now, true);
+            }
+        }
+    }
+
     pub(super) fn record_holdings(
         &mut self,
         now: Timestamp,
         sender: PartyId,
-        holdings: Vec<(SegmentId, PartySet)>,
+        holdings: Vec<(SegmentId, Vec<PartySet>)>,
     ) {
         for (id, held) in holdings {
             if let Some(entry) = self.open_entry(id)
                 && entry.dealers.is_none()
-                && entry.selection.holdings.insert(sender, held) != Some(held)
+                && held.len() == entry.parts.len()
+                && entry.selection.holdings.insert(sender, held.clone()) != Some(held)
             {
                 self.active_at = now;
             }
@@ -104,52 +181,64 @@ impl SegmentPool {
     }
 
     /// Announces this party's dealings of the segments that it or a peer is about to claim, and
-    /// proposes the claims.
+    /// proposes the claims. Activates further parts of a segment whose dealers are too slow.
     pub(super) fn select_dealers(&mut self, context: &mut JobContext) {
         let (now, consumer) = (context.now, &self.consumer);
         let quorum_size = context.parameters.get_quorum_size();
-        let own_party = PartySet::from_iter([context.party]);
+        let preferred_dealers = self.find_preferred_dealers(context);
+        let candidates = context.get_responsive_parties();
         let members = consumer.members & context.responsive_peers;
         let mut announcements = Vec::new();
         for (&id, entry) in &mut self.entries {
-            let selection = &mut entry.selection;
             let is_claimable = self.window[..self.claimed_count].contains(&id);
             if entry.dealers.is_some()
-                || entry.held.len() < quorum_size
-                || (!is_claimable && selection.holdings.is_empty())
+                || entry.parts[0].held.len() < quorum_size
+                || (!is_claimable && entry.selection.holdings.is_empty())
             {
                 continue;
             }
-            let is_known = (selection.announced)
-                .is_some_and(|(held, time)| held == entry.held && now - time < REPEAT_INTERVAL);
+            let (own_holdings, selection) = (entry.list_holdings(), &mut entry.selection);
+            let is_known = (selection.announced.as_ref())
+                .is_some_and(|(held, time)| *held == own_holdings && now - *time < REPEAT_INTERVAL);
             if !is_known && now >= self.next_announcement_at {
-                selection.announced = Some((entry.held, now));
-                announcements.push((id, entry.held));
+                selection.announced = Some((own_holdings.clone(), now));
+                announcements.push((id, own_holdings.clone()));
             }
             let reporters =
                 selection.holdings.keys().copied().collect::<PartySet>() & context.responsive_peers;
-            if selection.is_proposed || !consumer.may_claim || reporters.len() + 1 < quorum_size {
+            if selection.is_proposed || reporters.len() + 1 < quorum_size {
                 continue;
             }
-            let holdings = reporters.iter().map(|party| selection.holdings[&party]);
-            let holdings: Vec<_> = holdings.chain([entry.held]).collect();
-            let candidates = context.responsive_peers | own_party;
-            let preferred_dealers = select_preferred_dealers(
-                candidates,
-                context.engine.faults.select_excluded_parties(candidates),
-                AttemptNumbering::WITH_EPOCHS.count_retries(consumer.attempt) as usize,
+            let holdings = reporters
+                .iter()
+                .map(|party| &entry.selection.holdings[&party][..]);
+            let holdings: Vec<_> = holdings.chain([&own_holdings[..]]).collect();
+            let claim = choose_claim(
+                entry,
+                &holdings,
+                (preferred_dealers, candidates),
                 quorum_size,
             );
-            let (dealers, holder_count) =
-                Some(choose_dealers(&holdings, preferred_dealers, quorum_size))
-                    .filter(|&(_, holder_count)| {
-                        holder_count >= quorum_size || preferred_dealers == candidates
+            let Some((dealers, holder_count)) = claim else {
+                let progress = count_quorum_holdings(&holdings, quorum_size);
+                let first_parts = select_part(&holdings, 0);
+                let timeout = context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT);
+                entry.selection.viable_since = None;
+                if entry.active_part_count < entry.parts.len()
+                    && entry.selection.poll_stall(now, progress, timeout)
+                    && let Some(index) = entry.parts.iter().position(|part| {
+                        choose_dealers(&first_parts, candidates, part.dealer_count).1 >= quorum_size
                     })
-                    .unwrap_or_else(|| choose_dealers(&holdings, candidates, quorum_size));
-            if holder_count < quorum_size {
-                selection.viable_since = None;
+                {
+                    entry.active_part_count = 1 + index.max(entry.active_part_count);
+                    (self.active_at, self.is_changed) = (now, true);
+                }
+                continue;
+            };
+            if !consumer.may_claim {
                 continue;
             }
+            let selection = &mut entry.selection;
             // A segment that is not needed yet waits for more holders, which are its slack.
             let is_ahead = id.stage_index > consumer.stage_index || consumer.limit_bytes.is_some();
             let slack_delay = match (is_ahead && holder_count <= members.len())

@@ -27,7 +27,7 @@ pub(crate) use self::forecast::{Forecast, forecast_stages};
 pub(crate) use self::open_jobs::OpenJobs;
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::dealing::{Demand, PairwiseKeys, Segment, SegmentId};
+use crate::dealing::{Demand, PairwiseKeys, PartId, Segment, SegmentId};
 use crate::engine::attempt::Attempt;
 use crate::engine::message::Message;
 use crate::engine::resources::JobContext;
@@ -53,15 +53,15 @@ const UNCLAIMED_SIZE_FACTOR: usize = 2;
 /// A message about the segments of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PoolBody {
-    /// The payload is the sender's correction for this segment, with this CRC-32. A corrupted
+    /// The payload is the sender's correction for this part, with this CRC-32. A corrupted
     /// correction would make its receiver look faulty.
-    Correction(SegmentId, u32),
-    /// For each of these segments, the dealers whose dealings the sender has.
-    Holdings(Vec<(SegmentId, PartySet)>),
-    /// Asks for the receiver's correction for this segment.
-    RequestCorrection(SegmentId),
+    Correction(PartId, u32),
+    /// For each part of these segments, the dealers whose dealings the sender has up to that part.
+    Holdings(Vec<(SegmentId, Vec<PartySet>)>),
+    /// Asks for the receiver's correction for this part.
+    RequestCorrection(PartId),
     /// Asks for that correction only if the receiver dealt it too long ago for it to be in flight.
-    RequestOldCorrection(SegmentId),
+    RequestOldCorrection(PartId),
 }
 
 /// The output of a task.
@@ -69,7 +69,7 @@ pub(crate) enum PoolOutput {
     /// The value of `SegmentPool::forecast_count` at the start, and the forecasts by stage index.
     Forecasts(u64, Vec<(u32, Forecast)>),
     /// Each correction with its CRC-32.
-    Corrections(SegmentId, BTreeMap<PartyId, (u32, Bytes)>),
+    Corrections(PartId, BTreeMap<PartyId, (u32, Bytes)>),
     Segment(SegmentId, Segment),
 }
 
@@ -167,10 +167,10 @@ impl SegmentPool {
     pub(crate) fn get_sizes_bytes(&self) -> (usize, usize) {
         let entries = self.entries.iter();
         let ready = entries.filter(|(_, entry)| entry.segment.is_some());
-        let corrections = (self.entries.values()).flat_map(|entry| entry.corrections.values());
+
         (
             ready.map(|(id, _)| id.demand.get_size_bytes()).sum(),
-            corrections.map(Bytes::len).sum(),
+            (self.entries.values().map(Entry::count_correction_bytes)).sum(),
         )
     }
 
@@ -232,6 +232,7 @@ impl SegmentPool {
 
     /// Runs the timers. [`Self::advance_state`] must follow.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
+        self.activate_needed_parts(context);
         self.select_dealers(context);
         self.request_corrections(context);
     }
@@ -315,10 +316,13 @@ impl SegmentPool {
             // A lagging peer may still need the corrections of a stage that this party has passed.
             if id.stage_index >= self.consumer.stage_index {
                 let peers = context.peers;
-                self.cancel_corrections(context, peers, id);
+                self.cancel_corrections(context, peers, id, 0..entry.parts.len());
                 is_discarded |= entry.segment.is_some() && self.consumer.limit_bytes.is_none();
-            } else if entry.dealers.is_some() && !entry.requesters.is_empty() {
-                self.insert_entry(id).requesters = entry.requesters;
+            } else if entry.dealers.is_some() {
+                for (index, part) in entry.parts.iter().enumerate() {
+                    (part.requesters.iter())
+                        .for_each(|peer| self.queue_correction(peer, id.get_part(index)));
+                }
             }
         }
         context.engine.statistics.randomness_discard_count += u64::from(is_discarded);
