@@ -10,6 +10,7 @@ pub mod allocator;
 mod binary;
 mod bit_planes;
 mod dealing;
+mod error_location;
 mod field;
 mod kernel;
 mod keystream;
@@ -27,6 +28,7 @@ mod vector;
 
 pub use bit_planes::{join_bit_planes, split_bit_planes};
 pub use dealing::{Dealing, SharingKind, extract_sharings};
+pub use error_location::{find_inconsistent_element, locate_errors, locate_wrong_shares};
 pub use field::{Field, MatrixShape};
 pub use kernel::{SimdLevel, get_simd_level};
 pub use keystream::Keystream;

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_math::locate_wrong_shares;
 
-use super::decoding::locate_wrong_shares;
 use crate::engine::message::LayerHeader;
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;

@@ -4,7 +4,6 @@
 //! They are sent in any case, and no mask is opened.
 
 mod audit;
-mod decoding;
 mod reports;
 
 use bytes::Bytes;

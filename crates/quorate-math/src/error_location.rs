@@ -1,10 +1,10 @@
 //! Error location in Shamir shares, as in a Reed-Solomon code.
 
-use quorate_math::{Field, SharingError, check_degree};
+use crate::{Field, SharingError, check_degree};
 
 /// Returns the parties whose `shares` are not on the polynomials of `degree` that the others lie on.
 /// Returns `None` if the shares are too few to tell.
-pub(crate) fn locate_wrong_shares(
+pub fn locate_wrong_shares(
     field: Field,
     degree: usize,
     shares: &[(usize, &[u8])],
@@ -28,7 +28,7 @@ pub(crate) fn locate_wrong_shares(
 }
 
 /// Returns the index of the first element at which the inconsistent `shares` exceed `degree`.
-fn find_inconsistent_element(field: Field, degree: usize, shares: &[(usize, &[u8])]) -> usize {
+pub fn find_inconsistent_element(field: Field, degree: usize, shares: &[(usize, &[u8])]) -> usize {
     let element_bytes = field.get_element_size_bytes();
     let (mut start, mut end) = (0, shares[0].1.len() / element_bytes);
     while end - start > 1 {
@@ -51,7 +51,7 @@ fn find_inconsistent_element(field: Field, degree: usize, shares: &[(usize, &[u8
 ///
 /// With `w_i = 1 / prod (x_i - x_j)`, syndrome k is `sum w_i y_i x_i^k`, to which only errors
 /// contribute. Their points are the roots of the syndromes' shortest linear recurrence.
-fn locate_errors(
+pub fn locate_errors(
     field: Field,
     degree: usize,
     shares: &[(usize, &[u8])],
@@ -124,7 +124,7 @@ fn find_shortest_recurrence(field: Field, sequence: &[u64]) -> Vec<u64> {
 
 #[cfg(test)]
 mod tests {
-    use quorate_math::share_vector;
+    use crate::share_vector;
     use rand::SeedableRng;
 
     use super::*;
