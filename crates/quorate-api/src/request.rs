@@ -227,6 +227,8 @@ impl ResultShare {
 /// The phase of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[derive(derive_more::Display)]
+#[display(rename_all = "lowercase")]
 pub enum JobState {
     /// It accepts inputs.
     Collecting,
@@ -238,18 +240,6 @@ pub enum JobState {
     Failed,
     /// Its result is available.
     Finished,
-}
-
-impl std::fmt::Display for JobState {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.pad(match self {
-            Self::Collecting => "collecting",
-            Self::Paused => "paused",
-            Self::Running => "running",
-            Self::Failed => "failed",
-            Self::Finished => "finished",
-        })
-    }
 }
 
 /// What one party knows about a job.

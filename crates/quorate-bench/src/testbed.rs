@@ -1,6 +1,5 @@
 //! A temporary cluster with a client for every organization.
 
-use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -14,17 +13,11 @@ use crate::clients::Clients;
 use crate::options::Options;
 
 /// A running cluster and its clients.
+#[derive(derive_more::Deref)]
 pub struct Testbed {
     pub cluster: TemporaryCluster,
+    #[deref]
     clients: Clients,
-}
-
-impl Deref for Testbed {
-    type Target = Clients;
-
-    fn deref(&self) -> &Clients {
-        &self.clients
-    }
 }
 
 impl Testbed {

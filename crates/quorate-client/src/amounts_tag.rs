@@ -1,7 +1,5 @@
 //! The tag by which a bank, and nobody else, recognizes amounts that it has already submitted.
 
-use std::fmt;
-
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, JobDigest};
 use rand::SeedableRng;
@@ -12,7 +10,8 @@ use zeroize::Zeroizing;
 const SALT_BYTES: usize = 16;
 
 /// A hash of one job's amounts under the bank's secret, so that parties cannot test guesses.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("AmountsFingerprint(<redacted>)")]
 pub(crate) struct AmountsFingerprint(Zeroizing<[u8; 32]>);
 
 impl AmountsFingerprint {
@@ -50,12 +49,6 @@ impl AmountsFingerprint {
 
     pub(crate) fn matches_tag(&self, tag: Digest) -> bool {
         self.create_tag(tag) == tag
-    }
-}
-
-impl fmt::Debug for AmountsFingerprint {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("AmountsFingerprint(<redacted>)")
     }
 }
 

@@ -1,9 +1,10 @@
 //! The state that all operations of one organization share.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{MemberId, PartyId};
 use quorate_types::roster::Roster;

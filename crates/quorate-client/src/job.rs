@@ -1,7 +1,7 @@
 //! Reads a job's definition, program and counterparty list from the cluster.
 
 use std::fs::TryLockError;
-use std::sync::{Arc, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -303,10 +303,6 @@ impl<E: Environment> Client<E> {
         Ok(data)
     }
 
-    fn lock_fallback_source(&self) -> MutexGuard<'_, Option<PartyId>> {
-        (self.fallback_source.lock()).unwrap_or_else(PoisonError::into_inner)
-    }
-
     pub(crate) async fn download_content(
         &self,
         job: &JobId,
@@ -317,7 +313,7 @@ impl<E: Environment> Client<E> {
         let request = RequestBody::GetContent(job.clone(), content.digest);
         let mut exchange = Exchange::new(self, "downloading the job's content", request, deadline);
         let others = self.roster.get_parties().without_party(first_party);
-        let fallback = (*self.lock_fallback_source())
+        let fallback = (*self.fallback_source.lock())
             .filter(|&party| party != first_party && content.size_bytes <= MAX_DUPLICATED_BYTES);
         exchange.send_request(fallback.into_iter().collect());
         let mut parties = (std::iter::once(first_party).chain(others.iter()))
@@ -345,7 +341,7 @@ impl<E: Environment> Client<E> {
                 Some((source, ResponseBody::Content(data))) => {
                     let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
                     if let Some(data) = self.environment.run_blocking(verify).await {
-                        *self.lock_fallback_source() = (source != first_party).then_some(source);
+                        *self.fallback_source.lock() = (source != first_party).then_some(source);
                         return Ok(data);
                     }
                 }

@@ -1,8 +1,9 @@
 //! Keeps counterparty lists, since consecutive jobs usually share one.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use quorate_api::content_id::ContentId;
 use quorate_files::CounterpartyList;
 
@@ -35,15 +36,11 @@ impl ListCache {
     }
 
     pub(crate) fn get_list(&self, content: ContentId) -> Option<Arc<CounterpartyList>> {
-        let (cached_content, list) = self.lock_entry().clone()?;
+        let (cached_content, list) = self.entry.lock().clone()?;
         (cached_content == content).then_some(list)
     }
 
     pub(crate) fn replace_list(&self, content: ContentId, list: &Arc<CounterpartyList>) {
-        *self.lock_entry() = Some((content, list.clone()));
-    }
-
-    fn lock_entry(&self) -> MutexGuard<'_, Entry> {
-        self.entry.lock().unwrap_or_else(PoisonError::into_inner)
+        *self.entry.lock() = Some((content, list.clone()));
     }
 }

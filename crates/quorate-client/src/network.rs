@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use quorate_api::request::{Request, RequestBody, Response};
 use quorate_transport::membership::{MembershipConfig, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing, Traffic, TransportConfig};
@@ -135,19 +136,9 @@ struct ChannelTable {
 }
 
 impl ChannelTable {
-    fn lock_connected_parties(&self) -> MutexGuard<'_, PartySet> {
-        self.connected_parties
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn lock_senders(&self) -> MutexGuard<'_, HashMap<u64, UnboundedSender<ChannelEvent>>> {
-        self.senders.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     /// Delivers `event` to the channel `id`, or to all channels.
     fn deliver_event(&self, id: Option<u64>, event: ChannelEvent) {
-        let senders = self.lock_senders();
+        let senders = self.senders.lock();
         // A channel removes its sender before it drops its receiver, so sending cannot fail.
         match id {
             Some(id) => drop(senders.get(&id).map(|sender| sender.send(event))),
@@ -162,14 +153,14 @@ async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<
     while let Some(event) = events.recv().await {
         match event {
             ClientEvent::Connected(party) => {
-                channels.lock_connected_parties().insert(party);
+                channels.connected_parties.lock().insert(party);
                 channels.deliver_event(None, ChannelEvent::Connected(party))
             }
             ClientEvent::Refused { party, reason } => {
                 channels.deliver_event(None, ChannelEvent::Refused(party, reason))
             }
             ClientEvent::Disconnected(party) => {
-                let mut parties = channels.lock_connected_parties();
+                let mut parties = channels.connected_parties.lock();
                 *parties = parties.without_party(party);
             }
             ClientEvent::Response { party, frame } => {
@@ -190,7 +181,7 @@ impl Environment for NetworkEnvironment {
     fn open_channel(&self) -> NetworkChannel {
         let id = self.channels.next_id.fetch_add(1, Ordering::Relaxed);
         let (sender, events) = unbounded_channel();
-        self.channels.lock_senders().insert(id, sender);
+        self.channels.senders.lock().insert(id, sender);
         NetworkChannel {
             id,
             environment: self.clone(),
@@ -199,7 +190,7 @@ impl Environment for NetworkEnvironment {
     }
 
     fn get_connected_parties(&self) -> PartySet {
-        *self.channels.lock_connected_parties()
+        *self.channels.connected_parties.lock()
     }
 
     fn is_dialing_deferred(&self) -> bool {
@@ -283,6 +274,6 @@ impl Channel for NetworkChannel {
 
 impl Drop for NetworkChannel {
     fn drop(&mut self) {
-        self.environment.channels.lock_senders().remove(&self.id);
+        self.environment.channels.senders.lock().remove(&self.id);
     }
 }

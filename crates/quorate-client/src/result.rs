@@ -1,7 +1,6 @@
 //! Collects the sealed shares of a result and reconstructs it.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +35,8 @@ const QUORUM_GRACE_PERIOD: Duration = Duration::from_millis(300);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// One recipient's view of a result.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("JobResult({}, <redacted>)", job.get_id())]
 pub struct JobResult {
     /// The job.
     pub job: Job,
@@ -57,12 +57,6 @@ pub struct JobResult {
     /// The banks whose carried inputs have another list than the job.
     pub(crate) list_changes: Vec<(String, Arc<ListChange>)>,
     pub(crate) set_report: Option<Arc<LoadedReport>>,
-}
-
-impl fmt::Debug for JobResult {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "JobResult({}, <redacted>)", self.job.get_id())
-    }
 }
 
 /// Only shares with equal keys are combined.

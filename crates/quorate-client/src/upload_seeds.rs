@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
 use quorate_types::ids::{JobDigest, PartyId};
 use zeroize::Zeroizing;
@@ -33,7 +34,7 @@ impl UploadSeeds {
 
     /// Returns the seed of the unfinished upload, or else keeps and returns `new_seed`.
     pub(crate) fn get_or_insert(&self, job: JobDigest, bank: PartyId, new_seed: Seed) -> Seed {
-        let (name, mut seeds) = (format_name(job, bank), self.lock_seeds());
+        let (name, mut seeds) = (format_name(job, bank), self.seeds.lock());
         let read_seed = || self.disk.as_ref()?.read_file(&name)?.try_into().ok();
         if let Some(seed) = seeds
             .get(&name)
@@ -54,14 +55,10 @@ impl UploadSeeds {
 
     pub(crate) fn remove_seed(&self, job: JobDigest, bank: PartyId) {
         let name = format_name(job, bank);
-        self.lock_seeds().remove(&name);
+        self.seeds.lock().remove(&name);
         if let Some(disk) = &self.disk {
             disk.remove_file(&name);
         }
-    }
-
-    fn lock_seeds(&self) -> MutexGuard<'_, BTreeMap<String, Seed>> {
-        self.seeds.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

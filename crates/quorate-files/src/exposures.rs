@@ -1,6 +1,5 @@
 //! A bank's exposures, netted per counterparty.
 
-use std::fmt;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -30,6 +29,8 @@ const COLUMNS: [Column; 4] = [ID_COLUMN, AMOUNT_COLUMN, CURRENCY_COLUMN, AS_OF_C
 const ZERO_DASHES: [&str; 4] = ["-", "\u{2013}", "\u{2014}", "\u{2212}"];
 
 /// Valid exposures whose IDs have not yet been compared with a counterparty list.
+#[derive(derive_more::Debug)]
+#[debug("Exposures {{ file_name: {file_name:?}, .. }}")]
 pub struct Exposures {
     file_name: String,
     row_count: usize,
@@ -39,15 +40,6 @@ pub struct Exposures {
     outside_rows: Vec<OutsideRow>,
     is_empty_allowed: bool,
     is_skip_allowed: bool,
-}
-
-impl fmt::Debug for Exposures {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("Exposures")
-            .field("file_name", &self.file_name)
-            .finish_non_exhaustive()
-    }
 }
 
 impl Exposures {

@@ -51,7 +51,8 @@ impl AesKey {
 
 /// The pseudorandom bytes of one secret key. Read as a field element, each 8 bytes are within
 /// 2^-61 of uniform modulo 2^61-1.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Keystream(<redacted>)")]
 pub struct Keystream(AesKey);
 
 impl Keystream {
@@ -94,12 +95,6 @@ impl Keystream {
             None => output.fill(0),
         }
         self.add_bytes(stream, offset_bytes, output);
-    }
-}
-
-impl std::fmt::Debug for Keystream {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("Keystream(<redacted>)")
     }
 }
 

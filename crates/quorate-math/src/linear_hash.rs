@@ -24,7 +24,8 @@ const PRODUCT_BYTES: usize = 8192;
 /// Each row is added to 6 (binary) or 1 (prime) accumulator rows with independent weights, and
 /// `compute_hash` compresses the accumulators with further weights. A nonzero input that is independent
 /// of the seed hashes to zero with probability at most 2^-48 + 2^-64 (binary) or 2^-59 (prime).
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("LinearHash({field:?}, <redacted>)")]
 pub struct LinearHash {
     field: Field,
     row_key: AesKey,
@@ -160,12 +161,6 @@ impl LinearHash {
                 .add_axis_sums(element, &products, products.len() / element_bytes, 1);
         }
         output
-    }
-}
-
-impl std::fmt::Debug for LinearHash {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "LinearHash({:?}, <redacted>)", self.field)
     }
 }
 

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorate_api::request::{Request, RequestBody, Response};
 use quorate_client::{Channel, ChannelEvent, Environment};
 use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet};
@@ -58,7 +59,7 @@ struct TaskWaker(std::sync::Weak<Mutex<State>>, u64);
 impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         if let Some(state) = self.0.upgrade() {
-            ClientRuntime(state).lock_state().ready_tasks.insert(self.1);
+            ClientRuntime(state).0.lock().ready_tasks.insert(self.1);
         }
     }
 }
@@ -80,17 +81,17 @@ impl ClientRuntime {
     }
 
     pub fn allocate_id(&self) -> u64 {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         state.id_count += 1;
         state.id_count
     }
 
     pub fn get_time(&self) -> Duration {
-        self.lock_state().now
+        self.0.lock().now
     }
 
     pub fn set_time(&self, now: Duration) {
-        self.lock_state().now = now;
+        self.0.lock().now = now;
     }
 
     pub fn record_event(&self, kind: EventKind) {
@@ -98,34 +99,34 @@ impl ClientRuntime {
         if !matches!(kind, EventKind::MaskedValueSeen { .. }) {
             tracing::info!("{time:?} {kind:?}");
         }
-        self.lock_state().events.push(Event { time, kind });
+        self.0.lock().events.push(Event { time, kind });
     }
 
     pub fn read_events<T>(&self, read: impl FnOnce(&[Event]) -> T) -> T {
-        read(&self.lock_state().events)
+        read(&self.0.lock().events)
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         let id = self.allocate_id();
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         state.tasks.insert(id, Box::pin(task));
         state.ready_tasks.insert(id);
     }
 
     pub fn get_task_count(&self) -> usize {
-        self.lock_state().tasks.len()
+        self.0.lock().tasks.len()
     }
 
     /// Drops all tasks, which hold handles to this runtime.
     pub fn cancel_tasks(&self) {
-        let tasks = std::mem::take(&mut self.lock_state().tasks);
+        let tasks = std::mem::take(&mut self.0.lock().tasks);
         drop(tasks);
     }
 
     /// Runs the tasks that are ready until one of them has a command.
     pub fn poll_command(&self) -> Option<Command> {
         loop {
-            let mut state = self.lock_state();
+            let mut state = self.0.lock();
             if let Some(command) = state.commands.pop_front() {
                 return Some(command);
             }
@@ -140,7 +141,7 @@ impl ClientRuntime {
                 .poll(&mut Context::from_waker(&waker))
                 .is_pending()
             {
-                self.lock_state().tasks.insert(id, task);
+                self.0.lock().tasks.insert(id, task);
             }
         }
     }
@@ -148,11 +149,11 @@ impl ClientRuntime {
     pub fn deliver_signal(&self, client: ClientId, party: PartyId, signal: Signal) {
         let (request_ids, event) = match signal {
             Signal::Connected => {
-                self.lock_state().connections.insert((client, party));
+                self.0.lock().connections.insert((client, party));
                 (0..=u64::MAX, ChannelEvent::Connected(party))
             }
             Signal::Disconnected => {
-                self.lock_state().connections.remove(&(client, party));
+                self.0.lock().connections.remove(&(client, party));
                 return;
             }
             Signal::Frame(frame) => {
@@ -163,7 +164,7 @@ impl ClientRuntime {
         };
         let keys = (client, *request_ids.start())..=(client, *request_ids.end());
         let mut wakers = Vec::new();
-        for (_, inbox) in self.lock_state().inboxes.range_mut(keys) {
+        for (_, inbox) in self.0.lock().inboxes.range_mut(keys) {
             inbox.events.push_back(event.clone());
             wakers.extend(inbox.waker.take());
         }
@@ -204,11 +205,7 @@ impl ClientRuntime {
     }
 
     fn push_command(&self, command: Command) {
-        self.lock_state().commands.push_back(command);
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock().commands.push_back(command);
     }
 }
 
@@ -229,10 +226,7 @@ impl Environment for SimulatedEnvironment {
 
     fn open_channel(&self) -> SimulatedChannel {
         let key = (self.client, self.runtime.allocate_id());
-        self.runtime
-            .lock_state()
-            .inboxes
-            .insert(key, Inbox::default());
+        self.runtime.0.lock().inboxes.insert(key, Inbox::default());
         SimulatedChannel {
             runtime: self.runtime.clone(),
             key,
@@ -241,7 +235,7 @@ impl Environment for SimulatedEnvironment {
 
     fn get_connected_parties(&self) -> PartySet {
         let keys = (self.client, PartyId(0))..=(self.client, PartyId(u8::MAX));
-        let state = self.runtime.lock_state();
+        let state = self.runtime.0.lock();
         state
             .connections
             .range(keys)
@@ -254,7 +248,7 @@ impl Environment for SimulatedEnvironment {
     }
 
     fn generate_seed(&self) -> [u8; 32] {
-        let mut state = self.runtime.lock_state();
+        let mut state = self.runtime.0.lock();
         if state.is_reusing_seed {
             [0; 32]
         } else {
@@ -278,7 +272,7 @@ pub struct SimulatedChannel {
 
 impl Drop for SimulatedChannel {
     fn drop(&mut self) {
-        self.runtime.lock_state().inboxes.remove(&self.key);
+        self.runtime.0.lock().inboxes.remove(&self.key);
     }
 }
 
@@ -303,7 +297,7 @@ impl Channel for SimulatedChannel {
 
     async fn receive_event(&mut self, deadline: Timestamp) -> Option<ChannelEvent> {
         let next_event = poll_fn(|context| {
-            let mut state = self.runtime.lock_state();
+            let mut state = self.runtime.0.lock();
             let inbox = state.inboxes.entry(self.key).or_default();
             inbox.waker = Some(context.waker().clone());
             inbox.events.pop_front().map_or(Poll::Pending, Poll::Ready)

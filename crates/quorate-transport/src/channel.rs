@@ -2,33 +2,24 @@
 //! serve it.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quorate_types::delivery::{Delivery, RANGE_PRIORITY};
 use tokio::sync::Notify;
 
-use crate::lock_mutex;
 use crate::queue::SendQueue;
 
 /// Byte counts of frames, with their headers and without the overhead of TLS and TCP.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sum)]
 pub struct Traffic {
     /// The bytes written to connections.
     pub sent_bytes: u64,
     /// The bytes read from connections.
     pub received_bytes: u64,
-}
-
-impl std::iter::Sum for Traffic {
-    fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
-        items.fold(Self::default(), |sum, item| Self {
-            sent_bytes: sum.sent_bytes + item.sent_bytes,
-            received_bytes: sum.received_bytes + item.received_bytes,
-        })
-    }
 }
 
 /// The source of a [`Traffic`].
@@ -104,7 +95,7 @@ impl Channel {
 
     fn set_flag(&self, flag: &AtomicBool, value: bool) {
         if flag.swap(value, Ordering::Relaxed) != value
-            && let Some(writer) = &lock_mutex(&self.state).writer
+            && let Some(writer) = &self.state.lock().writer
         {
             writer.0.notify_one();
         }
@@ -112,19 +103,19 @@ impl Channel {
 
     /// Starts to accept messages.
     pub(crate) fn open_queue(&self) {
-        lock_mutex(&self.state).queue.get_or_insert_default();
+        self.state.lock().queue.get_or_insert_default();
     }
 
     /// Drops the queued messages and all later ones.
     pub(crate) fn close_queue(&self) {
-        *lock_mutex(&self.state) = ChannelState::default();
+        *self.state.lock() = ChannelState::default();
         self.drained.notify_waiters();
     }
 
     /// Opens the queue and gives it to a new writer. The previous writer gets no more frames.
     pub(crate) fn attach_writer(&self) -> WriterHandle {
         let writer = WriterHandle::default();
-        let mut state = lock_mutex(&self.state);
+        let mut state = self.state.lock();
         state.queue.get_or_insert_default().restart_messages();
         if let Some(previous) = state.writer.replace(writer.clone()) {
             previous.0.notify_one();
@@ -134,7 +125,7 @@ impl Channel {
 
     /// Queues a message, unless the queue is closed.
     pub(crate) fn push_message(&self, pieces: Vec<Bytes>, delivery: Delivery) {
-        let mut state = lock_mutex(&self.state);
+        let mut state = self.state.lock();
         let Some(queue) = &mut state.queue else {
             return;
         };
@@ -152,7 +143,7 @@ impl Channel {
 
     /// Drops the messages whose tag matches.
     pub(crate) fn cancel_messages(&self, group: u64, sequences: &Range<u64>) {
-        if let Some(queue) = &mut lock_mutex(&self.state).queue {
+        if let Some(queue) = &mut self.state.lock().queue {
             queue.cancel_messages(group, sequences);
         }
     }
@@ -164,7 +155,7 @@ impl Channel {
         batch: &mut Vec<u8>,
         limit_bytes: usize,
     ) -> bool {
-        let mut state = lock_mutex(&self.state);
+        let mut state = self.state.lock();
         if state.writer.as_ref() != Some(writer) {
             return false;
         }
@@ -188,7 +179,7 @@ impl Channel {
     pub(crate) async fn wait_until_drained(&self) {
         loop {
             let drained = self.drained.notified();
-            if self.get_queued_bytes() == 0 && !lock_mutex(&self.state).is_writing {
+            if self.get_queued_bytes() == 0 && !self.state.lock().is_writing {
                 return;
             }
             drained.await;
@@ -196,19 +187,20 @@ impl Channel {
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
-        let state = lock_mutex(&self.state);
+        let state = self.state.lock();
         state.queue.as_ref().map_or(0, SendQueue::get_queued_bytes)
     }
 
     pub(crate) fn record_round_trip_time(&self, sample: Duration) {
-        let samples = &mut lock_mutex(&self.state).round_trip_times;
+        let samples = &mut self.state.lock().round_trip_times;
         samples.rotate_right(1);
         samples[0] = Some(sample);
     }
 
     /// Returns the smallest recent sample, which ignores a single stall.
     pub(crate) fn get_round_trip_time(&self) -> Option<Duration> {
-        lock_mutex(&self.state)
+        self.state
+            .lock()
             .round_trip_times
             .into_iter()
             .flatten()

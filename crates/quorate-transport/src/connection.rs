@@ -2,10 +2,10 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 
@@ -14,7 +14,6 @@ use crate::connector::Stream;
 use crate::error::ConnectionError;
 use crate::frame::{Header, Keepalive};
 use crate::inbound::{InboundBudget, InboundFrame};
-use crate::lock_mutex;
 use crate::reassembly::{Reassembler, Received};
 use crate::ticker::{EPOCH, create_ticker};
 
@@ -95,13 +94,13 @@ impl Connection<'_> {
                 .fetch_add(frame_bytes as u64, Ordering::Relaxed);
             match received {
                 Received::Message(bytes) => {
-                    lock_mutex(liveness).is_reader_blocked = true;
+                    liveness.lock().is_reader_blocked = true;
                     handle_frame(self.budget.admit_message(bytes).await);
                 }
                 Received::Keepalive(keepalive) => self.handle_keepalive(keepalive, liveness),
                 Received::Partial => {}
             }
-            let mut liveness = lock_mutex(liveness);
+            let mut liveness = liveness.lock();
             liveness.silent_tick_count = 0;
             liveness.is_reader_blocked = false;
         }
@@ -118,7 +117,7 @@ impl Connection<'_> {
             self.channel
                 .record_round_trip_time(Duration::from_micros(sample_us as u64));
         }
-        lock_mutex(liveness).clock_offset_us = Some(keepalive.sent_at_us.wrapping_sub(now_us));
+        liveness.lock().clock_offset_us = Some(keepalive.sent_at_us.wrapping_sub(now_us));
     }
 
     async fn write_frames(
@@ -155,7 +154,7 @@ impl Connection<'_> {
     }
 
     fn take_keepalive(&self, liveness: &Mutex<Liveness>) -> Option<Keepalive> {
-        let mut liveness = lock_mutex(liveness);
+        let mut liveness = liveness.lock();
         let is_link_reserved = self.channel.is_reserved_locally();
         let was_reserved =
             std::mem::replace(&mut liveness.has_announced_reservation, is_link_reserved);
@@ -178,7 +177,7 @@ impl Connection<'_> {
         ticks.tick().await;
         loop {
             ticks.tick().await;
-            let mut liveness = lock_mutex(liveness);
+            let mut liveness = liveness.lock();
             liveness.silent_tick_count += u32::from(!liveness.is_reader_blocked);
             if liveness.silent_tick_count > MAX_SILENT_TICKS {
                 return ConnectionError::Silent;

@@ -1,6 +1,5 @@
 //! Backpressure on received messages.
 
-use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +13,8 @@ const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 
 /// A received message. It counts against the endpoint's inbound budget until it is unwrapped or
 /// dropped, and connections stop reading while that budget is exhausted.
+#[derive(derive_more::Debug)]
+#[debug("InboundFrame({} bytes)", bytes.len())]
 pub struct InboundFrame {
     bytes: Bytes,
     _permit: OwnedSemaphorePermit,
@@ -28,12 +29,6 @@ impl InboundFrame {
     /// Returns the message and releases its share of the budget.
     pub fn into_bytes(self) -> Bytes {
         self.bytes
-    }
-}
-
-impl fmt::Debug for InboundFrame {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "InboundFrame({} bytes)", self.bytes.len())
     }
 }
 

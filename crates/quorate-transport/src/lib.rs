@@ -32,10 +32,3 @@ pub use inbound::InboundFrame;
 pub use party::{PartyEndpoint, PartyEvent, PeerStatus};
 pub use reassembly::decode_stream;
 pub use ticker::create_ticker;
-
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
-/// Locks `mutex`, also after a panic in another thread.
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}

@@ -1,7 +1,5 @@
 //! The long-term keys of one organization.
 
-use std::fmt;
-
 use ed25519_dalek::{Signer, SigningKey};
 use hpke::{Kem as _, Serializable};
 use rand::CryptoRng;
@@ -14,6 +12,8 @@ use crate::sealing::{Kem, SealingSecret};
 pub use ed25519_dalek::Signature;
 
 /// The secret keys of an organization, all derived from one 32-byte secret.
+#[derive(derive_more::Debug)]
+#[debug("Identity({}, <redacted>)", hex::encode(public_keys.signing_key))]
 pub struct Identity {
     secret: Zeroizing<[u8; 32]>,
     signing_key: SigningKey,
@@ -105,15 +105,5 @@ impl Identity {
 
     pub(crate) fn get_sealing_secret(&self) -> &SealingSecret {
         &self.sealing_secret
-    }
-}
-
-impl fmt::Debug for Identity {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "Identity({}, <redacted>)",
-            hex::encode(self.public_keys.signing_key)
-        )
     }
 }

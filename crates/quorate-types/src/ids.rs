@@ -46,7 +46,20 @@ pub struct ClientId {
 }
 
 /// A set of at most 128 parties.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::BitOr,
+    derive_more::BitAnd,
+)]
 pub struct PartySet(u128);
 
 impl PartySet {
@@ -107,20 +120,6 @@ impl FromIterator<PartyId> for PartySet {
     }
 }
 
-impl std::ops::BitOr for PartySet {
-    type Output = Self;
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl std::ops::BitAnd for PartySet {
-    type Output = Self;
-    fn bitand(self, other: Self) -> Self {
-        Self(self.0 & other.0)
-    }
-}
-
 impl std::ops::Sub for PartySet {
     type Output = Self;
     fn sub(self, other: Self) -> Self {
@@ -141,7 +140,22 @@ impl fmt::Debug for PartySet {
 }
 
 /// A BLAKE3 hash.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Debug,
+    derive_more::Display,
+)]
+#[debug("{:016x}", self.to_prefix())]
+#[display("{}", blake3::Hash::from(self.0))]
 pub struct Digest(pub [u8; 32]);
 
 impl Digest {
@@ -163,12 +177,6 @@ impl Digest {
     }
 }
 
-impl fmt::Display for Digest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        blake3::Hash::from(self.0).fmt(formatter)
-    }
-}
-
 impl std::str::FromStr for Digest {
     type Err = blake3::HexError;
 
@@ -177,17 +185,13 @@ impl std::str::FromStr for Digest {
     }
 }
 
-impl fmt::Debug for Digest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.to_prefix())
-    }
-}
-
 /// Defines a type that is encoded and formatted as the [`Digest`] that it wraps.
 macro_rules! define_digest {
     ($(#[$documentation:meta])* $name:ident) => {
         $(#[$documentation])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(derive_more::Debug, derive_more::Display)]
+        #[debug("{_0:?}")]
         pub struct $name(pub Digest);
 
         impl $name {
@@ -195,18 +199,6 @@ macro_rules! define_digest {
             pub fn derive_report(self, index: Option<u8>) -> Self {
                 let context = "quorate v1 report of a set";
                 index.map_or(self, |index| Self(Digest::from_value(context, &(self, index))))
-            }
-        }
-
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                self.0.fmt(formatter)
-            }
-        }
-
-        impl fmt::Debug for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                self.0.fmt(formatter)
             }
         }
     };

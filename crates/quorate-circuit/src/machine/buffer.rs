@@ -1,11 +1,11 @@
 //! Buffers for shares, and their reuse.
 
 use std::cell::RefCell;
-use std::fmt;
 use std::ops::{Deref, DerefMut};
 
 /// Secret bytes that are erased when dropped.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, derive_more::Debug)]
+#[debug("Buffer({size_bytes} redacted bytes)")]
 pub struct Buffer {
     /// Never shrinks, so that reuse needs no initialization.
     storage: Vec<u8>,
@@ -63,12 +63,6 @@ impl Drop for Buffer {
             self.storage.fill(0);
             std::hint::black_box(&self.storage);
         }
-    }
-}
-
-impl fmt::Debug for Buffer {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Buffer({} redacted bytes)", self.size_bytes)
     }
 }
 
@@ -132,7 +126,10 @@ impl Scratch {
 }
 
 /// A buffer that returns to its [`Scratch`] when dropped.
+#[derive(derive_more::Deref, derive_more::DerefMut)]
 pub(super) struct ScratchTile<'a> {
+    #[deref(forward)]
+    #[deref_mut(forward)]
     buffer: Buffer,
     scratch: &'a Scratch,
 }
@@ -143,19 +140,6 @@ impl ScratchTile<'_> {
             self.buffer.copy_within(size_bytes.., 0);
             self.buffer.size_bytes -= size_bytes;
         }
-    }
-}
-
-impl Deref for ScratchTile<'_> {
-    type Target = [u8];
-    fn deref(&self) -> &[u8] {
-        &self.buffer
-    }
-}
-
-impl DerefMut for ScratchTile<'_> {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.buffer
     }
 }
 

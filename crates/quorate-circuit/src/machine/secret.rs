@@ -79,7 +79,8 @@ impl BitInput for WireVector {
 }
 
 /// A vector in the form in which it travels and is stored.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, derive_more::Debug)]
+#[debug("WireVector({field:?}, {length} elements)")]
 pub struct WireVector {
     /// The field of the elements.
     pub field: Field,
@@ -124,16 +125,6 @@ impl WireVector {
             (false, _) => self.data.len() / field.get_element_size_bytes(),
         };
         self.field == field && self.length <= capacity
-    }
-}
-
-impl std::fmt::Debug for WireVector {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            formatter,
-            "WireVector({:?}, {} elements)",
-            self.field, self.length
-        )
     }
 }
 

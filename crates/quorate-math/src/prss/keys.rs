@@ -1,6 +1,5 @@
 //! The keys of one party, and those of a dealer who knows every seed.
 
-use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use rand::{CryptoRng, Rng};
@@ -37,7 +36,8 @@ pub enum PrssError {
 /// The element, bit and prime sharings of one stream come from the same keystream, so a stream
 /// must serve one purpose only. Sharings of zero use other keys, and may reuse the stream of the
 /// mask that they accompany. A stream has 2^41 bytes.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("PrssKeys(party {party}, <redacted>)")]
 pub struct PrssKeys {
     parameters: SharingParameters,
     party: usize,
@@ -216,14 +216,9 @@ impl PrssKeys {
     }
 }
 
-impl fmt::Debug for PrssKeys {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "PrssKeys(party {}, <redacted>)", self.party)
-    }
-}
-
 /// The seeds of all subsets, which determine the secrets that the parties' keys share.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("PrssDealer(<redacted>)")]
 pub struct PrssDealer {
     parameters: SharingParameters,
     random: Arc<KeySet>,
@@ -287,11 +282,5 @@ impl PrssDealer {
     /// The binary elements are also the packed secrets of [`PrssKeys::fill_random_bits`].
     pub fn add_secret_elements(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
         self.random.add_elements(field, stream, offset, output);
-    }
-}
-
-impl fmt::Debug for PrssDealer {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("PrssDealer(<redacted>)")
     }
 }

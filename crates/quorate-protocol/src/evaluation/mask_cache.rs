@@ -2,8 +2,8 @@
 //! critical path of the next stage's first round, and the masks of a preparation for its due job.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use parking_lot::Mutex;
 use quorate_circuit::machine::Buffer;
 use quorate_math::Field;
 
@@ -30,11 +30,7 @@ pub struct PreparedMasks {
 impl PreparedMasks {
     /// Returns the size of the masks that have not been taken.
     pub fn get_size_bytes(&self) -> usize {
-        self.cache
-            .lock_entries()
-            .values()
-            .map(|mask| mask.len())
-            .sum()
+        self.cache.0.lock().values().map(|mask| mask.len()).sum()
     }
 }
 
@@ -44,29 +40,24 @@ pub(super) struct MaskCache(Mutex<BTreeMap<MaskKey, Buffer>>);
 
 impl MaskCache {
     pub(crate) fn insert_mask(&self, key: MaskKey, mask: Buffer) {
-        self.lock_entries().insert(key, mask);
+        self.0.lock().insert(key, mask);
     }
 
     pub(crate) fn take_mask(&self, key: MaskKey) -> Option<Buffer> {
-        self.lock_entries().remove(&key)
+        self.0.lock().remove(&key)
     }
 
     pub(crate) fn retain_labels(&self, labels: &BTreeSet<Label>) {
-        self.lock_entries()
-            .retain(|key, _| labels.contains(&key.label));
+        self.0.lock().retain(|key, _| labels.contains(&key.label));
     }
 
     /// Moves all masks to a new cache, under the labels that they have in a due job.
     pub(crate) fn take_prepared_masks(&self) -> Self {
-        let entries = std::mem::take(&mut *self.lock_entries()).into_iter();
+        let entries = std::mem::take(&mut *self.0.lock()).into_iter();
         let entries = entries.map(|(key, mask)| {
             let label = key.label.to_prepared_label();
             (MaskKey { label, ..key }, mask)
         });
         Self(Mutex::new(entries.collect()))
-    }
-
-    fn lock_entries(&self) -> MutexGuard<'_, BTreeMap<MaskKey, Buffer>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,8 +1,9 @@
 //! The source of the random sharings of one attempt of one job.
 
 use std::borrow::Cow;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use quorate_circuit::machine::Buffer;
 use quorate_circuit::stage::RandomVector;
 use quorate_math::{Field, PrssKeys, Subset};
@@ -231,7 +232,7 @@ impl JobRandomness {
     ) {
         let opening_uses = (0..opening_count as u32)
             .flat_map(|index| [(index, Purpose::OpeningMask), (index, Purpose::OpeningZero)]);
-        let mut registry = self.registry.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut registry = self.registry.lock();
         for (index, purpose) in
             opening_uses.chain([(0, Purpose::CheckMask), (0, Purpose::CheckZero)])
         {

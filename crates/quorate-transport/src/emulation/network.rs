@@ -3,9 +3,10 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorate_types::ids::MemberId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -14,7 +15,6 @@ use super::limiter::Limiter;
 use super::links::{Links, LinksError, PathConditions, attach_path};
 use super::socket::{LoopbackSocket, SocketPoller};
 use super::stream::EmulatedStream;
-use crate::lock_mutex;
 use crate::ticker::create_ticker;
 
 /// How often the links file, and a cut link, are checked for a change.
@@ -81,7 +81,7 @@ impl EmulatedNetwork {
             match read_conditions(&self.path, self.member, self.conditions.len()) {
                 Ok(conditions) => {
                     for (current, changed) in self.conditions.iter().zip(conditions) {
-                        *lock_mutex(current) = changed;
+                        *current.lock() = changed;
                     }
                 }
                 Err(error) => tracing::warn!(%error, "keeping the previous link conditions"),
@@ -134,7 +134,7 @@ impl EmulatedNetwork {
     }
 
     pub(super) fn get_conditions(&self, remote: usize) -> LinkConditions {
-        *lock_mutex(&self.conditions[remote])
+        *self.conditions[remote].lock()
     }
 }
 

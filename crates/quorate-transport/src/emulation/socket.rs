@@ -9,18 +9,18 @@ use std::io::{self, IoSlice, Write};
 use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::BufMut;
 use mio::unix::SourceFd;
 use mio::{Events, Token};
+use parking_lot::Mutex;
 use quorate_types::time::TICK_INTERVAL;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
-use crate::lock_mutex;
 use crate::ticker::create_ticker;
 
 /// A party wakes at this interval anyway.
@@ -52,9 +52,9 @@ impl SocketPoller {
                 ticker.tick().await;
             }
             // After an error, which is an interruption, the next call reports the same events.
-            let _ = lock_mutex(&self.poll).poll(&mut events, Some(Duration::ZERO));
+            let _ = self.poll.lock().poll(&mut events, Some(Duration::ZERO));
             for event in &events {
-                let waker = lock_mutex(&self.wakers).remove(&event.token());
+                let waker = self.wakers.lock().remove(&event.token());
                 waker.into_iter().for_each(Waker::wake);
             }
         }
@@ -63,7 +63,7 @@ impl SocketPoller {
     /// Registers `waker` for the next event of `token`. Returns whether there was an event since
     /// the previous call.
     fn register_waker(&self, token: Token, waker: &Waker) -> bool {
-        let previous_waker = lock_mutex(&self.wakers).insert(token, waker.clone());
+        let previous_waker = self.wakers.lock().insert(token, waker.clone());
         previous_waker.is_none()
     }
 }
@@ -94,7 +94,7 @@ impl LoopbackSocket {
     pub(super) fn new(socket: TcpStream, poller: Arc<SocketPoller>) -> io::Result<Self> {
         let descriptor = socket.as_raw_fd();
         let token = Token(descriptor as usize);
-        lock_mutex(&poller.poll).registry().register(
+        poller.poll.lock().registry().register(
             &mut SourceFd(&descriptor),
             token,
             mio::Interest::READABLE,
@@ -188,6 +188,6 @@ impl LoopbackSocket {
 
 impl Drop for LoopbackSocket {
     fn drop(&mut self) {
-        lock_mutex(&self.poller.wakers).remove(&self.token);
+        self.poller.wakers.lock().remove(&self.token);
     }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{ClientId, MemberId};
 use tokio::io::AsyncWriteExt;
@@ -20,7 +21,6 @@ use crate::connector::Stream;
 use crate::descriptors::compute_descriptor_share;
 use crate::frame::Header;
 use crate::inbound::InboundBudget;
-use crate::lock_mutex;
 
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -35,7 +35,7 @@ pub(super) struct Clients {
 
 impl Clients {
     pub(super) fn send_response(&self, client: ClientId, pieces: Vec<Bytes>) {
-        let channel = (lock_mutex(&self.channels).get(&client.member))
+        let channel = (self.channels.lock().get(&client.member))
             .and_then(|channels| channels.get(&client.connection).cloned());
         if let Some(channel) = channel {
             channel.push_message(pieces, Delivery::Control);
@@ -74,7 +74,8 @@ impl Clients {
         let handle_frame = |frame| (state.handle_event)(PartyEvent::Request { client, frame });
         let error = connection.exchange_messages(stream, handle_frame).await;
         tracing::debug!(?client, %error, "client closed");
-        lock_mutex(&self.channels)
+        self.channels
+            .lock()
             .entry(member)
             .or_default()
             .remove(&client.connection);
@@ -88,7 +89,7 @@ impl Clients {
         member: MemberId,
         party_count: usize,
     ) -> Option<(ClientId, Arc<Channel>)> {
-        let mut channels = lock_mutex(&self.channels);
+        let mut channels = self.channels.lock();
         let total_count: usize = channels.values().map(HashMap::len).sum();
         let member_count = channels.len().max(party_count);
         let channels = channels.entry(member).or_default();

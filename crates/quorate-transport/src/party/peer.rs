@@ -4,9 +4,9 @@
 //! A new connection replaces the old one, whose remote end may be gone. If both parties dial at once,
 //! both keep the connection that the lower index dialed, and read the other to its end.
 
-use std::sync::Mutex;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorate_types::ids::{MemberId, PartyId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -16,7 +16,6 @@ use crate::channel::{Channel, Traffic, TrafficCounters, WriterHandle};
 use crate::connection::Connection;
 use crate::connector::{HANDSHAKE_TIMEOUT, RedialBackoff, Stream};
 use crate::error::ConnectionError;
-use crate::lock_mutex;
 use crate::tls::{ConnectionKind, Lane};
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
@@ -57,7 +56,7 @@ impl Peer {
     }
 
     pub(super) fn get_status(&self) -> PeerStatus {
-        let is_connected = lock_mutex(&self.connections).iter().all(Option::is_some);
+        let is_connected = self.connections.lock().iter().all(Option::is_some);
         PeerStatus {
             is_connected,
             round_trip_time: self.get_channel(Lane::Control).get_round_trip_time(),
@@ -72,7 +71,7 @@ impl Peer {
         let mut was_refused = false;
         loop {
             backoff.wait_for_dial().await;
-            if lock_mutex(&self.connections)[lane as usize].is_some() {
+            if self.connections.lock()[lane as usize].is_some() {
                 self.connection_lost[lane as usize].notified().await;
                 continue;
             }
@@ -127,7 +126,7 @@ impl Peer {
         lane: Lane,
         dialer: MemberId,
     ) -> WriterHandle {
-        let mut connections = lock_mutex(&self.connections);
+        let mut connections = self.connections.lock();
         let active = &mut connections[lane as usize];
         if active.as_ref().is_some_and(|active| {
             active.dialer < dialer && active.established_at.elapsed() < HANDSHAKE_TIMEOUT
@@ -156,7 +155,7 @@ impl Peer {
         writer: &WriterHandle,
         error: &ConnectionError,
     ) {
-        let mut connections = lock_mutex(&self.connections);
+        let mut connections = self.connections.lock();
         if connections[lane as usize]
             .take_if(|active| active.writer == *writer)
             .is_none()

@@ -131,8 +131,9 @@ mod seed_text {
 }
 
 /// A range of one-way latencies, written `20-150` or `50`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, derive_more::Display)]
 #[serde(deny_unknown_fields)]
+#[display("{min_ms}-{max_ms}")]
 pub struct LatencyRange {
     /// The lowest latency.
     pub min_ms: f64,
@@ -162,11 +163,5 @@ impl FromStr for LatencyRange {
             }
             _ => Err("expected milliseconds, such as 50, or an ascending range, such as 20-150"),
         }
-    }
-}
-
-impl fmt::Display for LatencyRange {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}", self.min_ms, self.max_ms)
     }
 }

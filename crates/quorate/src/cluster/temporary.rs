@@ -1,6 +1,5 @@
 //! A cluster that does not outlive its owner.
 
-use std::ops::Deref;
 use std::path::Path;
 
 use tempfile::TempDir;
@@ -10,8 +9,9 @@ use super::{ClusterError, ClusterOptions, LocalCluster, WithPath};
 /// A cluster in a temporary directory. Dropping it kills the parties and deletes the directory.
 ///
 /// The parties also exit if this process is killed.
-#[derive(Debug)]
+#[derive(Debug, derive_more::Deref)]
 pub struct TemporaryCluster {
+    #[deref]
     cluster: LocalCluster,
     _directory: TempDir,
 }
@@ -31,14 +31,6 @@ impl TemporaryCluster {
             },
             _directory: directory,
         })
-    }
-}
-
-impl Deref for TemporaryCluster {
-    type Target = LocalCluster;
-
-    fn deref(&self) -> &LocalCluster {
-        &self.cluster
     }
 }
 

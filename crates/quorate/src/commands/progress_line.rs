@@ -1,8 +1,9 @@
 //! The progress of an upload, on one line of a terminal.
 
 use std::io::{self, IsTerminal, Write};
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 /// A faster upload prints nothing.
 const INITIAL_DELAY: Duration = Duration::from_secs(1);
@@ -39,7 +40,7 @@ impl ProgressLine {
     }
 
     fn replace_text(&self, new_text: String) {
-        let mut text = self.text.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut text = self.text.lock();
         if *text != new_text {
             // A failure to print does not affect the command.
             let _ = write!(
