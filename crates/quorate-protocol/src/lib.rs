@@ -11,6 +11,7 @@ pub mod directory;
 pub mod engine;
 pub mod evaluation;
 mod inputs;
+mod job_order;
 pub mod key_setup;
 pub mod message;
 pub mod party;

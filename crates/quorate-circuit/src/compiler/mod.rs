@@ -14,4 +14,3 @@ mod tests;
 
 pub use builder::Builder;
 pub(crate) use builder::count_contiguous_elements;
-pub(crate) use graph::visit_operation;

@@ -86,6 +86,11 @@ impl CustomProgram {
         self.plan.get_stage_count()
     }
 
+    /// Returns the size of the vectors of all stages.
+    pub fn get_vector_bytes(&self) -> u64 {
+        self.plan.get_vector_bytes()
+    }
+
     /// Returns the zero-based index of the bank with this `name`.
     pub fn find_bank(&self, name: &str) -> Option<usize> {
         self.get_definition()

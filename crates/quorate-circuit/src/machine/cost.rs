@@ -5,11 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorate_math::Field;
 
 use super::BitShares;
-use super::graph::iter_term_operands;
 use super::schedule::Schedule;
-use crate::compiler::visit_operation;
 use crate::stage::{
-    Encoding, Indices, InputId, InputSource, NodeId, Opening, OpeningId, Operation, Stage, Term,
+    Encoding, Indices, InputId, InputSource, Opening, OpeningId, Operation, Stage, Term,
 };
 
 /// Allowance for the tiles of fused values.
@@ -71,30 +69,6 @@ impl Stage {
             .any(|(_, opening)| opening.is_revealed)
     }
 
-    /// Returns whether `round` or an earlier one opens a function of a mask that other plans of the
-    /// job could read too: a prepared mask, or the dealers' mask in the prime field.
-    pub fn has_prepared_mask(&self, round: usize) -> bool {
-        let mut dependents = BTreeSet::new();
-        for (id, node) in (0..).map(NodeId).zip(&self.nodes) {
-            let mut is_dependent = match node.operation {
-                Operation::PreparedMask { .. } => true,
-                Operation::Input { source: id, .. } => {
-                    self.field == Field::Prime && matches!(id.source, InputSource::Dealer(_))
-                }
-                _ => false,
-            };
-            if !dependents.is_empty() {
-                let mut visit = |operand: &mut NodeId| is_dependent |= dependents.contains(operand);
-                visit_operation(&mut node.operation.clone(), &mut visit);
-            }
-            dependents.extend(is_dependent.then_some(id));
-        }
-        (self.openings.iter())
-            .take_while(|opening| opening.round <= round)
-            .flat_map(|opening| iter_term_operands(&opening.terms))
-            .any(|operand| dependents.contains(&operand))
-    }
-
     /// Returns the input parts that the stage reads.
     pub fn get_inputs(&self) -> BTreeSet<InputId> {
         let sources = self.nodes.iter().filter_map(|node| match node.operation {
@@ -104,12 +78,14 @@ impl Stage {
         sources.collect()
     }
 
-    /// Returns the size of each input part up to the last element that the stage reads. A part holds
+    /// Returns the size of each bank's part up to the last element that the stage reads. A part holds
     /// one bit per [`BitShares::Subfield`] bit, from which its share is expanded.
     fn get_input_sizes_bytes(&self, bit_shares: BitShares) -> BTreeMap<InputId, usize> {
         let mut lengths = BTreeMap::new();
         for node in &self.nodes {
-            if let Operation::Input { source, offset } = node.operation {
+            if let Operation::Input { source, offset } = node.operation
+                && matches!(source.source, InputSource::Bank(_))
+            {
                 let length = lengths.entry(source).or_insert(0);
                 *length = offset.saturating_add(node.length).max(*length);
             }
@@ -133,8 +109,8 @@ impl Stage {
         estimates.into_iter().max().unwrap_or_default()
     }
 
-    /// Returns, for each round, the peak memory from the start of that round on, including the input
-    /// parts that remain to be read.
+    /// Returns, for each round, the peak memory from the start of that round on, including the banks'
+    /// input parts that remain to be read. The dealers' bundles outlive the stage, and are left out.
     pub fn estimate_remaining_memory_bytes(&self, bit_shares: BitShares) -> Vec<usize> {
         let input_sizes_bytes = self.get_input_sizes_bytes(bit_shares);
         let mut estimates = self.estimate_rounds_bytes(bit_shares, &input_sizes_bytes);

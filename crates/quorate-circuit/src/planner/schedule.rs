@@ -57,6 +57,10 @@ impl StagePlan {
         self.stage_count
     }
 
+    pub fn get_vector_bytes(&self) -> u64 {
+        self.planner.get_total_size_bytes()
+    }
+
     /// Returns an upper bound of the size of the largest checkpoint.
     pub fn compute_checkpoint_bytes(&self) -> u64 {
         let mut changes_bytes = vec![0i64; self.stage_count + 1];

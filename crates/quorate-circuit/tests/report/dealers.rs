@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use quorate_circuit::cleartext::CleartextError;
 use quorate_circuit::machine::SecretSource;
 use quorate_circuit::report::{ReportParameters, ReportView};
-use quorate_circuit::stage::{InputSource, PRIME_BIT_COUNT, Step};
+use quorate_circuit::stage::{InputId, InputSource, PRIME_BIT_COUNT, Step};
 use quorate_circuit::{Phase, Program, ProgramContext, ProgramError};
 use quorate_math::{Field, PRIME_MODULUS, SharingParameters};
 use rand::{Rng, SeedableRng};
@@ -65,7 +65,7 @@ fn collect_published_sums(job: &Job) -> TestResult<Vec<u64>> {
     let Step::Stage(stage) = job.get_program().build_step(&job.context, &[])? else {
         return Err("step 0 is no stage".into());
     };
-    assert!(stage.has_prepared_mask(0));
+    assert!((stage.get_inputs()).contains(&InputId::from_dealer(job.context.dealers[0], 0)));
     let (variable, mut evaluator) = (stage.outputs[0].0, job.create_evaluator());
     evaluator.run_stage(stage)?;
     let source = &evaluator;

@@ -15,6 +15,7 @@ use crate::dealing::PairwiseKeys;
 use crate::decided_plan::DecidedPlan;
 use crate::evaluation::JobRandomness;
 use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
+use crate::job_order::JobPosition;
 use crate::time::Timestamp;
 
 /// A job that is due, or the preparation of a job.
@@ -22,7 +23,9 @@ use crate::time::Timestamp;
 pub struct Assignment {
     /// The digest of the plan, which determines all other fields except `decided_plan`.
     pub plan: PlanDigest,
-    /// The position of the job in the order that all parties share.
+    /// The position of the job in the order in which jobs get memory.
+    pub(crate) position: JobPosition,
+    /// The time from which its tasks and messages are ranked.
     pub due_at: Timestamp,
     /// What is computed.
     pub program: Arc<Program>,
@@ -174,8 +177,10 @@ pub struct EngineStatistics {
     pub running_job_count: usize,
     /// The jobs and preparations that fit the memory budget.
     pub admitted_job_count: usize,
-    /// The memory that the admitted jobs and preparations are expected to need.
+    /// The memory that the stages of the admitted jobs and preparations are expected to need.
     pub admitted_bytes: usize,
+    /// Everything that counts toward `memory_budget_bytes`, which includes `admitted_bytes`.
+    pub budgeted_bytes: usize,
     /// The size of the retained pieces and opened values.
     pub buffered_bytes: usize,
     /// Results that became durable at this party since it started.

@@ -10,7 +10,8 @@ const MIB: usize = 1 << 20;
 pub struct EngineConfig {
     /// Number of parties that hold a job's live state, from 2t+1 to n. The default is n.
     pub committee_size: Option<usize>,
-    /// Memory for the live state of running jobs. The first job in the order always runs.
+    /// Memory for all open and running jobs: preparations, dealt randomness, checkpoints and stages.
+    /// The first job in the order always runs.
     pub memory_budget_bytes: usize,
     /// Memory for received shares and retained opened values, across all jobs.
     pub buffer_budget_bytes: usize,
@@ -32,7 +33,7 @@ impl Default for EngineConfig {
     fn default() -> Self {
         Self {
             committee_size: None,
-            memory_budget_bytes: 512 * MIB,
+            memory_budget_bytes: 1024 * MIB,
             buffer_budget_bytes: 1024 * MIB,
             catch_up_window_bytes: 64 * MIB,
             coding_threshold_bytes: 1_700_000,

@@ -1,17 +1,21 @@
-//! The memory budgets of all jobs together.
+//! The memory budget of all jobs together. `docs/protocol.md` lists its shares.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use super::EngineConfig;
 use crate::evaluation::PreparedMasks;
+use crate::ids::JobDigest;
+use crate::job_order::{JobPosition, Priority};
 
-/// The fraction of the budget for preparations that no due job waits for. The uploads that arrive
-/// meanwhile need memory too.
-const BACKGROUND_DIVISOR: usize = 2;
-/// The fraction for the segments of open jobs.
-const OPEN_JOB_DIVISOR: usize = 2;
-/// The fraction for the masks of finished preparations.
-const PREPARED_MASK_DIVISOR: usize = 3;
+/// Work starts this far below the limit at which it is discarded, so that it is rarely repeated.
+const HEADROOM_PERCENT: usize = 12;
+/// The limit for bundles and prepared values, and that at which an earlier job displaces them.
+const PREPARATION_PERCENT: usize = 50;
+const DISPLACEMENT_PERCENT: usize = 56;
+const PREPARED_MASK_PERCENT: usize = 17;
+/// The limit for the segments of open jobs.
+const STOCK_PERCENT: usize = 25;
 
 /// The limits and the current use of memory.
 #[derive(Default)]
@@ -20,26 +24,34 @@ pub(crate) struct MemoryBudget {
     buffer_budget_bytes: usize,
     /// The size of the retained pieces, values and corrections.
     buffered_bytes: usize,
-    admission: Admission,
+    /// For each job that needs a preparation, whether it may have one.
+    preparations: BTreeMap<JobDigest, bool>,
+    /// The size of those preparations, and of the input shares that were derived early.
+    prepared_bytes: usize,
+    /// The size of the segments of open jobs.
+    stock_bytes: usize,
     /// Finished preparations and their due jobs own these.
     prepared_masks: Vec<Weak<PreparedMasks>>,
+    admission: Admission,
 }
 
-/// The totals of one pass over the jobs in rank order.
+/// The totals of one pass over the jobs in their order.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Admission {
     pub job_count: usize,
     pub admitted_bytes: usize,
-    requested_bytes: usize,
-    /// How many of `job_count` were admitted regardless of their rank.
-    reserved_job_count: usize,
+    /// The size of the masks, checkpoints and segments that no admitted stage accounts for.
+    held_bytes: usize,
+    /// The first job whose stage does not fit.
+    first_waiting: Option<JobPosition>,
 }
 
 /// What a job needs to compute its current stage.
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryDemand {
+    pub position: JobPosition,
+    /// The memory beyond what the job holds already.
     pub size_bytes: usize,
-    pub is_background: bool,
     /// Whether a preemption would discard work.
     pub is_evaluating: bool,
 }
@@ -53,37 +65,67 @@ impl MemoryBudget {
         }
     }
 
-    pub(crate) fn restart_admission(&mut self) {
-        self.admission = Admission::default();
+    /// Selects the jobs that may have a preparation, from their sorted `demands` and its size. The
+    /// first always may. `input_bytes` is the size of the input shares that were derived early.
+    pub(crate) fn admit_preparations(
+        &mut self,
+        demands: &[(JobPosition, usize)],
+        input_bytes: usize,
+    ) {
+        let previous = std::mem::take(&mut self.preparations);
+        let is_started = |position: &JobPosition| previous.get(&position.job) == Some(&true);
+        let started = demands.iter().filter(|(position, _)| is_started(position));
+        self.prepared_bytes = input_bytes + started.map(|(_, bytes)| bytes).sum::<usize>();
+        let mut total_bytes = 0;
+        for &(position, size_bytes) in demands {
+            total_bytes += size_bytes;
+            // Waiting stages take all memory that becomes free, so an earlier job uses the headroom.
+            let limit_percent = match (position.priority, self.admission.first_waiting) {
+                (Priority::Upcoming(_), _) if demands[0].0.priority.is_due() => 0,
+                (_, Some(waiting)) => 100 * usize::from(position < waiting),
+                (_, None) => 100 - HEADROOM_PERCENT,
+            };
+            let is_admitted = match is_started(&position) {
+                _ if self.preparations.is_empty() => true,
+                true => total_bytes <= self.get_share_bytes(DISPLACEMENT_PERCENT),
+                false => {
+                    total_bytes <= self.get_share_bytes(PREPARATION_PERCENT)
+                        && self.get_used_bytes() + size_bytes <= self.get_share_bytes(limit_percent)
+                }
+            };
+            self.prepared_bytes += size_bytes * usize::from(is_admitted);
+            self.prepared_bytes -= size_bytes * usize::from(is_started(&position));
+            self.preparations.insert(position.job, is_admitted);
+        }
     }
 
-    /// Admits a job regardless of its rank and size. Must precede [`Self::admit_job`] in a pass.
-    pub(crate) fn reserve_memory(&mut self, demand: MemoryDemand) {
-        let admission = &mut self.admission;
-        admission.job_count += 1;
-        admission.reserved_job_count += 1;
-        admission.requested_bytes += demand.size_bytes;
-        admission.admitted_bytes = admission.requested_bytes;
+    /// Returns whether `job` needs a preparation and has no memory for it.
+    pub(crate) fn is_preparation_waiting(&self, job: JobDigest) -> bool {
+        self.preparations.get(&job) == Some(&false)
     }
 
-    /// Returns whether the next job in rank order fits. The first job is admitted at every party, so
-    /// it always has a quorum. A running job is preempted only at one and a half times the budget,
-    /// which avoids repeating work when the order changes slightly.
-    pub(crate) fn admit_job(&mut self, demand: MemoryDemand) -> bool {
-        let mut limit_bytes = self.budget_bytes;
-        if demand.is_background {
-            limit_bytes /= BACKGROUND_DIVISOR;
-        }
-        if demand.is_evaluating {
-            limit_bytes = limit_bytes.saturating_add(limit_bytes / 2);
-        }
-        let admission = &mut self.admission;
-        admission.requested_bytes += demand.size_bytes;
-        let is_admitted = admission.job_count == admission.reserved_job_count
-            || admission.requested_bytes <= limit_bytes;
+    /// Starts a pass. `held_bytes` is the size of the checkpoints and segments of all jobs.
+    pub(crate) fn restart_admission(&mut self, held_bytes: usize) {
+        self.admission = Admission {
+            held_bytes: held_bytes + self.count_prepared_mask_bytes(),
+            ..Admission::default()
+        };
+    }
+
+    /// Returns whether the stage of the next job in the order fits. The first always does.
+    pub(crate) fn admit_stage(&mut self, demand: MemoryDemand) -> bool {
+        // The preparation of an open job leaves room for the uploads.
+        let headroom_count =
+            usize::from(!demand.is_evaluating) + usize::from(!demand.position.priority.is_due());
+        let limit_bytes = self.get_share_bytes(100 - headroom_count * HEADROOM_PERCENT);
+        let is_admitted = self.admission.job_count == 0
+            || (self.get_used_bytes() + demand.size_bytes <= limit_bytes
+                && (demand.is_evaluating || !self.has_waiting_stage()));
         if is_admitted {
-            admission.job_count += 1;
-            admission.admitted_bytes = admission.requested_bytes;
+            self.admission.job_count += 1;
+            self.admission.admitted_bytes += demand.size_bytes;
+        } else {
+            self.admission.first_waiting.get_or_insert(demand.position);
         }
         is_admitted
     }
@@ -92,20 +134,20 @@ impl MemoryBudget {
         self.admission
     }
 
-    /// Returns the memory for the segments of all open jobs.
-    pub(crate) fn get_open_job_bytes(&self) -> usize {
-        self.budget_bytes / OPEN_JOB_DIVISOR
+    pub(crate) fn has_waiting_stage(&self) -> bool {
+        self.admission.first_waiting.is_some()
     }
 
-    /// Returns whether the due jobs leave [`Self::get_open_job_bytes`] free.
-    pub(crate) fn admits_open_jobs(&self) -> bool {
-        self.admission.requested_bytes <= self.budget_bytes - self.get_open_job_bytes()
+    /// Returns everything that counts toward the budget.
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        let admission = &self.admission;
+        self.prepared_bytes + self.stock_bytes + admission.held_bytes + admission.admitted_bytes
     }
 
-    /// Returns the part of the budget that neither admitted jobs nor prepared masks need.
-    pub(crate) fn get_free_bytes(&self) -> usize {
-        let used_bytes = self.admission.admitted_bytes + self.count_prepared_mask_bytes();
-        self.budget_bytes.saturating_sub(used_bytes)
+    /// Records the size of the segments of all open jobs, and returns their limit.
+    pub(crate) fn update_stock(&mut self, stock_bytes: usize) -> usize {
+        self.stock_bytes = stock_bytes;
+        self.get_share_bytes(STOCK_PERCENT)
     }
 
     /// Returns `masks` if they fit, and counts them until they are dropped.
@@ -115,7 +157,7 @@ impl MemoryBudget {
     ) -> Option<Arc<PreparedMasks>> {
         self.prepared_masks.retain(|masks| masks.strong_count() > 0);
         let total_bytes = self.count_prepared_mask_bytes() + masks.get_size_bytes();
-        let is_admitted = total_bytes <= self.budget_bytes / PREPARED_MASK_DIVISOR;
+        let is_admitted = total_bytes <= self.get_share_bytes(PREPARED_MASK_PERCENT);
         let masks = is_admitted.then(|| Arc::new(masks))?;
         self.prepared_masks.push(Arc::downgrade(&masks));
         Some(masks)
@@ -138,6 +180,10 @@ impl MemoryBudget {
         self.buffered_bytes > self.buffer_budget_bytes
     }
 
+    fn get_share_bytes(&self, percent: usize) -> usize {
+        self.budget_bytes / 100 * percent
+    }
+
     fn count_prepared_mask_bytes(&self) -> usize {
         let masks = self.prepared_masks.iter().filter_map(Weak::upgrade);
         masks.map(|masks| masks.get_size_bytes()).sum()
@@ -147,47 +193,123 @@ impl MemoryBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::time::Timestamp;
 
-    fn admit_jobs(sizes_bytes: [usize; 3], is_background: bool, is_evaluating: bool) -> [bool; 3] {
-        let mut budget = MemoryBudget {
+    fn create_budget() -> MemoryBudget {
+        MemoryBudget {
             budget_bytes: 100,
             ..MemoryBudget::default()
-        };
-        sizes_bytes.map(|size_bytes| {
-            budget.admit_job(MemoryDemand {
+        }
+    }
+
+    /// Runs a pass over `stages`, each a job's index, a size and whether it is being evaluated.
+    fn admit_stages<const N: usize>(
+        budget: &mut MemoryBudget,
+        held_bytes: usize,
+        stages: [(u8, usize, bool); N],
+    ) -> [bool; N] {
+        budget.restart_admission(held_bytes);
+        stages.map(|(index, size_bytes, is_evaluating)| {
+            budget.admit_stage(MemoryDemand {
+                position: JobPosition::from_index(index),
                 size_bytes,
-                is_background,
                 is_evaluating,
             })
         })
     }
 
-    #[test]
-    fn first_job_is_always_admitted_and_no_job_overtakes_a_rejected_one() {
-        assert_eq!(admit_jobs([500, 1, 1], false, false), [true, false, false]);
-        assert_eq!(admit_jobs([40, 70, 1], false, false), [true, false, false]);
+    /// Returns which of `demands`, each a job's index and a size, may have a preparation.
+    fn admit_preparations<const N: usize>(
+        budget: &mut MemoryBudget,
+        demands: [(u8, usize); N],
+    ) -> [bool; N] {
+        let demands = demands.map(|(index, bytes)| (JobPosition::from_index(index), bytes));
+        budget.admit_preparations(&demands, 0);
+        demands.map(|(position, _)| !budget.is_preparation_waiting(position.job))
     }
 
     #[test]
-    fn reserved_job_counts_toward_the_budget_but_does_not_displace_the_first_job() {
-        let mut budget = MemoryBudget {
-            budget_bytes: 100,
-            ..MemoryBudget::default()
+    fn first_job_is_always_admitted_and_no_job_overtakes_a_waiting_one() {
+        for [first, second] in [[500, 1], [40, 70]] {
+            let stages = [(0, first, false), (1, second, false), (2, 1, false)];
+            let expected = [true, false, false];
+            assert_eq!(admit_stages(&mut create_budget(), 0, stages), expected);
+            let demands = [(0, first), (1, second), (2, 1)];
+            assert_eq!(admit_preparations(&mut create_budget(), demands), expected);
+        }
+    }
+
+    #[test]
+    fn stages_get_what_preparations_inputs_stock_and_checkpoints_leave() {
+        let mut budget = create_budget();
+        budget.admit_preparations(&[(JobPosition::from_index(0), 40)], 10);
+        assert_eq!(budget.update_stock(10), 25);
+        let stages = [(0, 10, false), (1, 8, false), (2, 1, false)];
+        assert_eq!(admit_stages(&mut budget, 10, stages), [true, true, false]);
+        assert_eq!(budget.get_used_bytes(), 88);
+    }
+
+    #[test]
+    fn a_stage_is_preempted_only_above_the_budget() {
+        let stages = [(0, 60, false), (1, 40, true), (2, 1, true)];
+        assert_eq!(
+            admit_stages(&mut create_budget(), 0, stages),
+            [true, true, false]
+        );
+    }
+
+    #[test]
+    fn a_stage_above_the_budget_runs_alone_and_discards_no_preparation() {
+        let mut budget = create_budget();
+        admit_preparations(&mut budget, [(1, 10), (2, 10)]);
+        let stages = [(0, 150, false), (1, 1, true)];
+        assert_eq!(admit_stages(&mut budget, 0, stages), [true, false]);
+        let demands = [(1, 10), (2, 10), (3, 10)];
+        assert_eq!(
+            admit_preparations(&mut budget, demands),
+            [true, true, false]
+        );
+    }
+
+    #[test]
+    fn a_waiting_stage_delays_only_the_preparations_of_later_jobs() {
+        let mut budget = create_budget();
+        admit_stages(&mut budget, 0, [(2, 85, true), (3, 10, false)]);
+        let demands = [(0, 5), (1, 5), (4, 1)];
+        assert_eq!(
+            admit_preparations(&mut budget, demands),
+            [true, true, false]
+        );
+    }
+
+    #[test]
+    fn an_earlier_job_displaces_a_preparation_only_above_the_limit() {
+        for (size_bytes, is_kept) in [(6, true), (7, false)] {
+            let mut budget = create_budget();
+            admit_preparations(&mut budget, [(1, 25), (2, 25)]);
+            let demands = [(0, size_bytes), (1, 25), (2, 25)];
+            assert_eq!(
+                admit_preparations(&mut budget, demands),
+                [true, true, is_kept]
+            );
+            let expected_bytes = size_bytes + 25 + 25 * usize::from(is_kept);
+            assert_eq!(budget.get_used_bytes(), expected_bytes);
+        }
+    }
+
+    #[test]
+    fn an_upcoming_job_waits_while_a_due_job_needs_a_preparation() {
+        let upcoming = JobPosition {
+            priority: Priority::Upcoming(Timestamp(0)),
+            ..JobPosition::from_index(1)
         };
-        let [reserved, first, second] = [90, 20, 1].map(|size_bytes| MemoryDemand {
-            size_bytes,
-            is_background: false,
-            is_evaluating: false,
-        });
-        budget.reserve_memory(reserved);
-        assert!(budget.admit_job(first));
-        assert!(!budget.admit_job(second));
-    }
-
-    #[test]
-    fn limit_is_higher_for_evaluating_jobs_and_lower_for_background_jobs() {
-        assert_eq!(admit_jobs([50; 3], false, false), [true, true, false]);
-        assert_eq!(admit_jobs([50; 3], false, true), [true; 3]);
-        assert_eq!(admit_jobs([50; 3], true, false), [true, false, false]);
+        let (mut budget, demands) = (
+            create_budget(),
+            [(JobPosition::from_index(0), 1), (upcoming, 1)],
+        );
+        budget.admit_preparations(&demands, 0);
+        assert!(budget.is_preparation_waiting(upcoming.job));
+        budget.admit_preparations(&demands[1..], 0);
+        assert!(!budget.is_preparation_waiting(upcoming.job));
     }
 }

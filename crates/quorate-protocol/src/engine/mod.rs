@@ -166,6 +166,7 @@ impl Engine {
             if let Some(pool) = job.mode.get_pool_mut() {
                 self.open_jobs.return_pool(pool);
             }
+            (self.scheduler).update_admission(&mut self.resources.extend_context(context));
         }
     }
 
@@ -283,6 +284,7 @@ impl Engine {
                 .count(),
             admitted_job_count: admission.job_count,
             admitted_bytes: admission.admitted_bytes,
+            budgeted_bytes: self.resources.memory.get_used_bytes(),
             buffered_bytes: self.resources.memory.get_buffered_bytes(),
             randomness_stock_bytes: list_jobs()
                 .filter_map(|job| Some(job.mode.get_pool()?.get_sizes_bytes().0))
@@ -303,9 +305,9 @@ impl Engine {
         Some((job.state.attempt.0, job.mode.get_consumed_segment()?))
     }
 
-    /// Returns the part of the memory budget that neither admitted jobs nor prepared masks need.
+    /// Returns the part of the memory budget that is unused.
     pub(crate) fn get_free_budget_bytes(&self) -> usize {
-        self.resources.memory.get_free_bytes()
+        (self.get_memory_budget_bytes()).saturating_sub(self.resources.memory.get_used_bytes())
     }
 
     /// Returns the next event for the directory.

@@ -11,7 +11,7 @@ use super::{Assignment, Engine, PreparationGrant};
 use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
 use crate::ids::{PartySet, PlanDigest};
-use crate::preparation::{AttemptState, Preparation, PreparationId};
+use crate::preparation::{AttemptState, Demand, Preparation, PreparationId};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
@@ -65,11 +65,14 @@ impl Engine {
         }
     }
 
-    /// Admits `plan` regardless of its rank, from the next tick on. It must be the first in the order
-    /// of the preparations, which is the only job that all parties prepare. A job with an earlier rank
-    /// may lack a quorum until `plan` has freed its preparation.
-    pub(crate) fn set_reserved_plan(&mut self, plan: Option<PlanDigest>) {
-        self.scheduler.set_reserved_plan(plan);
+    /// Sorts `demands`, and removes those that do not fit the memory budget. `input_bytes` is the size
+    /// of the input shares that were derived early.
+    pub(crate) fn admit_preparations(&mut self, demands: &mut Vec<Demand>, input_bytes: usize) {
+        demands.sort_by_key(|demand| demand.position);
+        let sizes = (demands.iter()).map(|demand| (demand.position, demand.program.size_bytes));
+        let memory = &mut self.resources.memory;
+        memory.admit_preparations(&Vec::from_iter(sizes), input_bytes);
+        demands.retain(|demand| !memory.is_preparation_waiting(demand.position.job));
     }
 
     /// Returns [`super::EngineConfig::memory_budget_bytes`].

@@ -19,8 +19,6 @@ pub(crate) struct Scheduler {
     jobs: BTreeMap<PlanDigest, Job>,
     /// The jobs that are not idle.
     active_plans: BTreeSet<PlanDigest>,
-    /// See [`super::Engine::set_reserved_plan`].
-    reserved_plan: Option<PlanDigest>,
 }
 
 impl Scheduler {
@@ -42,10 +40,6 @@ impl Scheduler {
         self.jobs.get_mut(&plan)
     }
 
-    pub(crate) fn set_reserved_plan(&mut self, plan: Option<PlanDigest>) {
-        self.reserved_plan = plan;
-    }
-
     pub(crate) fn is_idle(&self) -> bool {
         self.active_plans.is_empty()
     }
@@ -54,10 +48,13 @@ impl Scheduler {
         (self.active_plans.iter()).map(|plan| (*plan, &self.jobs[plan]))
     }
 
-    /// Returns the jobs that are not idle, by rank.
+    /// Returns the jobs that are not idle in their order, each after its preparation.
     pub(crate) fn list_active_plans(&self) -> Vec<PlanDigest> {
         let mut plans = Vec::from_iter(self.active_plans.iter().copied());
-        plans.sort_by_cached_key(|plan| self.jobs[plan].state.get_channel().get_rank());
+        plans.sort_by_cached_key(|plan| {
+            let assignment = &self.jobs[plan].state.assignment;
+            (assignment.position, !assignment.is_preparation())
+        });
         plans
     }
 
@@ -83,7 +80,7 @@ impl Scheduler {
         self.advance_preparation(context, plan);
     }
 
-    /// Runs the timers of the active jobs, in rank order, so that earlier jobs catch up first.
+    /// Runs the timers of the active jobs, in their order, so that earlier jobs catch up first.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext, healthy_parties: PartySet) {
         let mut is_first = true;
         context.engine.memory.reset_buffered_bytes();
@@ -115,27 +112,17 @@ impl Scheduler {
         assert_eq!(preparation_count, resources.link_load.preparation_count);
     }
 
-    /// Admits `reserved_plan` and its preparation, and then jobs in rank order while they fit.
-    fn update_admission(&mut self, context: &mut JobContext) {
-        context.engine.memory.restart_admission();
-        let is_reserved = |Job { state, .. }: &Job| {
-            self.reserved_plan == Some(state.dependent.unwrap_or(state.assignment.plan))
-        };
-        let mut plans = self.list_active_plans();
-        plans.sort_by_key(|plan| !is_reserved(&self.jobs[plan]));
-        for plan in plans {
+    /// Admits the stages of the jobs in their order while they fit the memory budget.
+    pub(crate) fn update_admission(&mut self, context: &mut JobContext) {
+        let held_bytes = self.iter_active_jobs().map(|(_, job)| job.get_held_bytes());
+        context.engine.memory.restart_admission(held_bytes.sum());
+        for plan in self.list_active_plans() {
             let Some(job) = self.jobs.get_mut(&plan) else {
                 continue;
             };
             let demand = job.get_memory_demand(context);
-            let is_admitted = match demand {
-                Some(demand) if is_reserved(job) => {
-                    context.engine.memory.reserve_memory(demand);
-                    true
-                }
-                Some(demand) => context.engine.memory.admit_job(demand),
-                None => false,
-            };
+            let is_admitted =
+                demand.is_some_and(|demand| context.engine.memory.admit_stage(demand));
             if is_admitted != job.state.is_admitted {
                 job.set_admitted(context, is_admitted);
                 job.advance_state(context);
@@ -153,11 +140,12 @@ impl Scheduler {
         }
         let lead_us = u64::from(context.engine.config.layer_rank_ms) * 1000 * RANK_LEAD_LAYER_COUNT;
         let due_at = Timestamp(state.assignment.due_at.0.saturating_sub(lead_us));
-        let awaited = state.get_awaited_preparation();
+        let (awaited, position) = (state.get_awaited_preparation(), state.assignment.position);
         let Some(Job { state, .. }) = awaited.and_then(|digest| self.jobs.get_mut(&digest)) else {
             return;
         };
         (state.dependent, state.assignment.due_at) = (Some(plan), due_at);
+        state.assignment.position = position;
         if let Some(outcome) = state.get_preparation_outcome() {
             self.update_job(context, plan, |job, context| {
                 match (outcome, job.state.phase.get_run_mut()) {

@@ -63,8 +63,7 @@ impl ExpandedInputs {
             return false;
         }
         self.entries.remove(&key);
-        let used_bytes: u64 = self.entries.values().map(|entry| entry.size_bytes).sum();
-        if used_bytes + part.size_bytes > limit_bytes {
+        if self.get_size_bytes() + part.size_bytes > limit_bytes {
             return false;
         }
         let entry = Entry {
@@ -74,6 +73,10 @@ impl ExpandedInputs {
         };
         self.entries.insert(key, entry);
         true
+    }
+
+    pub(super) fn get_size_bytes(&self) -> u64 {
+        self.entries.values().map(|entry| entry.size_bytes).sum()
     }
 
     /// Returns the inputs that the loaded blob `digest` completes.

@@ -23,7 +23,7 @@ use crate::roster::Roster;
 use crate::time::Timestamp;
 
 /// The shares that are derived early take at most this fraction of the memory budget.
-const EXPANSION_BUDGET_DIVISOR: usize = 4;
+const EXPANSION_BUDGET_DIVISOR: usize = 8;
 /// They are derived after all other work.
 const EXPANSION_PRIORITY: u64 = u64::MAX;
 
@@ -173,6 +173,10 @@ impl InputStore for MaskedInputs {
                 }
             }
         }
+    }
+
+    fn get_early_bytes(&self) -> usize {
+        self.expanded_inputs.get_size_bytes() as usize
     }
 
     fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {

@@ -83,6 +83,11 @@ pub(crate) trait InputStore: Send {
     ) {
     }
 
+    /// Returns the memory that [`Self::load_early_inputs`] has taken.
+    fn get_early_bytes(&self) -> usize {
+        0
+    }
+
     /// Returns the failed requests that must be loaded again.
     fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {
         Vec::new()

@@ -1,7 +1,6 @@
 //! What a job asks of the preparations.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use quorate_circuit::Program;
 use quorate_math::SharingParameters;
@@ -9,38 +8,12 @@ use quorate_math::SharingParameters;
 use super::bundle::estimate_size_bytes;
 use super::claim::{Claim, PreparationId};
 use crate::content::Urgency;
-use crate::ids::JobDigest;
+use crate::job_order::{JobPosition, Priority};
 use crate::time::Timestamp;
-
-/// How long after its deadline the work for an open job ranks, which is after every due job.
-const RANK_DELAY: Duration = Duration::from_secs(24 * 3600);
-
-/// The position of a job in the order of the preparations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Priority {
-    /// The job became due at this time.
-    Due(Timestamp),
-    /// The job collects inputs until this deadline.
-    Open(Timestamp),
-    /// The job has this deadline, and has not opened yet.
-    Upcoming(Timestamp),
-}
 
 impl Priority {
     /// That of a bundle which is needed only if another does not arrive.
     pub(super) const SPARE: Self = Self::Upcoming(Timestamp(u64::MAX));
-
-    pub(super) fn is_due(self) -> bool {
-        matches!(self, Self::Due(_))
-    }
-
-    /// Returns the position in the order of all work.
-    pub(crate) fn to_rank(self) -> Timestamp {
-        match self {
-            Self::Due(time) => time,
-            Self::Open(deadline) | Self::Upcoming(deadline) => deadline + RANK_DELAY,
-        }
-    }
 
     pub(super) fn to_urgency(self) -> Urgency {
         match self {
@@ -55,7 +28,7 @@ impl Priority {
 pub(crate) struct PreparedProgram {
     pub(super) program: Arc<Program>,
     /// About the memory that one preparation takes.
-    pub(super) size_bytes: usize,
+    pub size_bytes: usize,
 }
 
 impl PreparedProgram {
@@ -79,18 +52,14 @@ pub(crate) struct AttemptState {
     pub first_reusable_attempt: u32,
     /// Whether a snapshot that is being read or fetched may make a preparation unnecessary.
     pub is_restoring: bool,
-    /// Whether the job occupies the memory budget of the running jobs.
-    pub is_admitted: bool,
 }
 
 /// One job that needs a preparation.
 pub(crate) struct Demand<'a> {
-    /// The digest of the job, which all of its plans share.
-    pub job: JobDigest,
     /// What the job computes.
     pub program: &'a PreparedProgram,
-    /// The job's position in the order.
-    pub priority: Priority,
+    /// The job's priority, and its digest, which all of its plans share.
+    pub position: JobPosition,
     /// The key epoch that its plan has, or is expected to have.
     pub key_epoch: u64,
     /// The decided claim of its latest attempt that has one.
@@ -100,11 +69,6 @@ pub(crate) struct Demand<'a> {
 }
 
 impl Demand<'_> {
-    /// Returns the key by which all parties order their preparations.
-    pub(crate) fn get_sort_key(&self) -> (Priority, JobDigest) {
-        (self.priority, self.job)
-    }
-
     /// Returns whether the job can continue with the preparation `id` of its latest claim.
     pub(super) fn accepts_claim(&self, claim: &Claim, id: PreparationId) -> bool {
         match self.state.preparation {

@@ -9,7 +9,6 @@ use quorate_circuit::stage::{InputId, InputSource};
 
 use super::bundle::BundleCodec;
 use super::claim::{DealerInputs, Offer};
-use super::demand::Priority;
 use super::holdings::{Holding, Holdings};
 use crate::bundle::BundleError;
 use crate::content::{Content, ContentId};
@@ -17,6 +16,7 @@ use crate::context::Context;
 use crate::entropy::Entropy;
 use crate::evaluation::InputShares;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::job_order::Priority;
 use crate::time::{Timestamp, scale_timeout};
 
 /// While a generation has no claim, one more party deals after each such interval.

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use self::bundle::BundleCodec;
 use self::claim::GenerationId;
 pub(crate) use self::claim::{Claim, Preparation, PreparationId};
-pub(crate) use self::demand::{AttemptState, Demand, PreparedProgram, Priority};
+pub(crate) use self::demand::{AttemptState, Demand, PreparedProgram};
 use self::generation::Generation;
 pub(crate) use self::generation::TaskOutput;
 use self::holdings::Holdings;
@@ -30,6 +30,7 @@ use crate::dealing::PairwiseKeys;
 use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{Digest, JobDigest, PartyId, PartySet};
+use crate::job_order::Priority;
 use crate::register::ContinuityValue;
 use crate::roster::Roster;
 use crate::time::{Timestamp, scale_timeout};
@@ -49,8 +50,6 @@ pub(crate) struct ClusterView {
     pub continuity: Option<ContinuityValue>,
     /// The parties that deal first.
     pub preferred_dealers: PartySet,
-    /// The memory for all preparations. The first in the order is made whatever its size.
-    pub budget_bytes: usize,
 }
 
 /// What the owner must do.
@@ -73,8 +72,6 @@ struct JobState {
     proposed: Option<GenerationId>,
     /// The preparations whose check has failed.
     rejected: Vec<PreparationId>,
-    /// Whether the engine has admitted the job. A new attempt suspends that, but needs the bundles.
-    was_admitted: bool,
 }
 
 /// The preparations of one party.
@@ -179,19 +176,17 @@ impl Preparations {
         }
     }
 
-    /// Works on the `demands` that fit the budget, in their order, and frees everything else.
+    /// Works on `demands`, in their order, and frees everything else.
     pub(crate) fn advance_jobs(
         &mut self,
         context: &mut Context,
         content: &mut Content,
         view: &ClusterView,
-        mut demands: Vec<Demand>,
+        demands: &[Demand],
     ) {
         self.next_advance_at = context.now + ADVANCE_INTERVAL;
         self.paused_until =
             context.now + (scale_timeout(BATCH_INTERVAL, context.peers.len() + 1) - BATCH_INTERVAL);
-        demands.sort_by_key(Demand::get_sort_key);
-        let has_due_job = (demands.first()).is_some_and(|demand| demand.priority.is_due());
         let mut previous_jobs = std::mem::take(&mut self.jobs);
         let mut pass = Pass {
             context,
@@ -199,27 +194,10 @@ impl Preparations {
             view,
             unused_generations: std::mem::take(&mut self.generations),
         };
-        let mut total_bytes = 0;
-        for demand in &demands {
-            let is_started = previous_jobs.contains_key(&demand.job);
-            // Started work is dropped only well above the budget, so that it is rarely repeated.
-            let limit_bytes = match demand.priority {
-                _ if is_started => view.budget_bytes.saturating_add(view.budget_bytes / 4),
-                Priority::Upcoming(_) if has_due_job => continue,
-                _ => view.budget_bytes,
-            };
-            total_bytes += demand.program.size_bytes;
-            // An admitted job without its bundles would keep the jobs that have theirs from running.
-            let was_admitted = demand.state.is_admitted
-                || previous_jobs
-                    .get(&demand.job)
-                    .is_some_and(|job| job.was_admitted);
-            if total_bytes <= limit_bytes || self.jobs.is_empty() || was_admitted {
-                let mut job = previous_jobs.remove(&demand.job).unwrap_or_default();
-                job.was_admitted = was_admitted;
-                self.advance_job(&mut pass, demand, &mut job);
-                self.jobs.insert(demand.job, job);
-            }
+        for demand in demands {
+            let mut job = (previous_jobs.remove(&demand.position.job)).unwrap_or_default();
+            self.advance_job(&mut pass, demand, &mut job);
+            self.jobs.insert(demand.position.job, job);
         }
         for (digest, mut job) in previous_jobs {
             self.publish_preparation(digest, &mut job, None);
@@ -238,7 +216,7 @@ impl Preparations {
 
     fn advance_job(&mut self, pass: &mut Pass, demand: &Demand, job: &mut JobState) {
         let Some(continuity) = pass.view.continuity else {
-            return self.publish_preparation(demand.job, job, None);
+            return self.publish_preparation(demand.position.job, job, None);
         };
         let is_dealt = self.roster.get_parameters().is_dealt;
         let usable = (demand.claim)
@@ -247,10 +225,10 @@ impl Preparations {
             .map(|claim| (claim, claim.compute_id(is_dealt)))
             .filter(|(_, id)| !job.rejected.contains(id));
         let preparation = usable.map(|(claim, id)| self.complete_claim(pass, demand, claim, id));
-        self.publish_preparation(demand.job, job, preparation);
+        self.publish_preparation(demand.position.job, job, preparation);
 
         let next = GenerationId {
-            job: demand.job,
+            job: demand.position.job,
             attempt: demand.find_next_attempt(),
             key_epoch: demand.key_epoch,
             continuity,
@@ -273,7 +251,8 @@ impl Preparations {
                 generation,
                 offers,
             };
-            self.events.push_back(Event::Proposal(demand.job, claim));
+            self.events
+                .push_back(Event::Proposal(demand.position.job, claim));
         }
     }
 
@@ -289,7 +268,7 @@ impl Preparations {
         let holdings = &self.holdings;
         let priority = match demand.state.is_restoring {
             true => Priority::SPARE,
-            false => demand.priority,
+            false => demand.position.priority,
         };
         generation.complete_claim(
             pass.context,
@@ -320,7 +299,7 @@ impl Preparations {
             return None;
         }
         let mut generation = self.take_generation(pass, demand, binding);
-        let (dealers, priority) = (pass.view.preferred_dealers, demand.priority);
+        let (dealers, priority) = (pass.view.preferred_dealers, demand.position.priority);
         let offers = generation.collect_offers(
             pass.context,
             pass.content,
@@ -345,7 +324,7 @@ impl Preparations {
             Generation::new(
                 pass.context.now,
                 codec,
-                demand.priority,
+                demand.position.priority,
                 self.entropy.fork_source(),
             )
         })

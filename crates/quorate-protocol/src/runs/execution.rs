@@ -14,10 +14,11 @@ use super::randomness::{
 use super::{Resources, Runs};
 use crate::context::Context;
 use crate::decided_plan::{Certainty, HashedPlan};
-use crate::directory::{Directory, InputMaps, JobRegisters};
+use crate::directory::{Directory, InputMaps, Job, JobRegisters};
 use crate::engine::{Assignment, Outcome, RandomnessSource, RunState};
 use crate::ids::{JobDigest, PlanDigest, encode_value};
 use crate::inputs::InputRequest;
+use crate::job_order::{JobPosition, Priority};
 use crate::register::RegisterKey;
 
 impl Runs {
@@ -62,9 +63,14 @@ impl Runs {
         match input_maps.and_then(find_source) {
             Ok(_) if job.get_report_set().is_some() => {}
             Ok((source, input_maps)) => {
-                let mut assignment =
-                    assign_plan(parameters, &plan, job.get_program()?, source?, input_maps?);
-                assignment.due_at = assignment.due_at + job.get_rank_offset();
+                let assignment = assign_plan(
+                    parameters,
+                    job,
+                    &plan,
+                    job.get_program()?,
+                    source?,
+                    input_maps?,
+                );
                 self.started_plans.insert(id.clone(), plan.clone());
                 self.jobs_by_plan.insert(plan.digest, id.clone());
                 engine.start_job(context, assignment);
@@ -208,13 +214,13 @@ impl Runs {
 
 fn assign_plan(
     parameters: SharingParameters,
+    job: &Job,
     plan: &HashedPlan,
     program: Arc<Program>,
     randomness: Arc<dyn RandomnessSource>,
     input_maps: InputMaps,
 ) -> Assignment {
-    let due_at = plan.value.get_due_time();
-
+    let due_at = plan.value.get_due_time() + job.get_rank_offset();
     let included_banks = plan.value.get_included_banks();
     let bit_layout = program.get_bit_input_layout();
     let is_bit_input = |&bank: &usize| {
@@ -230,6 +236,10 @@ fn assign_plan(
     let needs_dealers = program.get_dealer_count(parameters) > 0 || !bit_input_banks.is_empty();
     Assignment {
         plan: plan.digest,
+        position: JobPosition {
+            priority: Priority::from_due_time(due_at, &program),
+            job: job.digest,
+        },
         due_at,
         program_context: ProgramContext {
             included_banks,

@@ -12,7 +12,8 @@ use crate::context::Context;
 use crate::directory::{Job, JobRegister};
 use crate::engine::{Assignment, PreparationGrant};
 use crate::ids::JobDigest;
-use crate::preparation::{AttemptState, ClusterView, Demand, Event, Priority};
+use crate::job_order::{JobPosition, Priority};
+use crate::preparation::{AttemptState, ClusterView, Demand, Event};
 use crate::time::Timestamp;
 
 fn build_demand<'a>(
@@ -23,13 +24,19 @@ fn build_demand<'a>(
     state: AttemptState,
 ) -> Option<Demand<'a>> {
     let deadline = job.instance.get_deadline() + job.get_rank_offset();
+    let priority = match plan {
+        Some(plan) => Priority::from_due_time(
+            plan.get_due_time() + job.get_rank_offset(),
+            &*job.get_program()?,
+        ),
+        None if now < job.instance.get_opening_time() => Priority::Upcoming(deadline),
+        None => Priority::Open(deadline),
+    };
     Some(Demand {
-        job: job.digest,
         program: job.get_prepared_program()?,
-        priority: match plan {
-            Some(plan) => Priority::Due(plan.get_due_time() + job.get_rank_offset()),
-            None if now < job.instance.get_opening_time() => Priority::Upcoming(deadline),
-            None => Priority::Open(deadline),
+        position: JobPosition {
+            priority,
+            job: job.digest,
         },
         key_epoch: match plan.map(|plan| plan.closing) {
             Some(Closing::Run { key_epoch }) => key_epoch,
@@ -75,15 +82,12 @@ impl Runs {
             let now = context.get_wall_time();
             demands.extend(build_demand(job, plan, now, key_epoch, state));
         }
-        let first_demand = demands.iter().min_by_key(|demand| demand.get_sort_key());
-        let first_plan = first_demand.and_then(|demand| self.get_started_plan(&ids[&demand.job]));
-        (resources.engine).set_reserved_plan(first_plan.map(|plan| plan.digest));
+        (resources.engine).admit_preparations(&mut demands, resources.inputs.get_early_bytes());
         let view = ClusterView {
             continuity: resources.directory.get_registers().get_continuity(),
             preferred_dealers: resources.engine.get_preferred_dealers(context),
-            budget_bytes: resources.engine.get_memory_budget_bytes(),
         };
-        (resources.preparations).advance_jobs(context, &mut resources.content, &view, demands);
+        (resources.preparations).advance_jobs(context, &mut resources.content, &view, &demands);
         while let Some(event) = resources.preparations.poll_event() {
             match event {
                 Event::Proposal(job, claim) => {
@@ -126,10 +130,14 @@ impl Runs {
                 (self.randomness).find_source(directory, job, preparation.key_epoch)
             && randomness.can_prepare_early()
         {
+            let priority = Priority::Open(job.instance.get_deadline() + job.get_rank_offset());
             let assignment = Assignment {
                 plan: preparation.id.digest,
-                due_at: Priority::Open(job.instance.get_deadline() + job.get_rank_offset())
-                    .to_rank(),
+                position: JobPosition {
+                    priority,
+                    job: job.digest,
+                },
+                due_at: priority.to_rank(),
                 program,
                 program_context: ProgramContext {
                     phase: Phase::Preparation,

@@ -56,11 +56,16 @@ fn two_plans_of_one_preparation_share_masks_only_in_rounds_that_require_a_decide
             let is_shared = Vec::from_iter(
                 (values.by_ref().take(stage.get_round_count())).map(has_shared_block),
             );
-            let requires_decision =
-                |&round: &usize| stage.has_prepared_mask(round) || stage.has_reveal(round);
+            // The conversion mask, the masks of the totals and those of the shuffle are prepared. Only
+            // a decided plan sends layer 0, which every later layer depends on.
+            let expected_round = match stage_index {
+                0 | 2 => Some(0),
+                1 => Some(stage.get_round_count() - 1),
+                _ => (0..stage.get_round_count()).find(|&round| stage.has_reveal(round)),
+            };
             assert_eq!(
                 is_shared.iter().position(|&is_shared| is_shared),
-                (0..stage.get_round_count()).find(requires_decision),
+                expected_round,
                 "n={party_count}, stage {stage_index}"
             );
         }

@@ -101,17 +101,27 @@ impl Job {
             + (self.mode.get_pool()).map_or(0, |pool| pool.get_sizes_bytes().1)
     }
 
-    /// Returns the memory that the job needs to compute, or `None` if it has nothing to compute.
-    pub(crate) fn get_memory_demand(&self, context: &Context) -> Option<MemoryDemand> {
+    /// Returns the size of the job's checkpoint and segments, which a preemption does not free. The
+    /// size of its preparation covers a checkpoint that has prepared variables.
+    pub(crate) fn get_held_bytes(&self) -> usize {
+        let base = (self.state.phase.get_run()).map(|run| run.executor.get_base());
+        (base.filter(|base| !base.needs_dealers)).map_or(0, |base| base.checkpoint.get_size_bytes())
+            + self.get_segment_bytes().0
+    }
+
+    /// Returns the further memory that the job needs to compute, or `None` if it cannot compute.
+    pub(crate) fn get_memory_demand(&self, context: &JobContext) -> Option<MemoryDemand> {
         let (state, run) = (&self.state, self.state.phase.get_run()?);
         let lacks_preparation = state.assignment.program_context.phase == Phase::Remainder
             && run.executor.get_base_layer() == 0
             && !run.source.has_prepared_state();
-        let is_waiting = state.commit.is_reading() || lacks_preparation;
-        let reserved_bytes = (self.mode.get_pool()).map_or(0, |pool| pool.get_reserved_bytes());
+        let position = state.assignment.position;
+        let is_waiting = state.commit.is_reading()
+            || lacks_preparation
+            || context.engine.memory.is_preparation_waiting(position.job);
         let demand = MemoryDemand {
-            size_bytes: run.executor.get_memory_bytes()? + reserved_bytes,
-            is_background: state.is_background(),
+            position,
+            size_bytes: run.executor.get_memory_bytes()? + self.get_segment_bytes().1,
             is_evaluating: run.executor.is_evaluating(),
         };
         let is_superseded = !demand.is_evaluating && self.is_acquiring_snapshot(context);
@@ -141,7 +151,6 @@ impl Job {
         (is_reader && !(is_shuffled(base) && is_certified)).then(|| AttemptState {
             attempt: state.attempt.0,
             preparation: base.preparation,
-            is_admitted: state.is_admitted,
             // Masks that are derived in a preparation have one attempt. A retry replaces a
             // corrupted bundle.
             first_reusable_attempt: match state.assignment.program_context.phase {
@@ -151,6 +160,18 @@ impl Job {
             is_restoring: state.commit.is_reading()
                 || self.is_acquiring_snapshot(context)
                 || (self.mode.lacks_base() && !self.mode.may_execute(context, state)),
+        })
+    }
+
+    /// Returns the size of the segments that the job holds, and of those that it is about to deal.
+    fn get_segment_bytes(&self) -> (usize, usize) {
+        self.mode.get_pool().map_or((0, 0), |pool| {
+            let (ready_bytes, correction_bytes) = pool.get_sizes_bytes();
+            let held_bytes = ready_bytes + correction_bytes;
+            (
+                held_bytes,
+                pool.get_reserved_bytes().saturating_sub(held_bytes),
+            )
         })
     }
 

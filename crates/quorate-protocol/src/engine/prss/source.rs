@@ -94,6 +94,7 @@ mod tests {
             let keys = Arc::new(dealer.build_party_keys(party).unwrap());
             let assignment = Assignment {
                 plan: PlanDigest(Digest([plan; 32])),
+                position: crate::job_order::JobPosition::from_index(0),
                 due_at: Timestamp::default(),
                 program: Arc::new(Program::Report(ReportParameters::new(64, 1))),
                 program_context: ProgramContext {

@@ -73,6 +73,7 @@ fn get_report_parameters() -> ReportParameters {
 pub(super) fn build_assignment(mode: Mode, randomness: Arc<dyn RandomnessSource>) -> Assignment {
     Assignment {
         plan: PLAN,
+        position: crate::job_order::JobPosition::from_index(0),
         due_at: Timestamp::default(),
         program: Arc::new(Program::Report(get_report_parameters())),
         program_context: ProgramContext {

@@ -150,7 +150,9 @@ impl Engine {
     /// Divides the open jobs' share of the memory budget among them, in the order of their
     /// deadlines, which all parties share. Then runs their timers.
     pub(in crate::engine) fn advance_open_jobs(&mut self, context: &mut Context) {
-        let mut limit_bytes = self.resources.memory.get_open_job_bytes();
+        let sizes = (self.open_jobs.pools.values()).map(|(_, pool)| pool.get_sizes_bytes());
+        let stock_bytes = sizes.map(|(ready, corrections)| ready + corrections).sum();
+        let mut limit_bytes = self.resources.memory.update_stock(stock_bytes);
         let mut pools = Vec::from_iter(self.open_jobs.pools.values_mut());
         pools.sort_by_key(|(open_job, _)| open_job.deadline);
         let (mut started_jobs, mut may_forecast) = (Vec::new(), true);
@@ -160,7 +162,7 @@ impl Engine {
             // A due job ranks by the time when it became due, which has passed.
             let consumer = Consumer {
                 rank: open_job.deadline.0,
-                is_admitted: self.resources.memory.admits_open_jobs() || self.scheduler.is_idle(),
+                is_admitted: !self.resources.memory.has_waiting_stage(),
                 may_claim: true,
                 members: context.peers,
                 limit_bytes: Some(limit_bytes),

@@ -1,0 +1,70 @@
+//! The order in which jobs get memory. It is the same at every party, and does not change while a
+//! plan runs, so the first job always has a quorum.
+
+use std::time::Duration;
+
+use quorate_circuit::Program;
+
+use crate::ids::JobDigest;
+use crate::time::Timestamp;
+
+/// How long after its deadline the work for an open job ranks, which is after every due job.
+const RANK_DELAY: Duration = Duration::from_secs(24 * 3600);
+/// About the rate at which a job processes its vectors.
+const BYTES_PER_MICROSECOND: u64 = 20;
+/// About the size of a report's vectors.
+const BYTES_PER_COUNTERPARTY: u64 = 400;
+
+/// The state of a job, and the time that orders the jobs in that state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// See [`Self::from_due_time`].
+    Due(Timestamp),
+    /// The job collects inputs until this deadline.
+    Open(Timestamp),
+    /// The job has this deadline, and has not opened yet.
+    Upcoming(Timestamp),
+}
+
+/// The key of the order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct JobPosition {
+    pub priority: Priority,
+    pub job: JobDigest,
+}
+
+impl Priority {
+    /// Delays `due_at` by the size of `program`. A large job therefore yields to smaller ones, but
+    /// only to those that are due a bounded time after it.
+    pub(crate) fn from_due_time(due_at: Timestamp, program: &Program) -> Self {
+        let size_bytes = match program {
+            Program::Report(report) => report.counterparty_count as u64 * BYTES_PER_COUNTERPARTY,
+            Program::Custom(program) => program.get_vector_bytes(),
+            Program::ReportSet(_) => 0,
+        };
+        Self::Due(due_at + Duration::from_micros(size_bytes / BYTES_PER_MICROSECOND))
+    }
+
+    pub(crate) fn is_due(self) -> bool {
+        matches!(self, Self::Due(_))
+    }
+
+    /// Returns the priority of the job's tasks and messages.
+    pub(crate) fn to_rank(self) -> Timestamp {
+        match self {
+            Self::Due(time) => time,
+            Self::Open(deadline) | Self::Upcoming(deadline) => deadline + RANK_DELAY,
+        }
+    }
+}
+
+#[cfg(test)]
+impl JobPosition {
+    /// Returns the position of the due job with `index`.
+    pub(crate) fn from_index(index: u8) -> Self {
+        Self {
+            priority: Priority::Due(Timestamp(index.into())),
+            job: JobDigest(crate::ids::Digest([index; 32])),
+        }
+    }
+}
