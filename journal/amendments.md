@@ -53,6 +53,7 @@ bound it on others. A bank that was absent discloses its exposures. Hence the co
 
 The other banks are affected too, which is why each must sign a window. A correcting bank that colludes with a recipient can submit large
 amounts for k chosen rows, and so read the other banks' totals there. It can do that in any occurrence, but only once per period. Restatements
-repeat it over the same inputs, as often as the window allows: 200 of them show all 40,000 totals. Those remain sums over all other banks, of
-which the source had at least t+1 fresh ones. A window therefore trusts the creator as `allow_all_totals` does, if one bank helps it.
+repeat it over the same inputs, and 200 of them would show all 40,000 totals. So four registers of the occurrence each admit one restatement, which
+bounds the rows at 5k. A count at each party would not do: one party can get a definition decided. The totals remain sums over all other banks, of
+which the source had at least t+1 fresh ones.
 Every member sees each restatement in `job list`.

@@ -77,6 +77,9 @@ pub enum Refusal {
     /// The source of a restatement has no report.
     #[error("{0} is not a finished occurrence of a series of reports, so it cannot be restated")]
     NotRestatable(JobId),
+    /// See [`crate::limits::MAX_RESTATEMENT_COUNT`].
+    #[error("job {0} has reached the limit of {limit} restatements", limit = crate::limits::MAX_RESTATEMENT_COUNT)]
+    TooManyRestatements(JobId),
     /// These banks have not signed a restatement window that is still open.
     #[error("job {} cannot be restated: `restatement_window_seconds` is 0 or has elapsed for the inputs of {}", .0, .1.join(", "))]
     RestatementWindow(JobId, Vec<String>),

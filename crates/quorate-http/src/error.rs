@@ -67,6 +67,7 @@ impl ErrorCode {
             | Refusal::NotSeries(_)
             | Refusal::NotRestatable(_)
             | Refusal::RestatementWindow(..)
+            | Refusal::TooManyRestatements(_)
             | Refusal::JobClosed(_)
             | Refusal::AlreadySubmitted(_)
             | Refusal::AlreadyDue(_)

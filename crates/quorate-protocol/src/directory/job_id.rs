@@ -10,6 +10,7 @@ const DEFINITION_INDEX: u32 = 0;
 const CLOSING_INDEX: u32 = 1;
 const FIRST_SLOT_INDEX: u32 = 2;
 const SLOTS_PER_POSITION: u32 = 128;
+const FIRST_RESTATEMENT_INDEX: u32 = 1 << 28;
 const FIRST_AMENDMENT_INDEX: u32 = 1 << 29;
 /// Each amendment of an occurrence has its own registers for preparations.
 const ATTEMPTS_PER_AMENDMENT: u32 = 1 << 24;
@@ -31,6 +32,8 @@ pub(crate) enum JobRegister {
     Preparation { amendment_count: u32, attempt: u32 },
     /// Decides the amendment at `position` in the chain of an occurrence, or the end of that chain.
     Amendment { position: u32 },
+    /// Decides the ID of one of the jobs that may restate an occurrence.
+    Restatement { position: u32 },
 }
 
 /// Maps a job to its register group and keys.
@@ -58,6 +61,7 @@ impl JobRegisters for JobId {
                 amendment_count,
                 attempt,
             } => FIRST_PREPARATION_INDEX + amendment_count * ATTEMPTS_PER_AMENDMENT + attempt,
+            JobRegister::Restatement { position } => FIRST_RESTATEMENT_INDEX + position,
             JobRegister::Amendment { position } => FIRST_AMENDMENT_INDEX + position,
             JobRegister::Slot { bank, position } => {
                 FIRST_SLOT_INDEX + position * SLOTS_PER_POSITION + bank as u32
@@ -78,6 +82,9 @@ impl JobRegister {
             },
             FIRST_AMENDMENT_INDEX..FIRST_PREPARATION_INDEX => Self::Amendment {
                 position: index - FIRST_AMENDMENT_INDEX,
+            },
+            FIRST_RESTATEMENT_INDEX..FIRST_AMENDMENT_INDEX => Self::Restatement {
+                position: index - FIRST_RESTATEMENT_INDEX,
             },
             _ => Self::Slot {
                 bank: ((index - FIRST_SLOT_INDEX) % SLOTS_PER_POSITION) as usize,

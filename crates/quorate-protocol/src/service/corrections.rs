@@ -1,16 +1,17 @@
 //! The requests that amend a series or restate an occurrence.
 
+use quorate_api::limits::MAX_RESTATEMENT_COUNT;
 use quorate_api::names::get_bank_names;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{AmendmentProposal, ResponseBody};
 use quorate_api::specification::{Restatement, Specification};
 use quorate_circuit::report::MAX_REPORT_COUNT;
-use quorate_types::ids::{MemberId, PartyId};
+use quorate_types::ids::{MemberId, PartyId, encode_value};
 use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
-use crate::directory::{Directory, JobRegister};
+use crate::directory::{Directory, JobRegister, JobRegisters};
 use crate::runs::Resources;
 
 /// Answers once the amendment's register is decided, or the chain of its occurrence has ended.
@@ -116,4 +117,28 @@ pub(super) fn check_restatement(
         return Err(Refusal::RestatementWindow(source.clone(), banks));
     }
     Ok(job.has_ended())
+}
+
+/// Returns false until a register of the occurrence that a new job restates, if any, names that job.
+pub(super) fn reserve_restatement(
+    context: &Context,
+    resources: &mut Resources,
+    specification: &Specification,
+) -> Result<bool, Refusal> {
+    let Some(Restatement { source, .. }) = specification.get_restatement() else {
+        return Ok(true);
+    };
+    for position in 0..MAX_RESTATEMENT_COUNT {
+        let register = JobRegister::Restatement { position };
+        let registers = resources.directory.get_registers();
+        match registers.get_decision(&source.to_register_key(register)) {
+            Some(id) if *id == encode_value(&specification.id) => return Ok(true),
+            Some(_) => {}
+            None => {
+                resources.propose_value(context, (source, register), &specification.id);
+                return Ok(false);
+            }
+        }
+    }
+    Err(Refusal::TooManyRestatements(source.clone()))
 }

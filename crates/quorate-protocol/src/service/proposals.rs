@@ -9,7 +9,7 @@ use quorate_api::specification::Definition;
 use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
 use quorate_math::SharingParameters;
 
-use super::corrections::check_restatement;
+use super::corrections::{check_restatement, reserve_restatement};
 use super::reads::{Outcome, get_bank, read_definition};
 use crate::context::Context;
 use crate::decided_plan::ProposalState;
@@ -65,6 +65,9 @@ pub(super) fn create_job(
     }
     if runs.count_active_jobs(directory) >= MAX_ACTIVE_JOB_COUNT {
         return Err(Refusal::TooManyJobs);
+    }
+    if !reserve_restatement(context, resources, specification)? {
+        return Ok(Some(ResponseBody::Busy));
     }
     resources.propose_value(context, (id, JobRegister::Definition), definition);
     Ok(None)

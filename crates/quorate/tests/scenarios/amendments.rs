@@ -508,3 +508,35 @@ async fn a_restatement_needs_the_consent_of_its_bank_and_the_windows_of_all() {
         cluster.stop_parties(0..4);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_restatements_of_one_occurrence_stay_within_the_limit_across_a_restart() {
+    let mut cluster = Cluster::start_default().await;
+    let policy = Policy {
+        restatement_window_seconds: 600,
+        ..Policy::default()
+    };
+    (0..4).for_each(|bank| cluster.set_policy(bank, policy.clone()));
+    let series = create_series(&cluster, None).await;
+    submit_inputs(&cluster, &series, 1, 0..4).await;
+    sleep_seconds(5).await;
+    let restate = |id| restate_occurrence(&cluster, "hourly@1", id);
+    let results = tokio::join!(
+        restate("a"),
+        restate("b"),
+        restate("c"),
+        restate("d"),
+        restate("e")
+    );
+    let (created, refused): (Vec<_>, Vec<_>) =
+        <[_; 5]>::from(results).into_iter().partition(Result::is_ok);
+    let refusal = Refusal::TooManyRestatements(parse_id("hourly@1"));
+    assert_eq!(created.len(), 4);
+    refused
+        .into_iter()
+        .for_each(|result| assert_eq!(get_refusal(result), refusal));
+
+    cluster.stop_parties(0..4);
+    cluster.start_parties(0..4);
+    assert_eq!(get_refusal(restate("f").await), refusal);
+}
