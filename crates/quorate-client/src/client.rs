@@ -4,9 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{MemberId, PartyId};
+use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 use quorate_types::time::{Timestamp, scale_timeout};
 
@@ -29,8 +28,6 @@ pub struct Client<E> {
     pub(crate) member: MemberId,
     pub(crate) policy: Arc<Policy>,
     pub(crate) list_cache: ListCache,
-    /// The party that served the last download, if the first party asked did not.
-    pub(crate) fallback_source: Arc<Mutex<Option<PartyId>>>,
     pub(crate) upload_seeds: UploadSeeds,
     pub(crate) progress: Progress,
 }
@@ -51,7 +48,6 @@ impl<E: Environment> Client<E> {
             identity,
             policy: Arc::new(policy),
             list_cache: ListCache::default(),
-            fallback_source: Arc::default(),
             upload_seeds: UploadSeeds::default(),
             progress: Progress::default(),
         })

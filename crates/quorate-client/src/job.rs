@@ -26,8 +26,10 @@ use crate::status::format_time;
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// Fewer bytes in one interval are no progress.
 const MIN_PROGRESS_BYTES: u64 = 8 << 10;
-/// Content up to this size is requested from the client's `fallback_source` without that delay.
-const MAX_DUPLICATED_BYTES: u64 = 256 << 10;
+/// Small content is requested from enough parties that one responds, while the copies take at most
+/// this size: for a bank, whose link may be slow, and for another member.
+const MAX_BANK_COPY_BYTES: u64 = 16 << 10;
+const MAX_COPY_BYTES: u64 = 512 << 10;
 /// Another process's download is awaited for as long as it takes at this rate.
 const SLOWEST_BYTES_PER_MILLISECOND: u64 = 100;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -313,12 +315,16 @@ impl<E: Environment> Client<E> {
         let request = RequestBody::GetContent(job.clone(), content.digest);
         let mut exchange = Exchange::new(self, "downloading the job's content", request, deadline);
         let others = self.roster.get_parties().without_party(first_party);
-        let fallback = (*self.fallback_source.lock())
-            .filter(|&party| party != first_party && content.size_bytes <= MAX_DUPLICATED_BYTES);
-        exchange.send_request(fallback.into_iter().collect());
-        let mut parties = (std::iter::once(first_party).chain(others.iter()))
-            .filter(|&party| Some(party) != fallback);
-        let mut party_count = 1;
+        let mut parties = std::iter::once(first_party).chain(others.iter());
+        let is_bank = self.roster.get_party(self.member).is_some();
+        let max_bytes = if is_bank {
+            MAX_BANK_COPY_BYTES
+        } else {
+            MAX_COPY_BYTES
+        };
+        let max_count = self.roster.get_parties().len() - self.get_quorum_size() + 1;
+        let mut party_count =
+            ((max_bytes / content.size_bytes.max(1)) as usize).clamp(1, max_count);
         let mut previous_bytes = self.environment.get_received_bytes();
         loop {
             let received_bytes = self.environment.get_received_bytes();
@@ -327,7 +333,7 @@ impl<E: Environment> Client<E> {
             {
                 exchange.record_progress();
                 // Only a bank's link may be slow, so for another member it is the first party's.
-                if party_count == 2 && self.roster.get_party(self.member).is_none() {
+                if party_count == 2 && !is_bank {
                     exchange.send_request(parties.by_ref().take(1).collect());
                     party_count += 1;
                 }
@@ -338,10 +344,9 @@ impl<E: Environment> Client<E> {
             }
             let hedge_at = self.compute_deadline(HEDGE_DELAY);
             match exchange.receive_answer_before(hedge_at).await? {
-                Some((source, ResponseBody::Content(data))) => {
+                Some((_, ResponseBody::Content(data))) => {
                     let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
                     if let Some(data) = self.environment.run_blocking(verify).await {
-                        *self.fallback_source.lock() = (source != first_party).then_some(source);
                         return Ok(data);
                     }
                 }

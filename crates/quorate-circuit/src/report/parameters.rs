@@ -122,7 +122,7 @@ impl ReportParameters {
     }
 
     /// Returns whether the parties compare totals, which they do unless all exact totals are released.
-    pub(crate) fn has_comparisons(&self) -> bool {
+    pub fn has_comparisons(&self) -> bool {
         !self.has_all_rows() || self.is_sorted_by_parties()
     }
 

@@ -50,14 +50,15 @@ impl Committee {
     pub(crate) fn new(context: &JobContext, assignment: &Assignment) -> Self {
         let party_count = context.parameters.party_count;
         let is_stale = context.get_wall_time() - assignment.due_at > STALE_JOB_AGE;
-        let size = match &*assignment.program {
-            // A handoff would take several times as long as such a job.
-            Program::Custom(program)
-                if program.get_stage_count() == 1 && !context.engine.mode.has_private_masks =>
-            {
-                party_count
-            }
-            _ => context.engine.committee_size,
+        // A handoff would take several times as long as such a job.
+        let has_one_stage = match &*assignment.program {
+            Program::Custom(program) => program.get_stage_count() == 1,
+            Program::Report(report) => !report.has_comparisons(),
+            Program::ReportSet(_) => false,
+        };
+        let size = match has_one_stage && !context.engine.mode.has_private_masks {
+            true => party_count,
+            false => context.engine.committee_size,
         };
         Self {
             party: context.party,
