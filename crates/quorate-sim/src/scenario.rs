@@ -195,6 +195,26 @@ impl Scenario {
         }
     }
 
+    /// Keeps the jobs open until their deadline, and replaces the faults: parties fail and restart
+    /// while the jobs are open, and further ones fail while they run. P3 applies.
+    pub fn with_changing_outages(mut self) -> Self {
+        for job in &mut self.jobs {
+            job.submissions.pop();
+            (job.delay, job.deadline) = (Duration::from_secs(2), Duration::from_secs(10));
+        }
+        let mut builder = ScheduleBuilder {
+            parameters: self.config.parameters,
+            period: Duration::from_secs(4)..Duration::from_secs(6),
+            random: &mut ChaCha8Rng::seed_from_u64(self.seed),
+        };
+        Self {
+            faults: builder
+                .draw_changing_outages(Duration::from_millis(11_500)..Duration::from_secs(14)),
+            is_timed: true,
+            ..self
+        }
+    }
+
     /// Runs the scenario, and returns its history if every check passes.
     pub fn run_simulation(mut self) -> Result<History, RunError> {
         if !self.rollbacks.is_empty() {

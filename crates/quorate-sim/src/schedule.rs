@@ -20,6 +20,8 @@ const OTHER_FAULTS: [FaultKind; 5] = [LinkCut, LossyLink, SlowUplink, FullDisk, 
 /// A wrong clock counts as wrong until its last heartbeat has arrived and expired.
 const MIN_CLOCK_FAULT_GAP: Duration = Duration::from_secs(1);
 
+const RESTART_DURATION: Duration = Duration::from_millis(100);
+
 /// One fault and its time.
 #[derive(Clone, Debug)]
 pub struct ScheduledFault {
@@ -50,6 +52,29 @@ impl ScheduleBuilder<'_> {
             fault
         };
         targets.iter().map(draw_outage).collect()
+    }
+
+    /// Returns outages of n-(2t+1) parties. Some start in the period, and other parties restart
+    /// after them, and so lack their dealings. The rest start within `late_period`.
+    pub fn draw_changing_outages(&mut self, late_period: Range<Duration>) -> Vec<ScheduledFault> {
+        let targets = self.choose_parties(self.get_parties(), self.get_slack());
+        let [early_count, restart_count] =
+            [(); 2].map(|_| self.random.random_range(1..=self.get_slack()));
+        let early = self.choose_parties(targets, early_count);
+        let mut faults = vec![ScheduledFault {
+            kind: Kill,
+            parties: self.choose_parties(self.get_parties() - targets, restart_count),
+            start: self.period.end,
+            end: Some(self.period.end + RESTART_DURATION),
+        }];
+        for party in targets.iter() {
+            let mut fault = self.draw_fault(&OUTAGES, PartySet::from_iter([party]));
+            if !early.contains(party) {
+                fault.start = self.random.random_range(late_period.clone());
+            }
+            faults.push(ScheduledFault { end: None, ..fault });
+        }
+        faults
     }
 
     /// Returns corrupted memory at up to t parties, often in a quorum of exactly 2t+1.

@@ -77,8 +77,8 @@ pub(crate) trait Slots: Send {
 
     fn finish_write(&mut self, _: Position) {}
 
-    /// Deletes the snapshot beside a committed `result`.
-    fn delete_other(&mut self, _: &mut Context, _: PlanDigest, _result: Position) {}
+    /// Deletes the snapshots whose positions satisfy the predicate.
+    fn delete_snapshots(&mut self, _: &mut Context, _: PlanDigest, _: &dyn Fn(Position) -> bool) {}
 
     /// Returns the greatest position that is durable at 2t+1 parties.
     fn find_committed(

@@ -16,7 +16,7 @@ use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
-use crate::ids::Digest;
+use crate::ids::{Digest, PartySet};
 use crate::peers::timeouts::{BLOCKED_EPOCH_TIMEOUT, PROPOSER_TIMEOUT};
 use crate::retry::ProposerDelay;
 use crate::time::Timestamp;
@@ -29,12 +29,27 @@ const MAX_STALL_DOUBLING_COUNT: u32 = 6;
 /// The decided bases of a job's epochs, and the timers of the current one.
 #[derive(Default)]
 pub(crate) struct Epochs {
-    /// `None` stands for the inputs.
-    bases: BTreeMap<Attempt, Option<Position>>,
-    base_digests: BTreeMap<Attempt, Digest>,
+    bases: BTreeMap<Attempt, Base>,
     /// The digests of the snapshots that this party has held.
     own_digests: BTreeMap<Position, Digest>,
     current: Epoch,
+}
+
+/// What an epoch continues from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Base {
+    Inputs,
+    /// A decision of release 0.1.0 names no digest.
+    Snapshot(Position, Option<Digest>),
+}
+
+impl Base {
+    pub(crate) fn get_position(self) -> Option<Position> {
+        match self {
+            Self::Inputs => None,
+            Self::Snapshot(position, _) => Some(position),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -43,8 +58,8 @@ struct Epoch {
     is_blocked: bool,
     /// The leading layer, and since when a quorum has not moved it.
     leading_layer: Option<(u32, Timestamp)>,
-    /// Since when too few members have been able to continue.
-    blocked_since: Option<Timestamp>,
+    /// The blocked parties and the responsive peers, and since when neither set has grown.
+    blocked: Option<(PartySet, PartySet, Timestamp)>,
 }
 
 #[derive(Default)]
@@ -71,15 +86,16 @@ impl Epochs {
     pub(crate) fn record_decision(&mut self, decision: &Decision) {
         match *decision {
             Decision::Base { attempt, position } => {
-                self.bases.insert(attempt, position);
+                let base = position.map_or(Base::Inputs, |position| Base::Snapshot(position, None));
+                self.bases.insert(attempt, base);
             }
             Decision::NamedBase {
                 attempt,
                 position,
                 digest,
             } => {
-                self.bases.insert(attempt, Some(position));
-                self.base_digests.insert(attempt, digest);
+                self.bases
+                    .insert(attempt, Base::Snapshot(position, Some(digest)));
             }
             Decision::Claim { .. } => {}
         }
@@ -89,9 +105,26 @@ impl Epochs {
         (self.own_digests).insert(own.snapshot.position, own.certificate.claim.digest);
     }
 
-    /// Returns the base of `attempt` once it is decided. An inner `None` stands for the inputs.
-    pub(crate) fn get_base(&self, attempt: Attempt) -> Option<Option<Position>> {
+    /// Returns the base of `attempt` once it is decided.
+    pub(crate) fn get_base(&self, attempt: Attempt) -> Option<Base> {
         self.bases.get(&attempt).copied()
+    }
+
+    /// Returns whether `certified` has the position of the base of `attempt`, but another digest.
+    /// Only a rollback of many disks causes that.
+    pub(crate) fn is_conflicting(&self, attempt: Attempt, certified: &CertifiedSnapshot) -> bool {
+        matches!(self.get_base(attempt), Some(Base::Snapshot(position, Some(digest)))
+            if position == certified.snapshot.position && digest != certified.certificate.claim.digest)
+    }
+
+    /// Forgets this party's snapshot that conflicts with the base of `attempt`, and returns its position.
+    pub(crate) fn take_conflicting_position(&mut self, attempt: Attempt) -> Option<Position> {
+        let Base::Snapshot(position, Some(digest)) = self.get_base(attempt)? else {
+            return None;
+        };
+        let mut conflicts =
+            (self.own_digests).extract_if(position..=position, |_, own| *own != digest);
+        conflicts.next().map(|_| position)
     }
 
     pub(crate) fn lacks_base(&self) -> bool {
@@ -111,9 +144,8 @@ impl Epochs {
         certified: Box<CertifiedSnapshot>,
     ) -> Option<Transition> {
         let position = certified.snapshot.position;
-        let is_base = self.get_base(job.attempt).flatten() == Some(position)
-            && (self.base_digests.get(&job.attempt))
-                .is_none_or(|&digest| digest == certified.certificate.claim.digest);
+        let is_base = self.get_base(job.attempt).and_then(Base::get_position) == Some(position)
+            && !self.is_conflicting(job.attempt, &certified);
         (position.is_result || position.attempt >= job.attempt || is_base)
             .then_some(Transition::Adopt(source, certified))
     }
@@ -133,7 +165,8 @@ impl Epochs {
 
     /// Counts that the current epoch ends.
     pub(crate) fn count_change(&self, context: &mut JobContext, job: &JobState) {
-        let base_layer = (self.get_base(job.attempt).flatten()).map_or(0, |base| base.layer);
+        let base = self.get_base(job.attempt).and_then(Base::get_position);
+        let base_layer = base.map_or(0, |base| base.layer);
         let leading_layer = (job.reports).get_leading_layer(context.peers, self.get_progress(job));
         let is_interrupted =
             job.numbering.count_epochs(job.attempt) > 0 && leading_layer <= base_layer;
@@ -156,13 +189,12 @@ impl Epochs {
         self.propose_base(context, job, pool);
         let (now, own, epoch) = (context.now, self.get_progress(job), &mut self.current);
         let layer = job.reports.get_leading_layer(context.responsive_peers, own);
-        if !context.is_quorum(context.get_responsive_parties())
-            || target.is_some()
+        let is_waiting = !context.is_quorum(context.get_responsive_parties()) || target.is_some();
+        if is_waiting
+            || !is_first
+            || !job.assignment.is_decided()
             || epoch.leading_layer.is_none_or(|(known, _)| known != layer)
         {
-            (epoch.leading_layer, epoch.blocked_since) = (Some((layer, now)), None);
-        }
-        if !is_first || !job.assignment.is_decided() {
             epoch.leading_layer = Some((layer, now));
         }
         let moved_at =
@@ -170,7 +202,7 @@ impl Epochs {
         let doubling_count =
             (job.numbering.count_epochs(job.attempt)).min(MAX_STALL_DOUBLING_COUNT);
         let mut attempt = job.reports.find_corroborated_attempt(context, own);
-        if self.is_quorum_blocked(context, job)
+        if (self.is_quorum_blocked(context, job) && !is_waiting)
             || now - moved_at > STALL_TIMEOUT * (1 << doubling_count)
         {
             attempt = attempt.get_next();
@@ -182,6 +214,8 @@ impl Epochs {
         job.get_progress(self.get_readiness(job))
     }
 
+    /// Returns whether too few members can continue. A report counts once it has outlasted the
+    /// corrections in flight, so the failure of a further member takes effect at once.
     fn is_quorum_blocked(&mut self, context: &JobContext, job: &JobState) -> bool {
         let (now, own) = (context.now, self.get_progress(job));
         let blocked_parties = job.reports.find_parties(context, own, |party| {
@@ -191,15 +225,22 @@ impl Epochs {
         let members = (job.reports).find_parties(context, own, |party| {
             party.is_member && party.readiness != Readiness::Unprepared
         });
-        if blocked_parties.is_empty() || context.is_quorum(members - blocked_parties) {
-            self.current.blocked_since = None;
-            return false;
-        }
-        now - *self.current.blocked_since.get_or_insert(now)
-            > context.engine.health.get_timeout(BLOCKED_EPOCH_TIMEOUT)
+        let peers = context.responsive_peers;
+        let since = match self.current.blocked {
+            Some((blocked, responsive, since))
+                if ((blocked_parties - blocked) | (peers - responsive)).is_empty() =>
+            {
+                since
+            }
+            _ => now,
+        };
+        self.current.blocked = Some((blocked_parties, peers, since));
+        !blocked_parties.is_empty()
+            && !context.is_quorum(members - blocked_parties)
+            && now - since > context.engine.health.get_timeout(BLOCKED_EPOCH_TIMEOUT)
     }
 
-    /// Proposes the latest snapshot of this retry that t+1 responsive parties hold.
+    /// Proposes [`find_probable_base`] once a quorum has reported its snapshots.
     fn propose_base(&mut self, context: &mut JobContext, job: &JobState, pool: &SegmentPool) {
         let (now, attempt, own) = (context.now, job.attempt, self.get_progress(job));
         let BaseState::Unproposed(reported_since) = &mut self.current.base else {
@@ -215,25 +256,20 @@ impl Epochs {
             *reported_since = None;
             return;
         }
+        let position = find_probable_base(context, job);
+        // Only a holder knows the digest.
+        let is_holder = |party: &Progress| {
+            position.is_none_or(|base| party.list_positions().any(|own| own == base))
+        };
+        let proposers = reporters & job.reports.find_parties(context, own, is_holder);
         let seed = job.assignment.plan.0.to_prefix() ^ u64::from(attempt.0);
         let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
-            .compute_delay(reporters, context.party, seed);
-        if now - *reported_since.get_or_insert(now) >= delay
+            .compute_delay(proposers, context.party, seed);
+        // Equal proposals do not compete, and save a hop.
+        let is_unanimous = job.list_all_positions(context).next().is_none();
+        if (now - *reported_since.get_or_insert(now) >= delay || is_unanimous)
             && let Some(continuity) = pool.get_continuity()
         {
-            // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.
-            // A snapshot that any party has stored needs none, and may be committed.
-            let has_own_preparation =
-                (job.grant.iter()).any(|grant| grant.preparation.attempt == attempt.0);
-            let is_stored = |base: Position| {
-                let has_copy =
-                    |party: &Progress| [party.stored, party.retained].contains(&Some(base));
-                !job.reports.find_parties(context, own, has_copy).is_empty()
-            };
-            let position = list_viable_positions(context, job)
-                .filter(|&base| !base.is_result && (!has_own_preparation || is_stored(base)))
-                .filter(|base| job.numbering.is_same_retry(base.attempt, attempt))
-                .max();
             let decision = match position.map(|base| (base, self.own_digests.get(&base))) {
                 None => Decision::Base { attempt, position },
                 Some((position, Some(&digest))) => Decision::NamedBase {
@@ -248,4 +284,21 @@ impl Epochs {
             context.push_event(decision.to_proposal(pool.job, continuity));
         }
     }
+}
+
+/// Returns the latest snapshot of this retry that t+1 responsive parties hold.
+pub(super) fn find_probable_base(context: &JobContext, job: &JobState) -> Option<Position> {
+    // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.
+    // A snapshot that any party has stored needs none, and may be committed.
+    let has_own_preparation =
+        (job.grant.iter()).any(|grant| grant.preparation.attempt == job.attempt.0);
+    let own = job.get_progress(Readiness::Ready);
+    let is_stored = |base: Position| {
+        let has_copy = |party: &Progress| [party.stored, party.retained].contains(&Some(base));
+        !job.reports.find_parties(context, own, has_copy).is_empty()
+    };
+    list_viable_positions(context, job)
+        .filter(|&base| !base.is_result && (!has_own_preparation || is_stored(base)))
+        .filter(|base| job.numbering.is_same_retry(base.attempt, job.attempt))
+        .max()
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_math::Field;
 
-use super::epoch::Epochs;
+use super::epoch::{Base, Epochs, find_probable_base};
 use super::masks::{MaskChunk, MaskCollector, RecoveryOutput};
 use super::pool::SegmentPool;
 use crate::context::Context;
@@ -23,6 +23,8 @@ pub(crate) struct Handoff {
     target: Target,
     /// Whether the target may have changed since it was selected. Every tick sets it.
     is_invalidated: bool,
+    /// The base that the attempt will probably get. It is collected during the decision.
+    probable_base: Option<Position>,
     pending: Option<PendingSnapshot>,
     collector: MaskCollector,
 }
@@ -155,6 +157,7 @@ impl Handoff {
         pending.needed_stages = sources.iter_awaited_stages().chain(next_stage).collect();
         match pending.phase {
             _ if self.target != Target::Snapshot(position) => {}
+            MaskPhase::Local if self.probable_base == Some(position) => {}
             MaskPhase::Local if sources.iter_awaited_stages().next().is_none() => {
                 pending.phase = MaskPhase::Verifying;
                 sources.start_completion(context, job, pending.certified.clone());
@@ -211,13 +214,34 @@ impl Handoff {
         if job.commit.is_reading() || !std::mem::take(&mut self.is_invalidated) {
             return None;
         }
-        let loaded = job.commit.take_loaded_snapshots();
+        let mut loaded = job.commit.take_loaded_snapshots();
         for own in (loaded.iter()).chain(job.commit.get_cache().map(|cache| &**cache)) {
             epochs.record_own_snapshot(own);
         }
         let base = epochs.get_base(job.attempt).filter(|_| epochs.lacks_base());
-        self.target = self.select_target(context, job, base.flatten());
-        if base == Some(None) {
+        if base.is_some()
+            && !job.commit.has_pending_write()
+            && let Some(position) = epochs.take_conflicting_position(job.attempt)
+        {
+            tracing::warn!(plan = ?job.assignment.plan, "this party's snapshot differs from the decided base");
+            job.commit
+                .delete_snapshot(context, job.assignment.plan, position);
+            loaded.retain(|own| own.snapshot.position != position);
+        }
+        if (self.pending.iter())
+            .any(|pending| epochs.is_conflicting(job.attempt, &pending.certified))
+        {
+            self.reset_state(context, job);
+        }
+        self.probable_base = (epochs.lacks_base() && base.is_none())
+            .then(|| find_probable_base(context, job))
+            .flatten()
+            .filter(|&base| {
+                base.attempt < job.attempt && job.list_own_positions().all(|own| own != base)
+            });
+        let position = base.and_then(Base::get_position).or(self.probable_base);
+        self.target = self.select_target(context, job, position);
+        if base == Some(Base::Inputs) {
             epochs.accept_base();
         }
         if self.target == Target::None && self.pending.is_some() {
@@ -259,7 +283,7 @@ impl Handoff {
         (pending.certified.snapshot.position == position).then_some(pending.phase)
     }
 
-    /// `base` is the decided base of the attempt, if the executor lacks it.
+    /// `base` is the decided or probable base of the attempt, if the executor lacks it.
     fn select_target(
         &self,
         context: &JobContext,

@@ -64,10 +64,14 @@ impl Slots for SlotPair {
         self.positions[self.written_slot] = Some(position);
     }
 
-    /// Deletes the snapshot beside a committed `result`.
-    fn delete_other(&mut self, context: &mut Context, plan: PlanDigest, result: Position) {
+    fn delete_snapshots(
+        &mut self,
+        context: &mut Context,
+        plan: PlanDigest,
+        is_deleted: &dyn Fn(Position) -> bool,
+    ) {
         for (position, name) in self.positions.iter_mut().zip(list_snapshot_names(plan)) {
-            if position.take_if(|position| *position != result).is_some() {
+            if position.take_if(|position| is_deleted(*position)).is_some() {
                 context
                     .outbox
                     .push_action(Action::DeleteBlob(BlobName::Checkpoint(name)));

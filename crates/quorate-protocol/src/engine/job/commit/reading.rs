@@ -79,6 +79,18 @@ impl Commit {
         self.last_used_at = used_at.unwrap_or(self.last_used_at);
     }
 
+    /// Deletes the snapshot at `position` from the memory and the disk.
+    pub(crate) fn delete_snapshot(
+        &mut self,
+        context: &mut Context,
+        plan: PlanDigest,
+        position: Position,
+    ) {
+        (self.cache).take_if(|cache| cache.snapshot.position == position);
+        self.stored.take_if(|stored| *stored == position);
+        (self.slots).delete_snapshots(context, plan, &|stored| stored == position);
+    }
+
     /// Forgets a result that was only on the disk, and returns whether there was one. A result that
     /// is only unreadable keeps its summary.
     fn discard_result(&mut self, context: &mut Context, plan: PlanDigest) -> bool {

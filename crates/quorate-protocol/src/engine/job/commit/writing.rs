@@ -96,7 +96,8 @@ impl Commit {
                 self.set_stored(context, job, members, position);
             }
             if self.is_result_committed() {
-                self.slots.delete_other(context, plan, position);
+                self.slots
+                    .delete_snapshots(context, plan, &|other| other != position);
             }
         }
         for (peer, has_preparation) in std::mem::take(&mut self.waiting_peers) {
