@@ -162,17 +162,18 @@ impl InputStore for DealtInputs {
         ranks: &BlobRanks,
     ) {
         let mut missing_parts = BTreeMap::new();
-        for (&header, &rank) in ranks.iter() {
+        // `ranks` omits the jobs that are expected to have a result, which may be wrong.
+        let awaited_parts =
+            (self.readers.keys()).filter(|&&id| self.find_job_urgency(id).is_some());
+        let mut all_ranks = BTreeMap::from_iter(awaited_parts.map(|id| (id.header, 0)));
+        all_ranks.extend(ranks.iter());
+        for (header, rank) in all_ranks {
             if self.headers.get_parts(header).is_none() {
                 content.load_blob(context, header, Urgency::Ahead(rank).to_priority());
             }
             for (id, part, digest) in self.iter_corrections(header) {
                 if !content.is_stored(digest) {
-                    let readers = self.readers.get(&id).into_iter().flatten();
-                    let jobs = readers.filter(|(reader, _)| matches!(reader, Reader::Engine(..)));
-                    let urgency = jobs
-                        .map(|(_, &(priority, _))| Urgency::Needed(priority))
-                        .min();
+                    let urgency = self.find_job_urgency(id);
                     missing_parts.insert(id, (part, urgency.unwrap_or(Urgency::Repair(rank))));
                 }
             }
@@ -291,6 +292,14 @@ impl DealtInputs {
             content.load_blob(context, id.header, priority);
         }
         self.start_read(context, content, id);
+    }
+
+    /// Returns the urgency of the first job that waits for this party's share of `id`.
+    fn find_job_urgency(&self, id: PartId) -> Option<Urgency> {
+        let readers = self.readers.get(&id)?.iter();
+        let jobs = readers.filter(|(reader, _)| matches!(reader, Reader::Engine(..)));
+        jobs.map(|(_, &(priority, _))| Urgency::Needed(priority))
+            .min()
     }
 
     fn get_part(&self, id: PartId) -> Option<DealtPart> {
