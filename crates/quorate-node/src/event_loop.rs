@@ -93,7 +93,9 @@ impl EventLoop {
         let now = self.clock.read_time();
         (self.party).set_wall_time(now, Timestamp::default() + read_wall_time());
         self.party.handle_tick(now);
-        (self.endpoint).set_link_reserved(self.party.is_link_reserved(now));
+        (self.endpoint).set_link_reserved(self.party.is_link_reserved(now), |peers| {
+            self.party.has_unreserved_quorum(now, peers)
+        });
         self.memory_reserve
             .set_size(self.party.estimate_upcoming_bytes());
         self.perform_actions();

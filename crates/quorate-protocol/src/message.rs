@@ -10,6 +10,7 @@ use crate::inputs::{InputOutput, RepairMessage};
 use crate::peers::LinkReport;
 use crate::runs::LostInputs;
 use crate::service::{RelayMessage, ServiceOutput};
+use crate::time::Timestamp;
 use crate::{content, engine, key_setup, preparation, register, transfer};
 
 /// The first byte of a frame.
@@ -139,6 +140,15 @@ pub enum FrameError {
 }
 
 impl Message {
+    /// Returns when the message was sent, if it is a report that later ones supersede.
+    pub(crate) fn get_report_time(&self) -> Option<Timestamp> {
+        match self {
+            Self::Engine(engine::Message::Progress { sent_at, .. }) => Some(*sent_at),
+            Self::Directory(DirectoryMessage::Preparation(message)) => Some(message.sent_at),
+            _ => None,
+        }
+    }
+
     /// Returns the pieces of the frame: the format version, the postcard encoding and the CRC-32 of
     /// both, then the bulk data, which is not copied.
     pub fn to_frame(&self) -> Vec<Bytes> {

@@ -21,9 +21,9 @@ use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
 use crate::message::{Forward, Message};
-use crate::peers::Router;
 use crate::peers::timeouts::FREEZE_GRACE_PERIOD;
 use crate::peers::{ClockMonitor, ClockOffset};
+use crate::peers::{ReportOrder, Router};
 use crate::read_retries::ReadRetries;
 use crate::roster::Roster;
 use crate::service::Requester;
@@ -75,6 +75,7 @@ pub struct Party {
     peers: PartySet,
     router: Router,
     clocks: ClockMonitor,
+    report_order: ReportOrder,
     components: Components,
     outbox: Outbox,
     read_retries: ReadRetries,
@@ -111,6 +112,7 @@ impl Party {
             peers,
             router: Router::new(party, roster.get_parameters(), now),
             clocks,
+            report_order: ReportOrder::default(),
             components: Components::new(&mut context, config, &stored, entropy.into()),
             outbox,
             read_retries: ReadRetries::default(),
@@ -292,6 +294,15 @@ impl Party {
         (self.components.resources.directory.get_archive()).contains_job(id)
     }
 
+    /// Returns whether the responsive parties are a quorum without `reserving_peers`, and without this
+    /// party if its link is reserved. Otherwise jobs need the reserved links.
+    pub fn has_unreserved_quorum(&self, now: Timestamp, reserving_peers: PartySet) -> bool {
+        let own_party = PartySet::from_iter(self.is_link_reserved(now).then_some(self.party));
+        let roster = self.components.resources.directory.get_roster();
+        let parties = self.router.get_responsive_peers() | PartySet::from_iter([self.party]);
+        (parties - reserving_peers - own_party).len() >= roster.get_parameters().get_quorum_size()
+    }
+
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         PartyStatistics {
@@ -345,6 +356,11 @@ impl Party {
     }
 
     fn deliver_message(&mut self, now: Timestamp, sender: PartyId, message: Message) {
+        if (message.get_report_time())
+            .is_some_and(|time| !self.report_order.accept_report(sender, time))
+        {
+            return;
+        }
         self.run_handler(now, |context, components| {
             components.handle_message(context, sender, message)
         });

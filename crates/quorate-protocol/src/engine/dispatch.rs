@@ -136,7 +136,12 @@ impl Engine {
         );
         for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
             let jobs = self.list_progress(plans);
-            Message::Progress { suspects, jobs }.send_to(context, peers, Delivery::Control);
+            Message::Progress {
+                sent_at: context.now,
+                suspects,
+                jobs,
+            }
+            .send_to(context, peers, Delivery::Control);
         }
     }
 
@@ -162,7 +167,12 @@ impl Engine {
             Message::Latencies(row).send_to(context, peers, Delivery::Control);
             if self.scheduler.is_idle() {
                 let jobs = Vec::new();
-                Message::Progress { suspects, jobs }.send_to(context, peers, Delivery::Control);
+                Message::Progress {
+                    sent_at: context.now,
+                    suspects,
+                    jobs,
+                }
+                .send_to(context, peers, Delivery::Control);
             }
         }
         let interval = resources.mode.layer_announcement_interval * (peers.len() as u32 + 1);
@@ -229,7 +239,11 @@ impl Engine {
         for (plan, progress) in jobs {
             if self.scheduler.get_job(plan).is_none() {
                 let (suspects, jobs) = (PartySet::default(), vec![(plan, progress)]);
-                let message = Message::Progress { suspects, jobs };
+                let message = Message::Progress {
+                    sent_at: context.now,
+                    suspects,
+                    jobs,
+                };
                 (self.early_messages).add_message(context.now, plan, sender, message);
             }
             self.update_job(context, plan, |job, context| {

@@ -12,12 +12,15 @@ use crate::action::Delivery;
 use crate::context::Context;
 use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::peers::LatencyRow;
+use crate::time::Timestamp;
 
 /// An engine message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Where the sender stands in its jobs.
     Progress {
+        /// The monotonic time of the sender.
+        sent_at: Timestamp,
         /// The parties that the sender finds unresponsive or slow, which may include itself.
         suspects: PartySet,
         /// The jobs that changed since the last message, and periodically all active jobs.

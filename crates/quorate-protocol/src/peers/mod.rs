@@ -5,10 +5,12 @@
 mod clocks;
 mod health;
 mod latency;
+mod report_order;
 mod router;
 pub(crate) mod timeouts;
 
 pub(crate) use self::clocks::{ClockMonitor, ClockOffset, WallClock};
 pub(crate) use self::health::PeerHealth;
 pub(crate) use self::latency::{LatencyMatrix, LatencyRow};
+pub(crate) use self::report_order::ReportOrder;
 pub(crate) use self::router::{LinkReport, PeerView, Router};

@@ -33,6 +33,8 @@ pub(super) struct Holding {
 /// Announces the generations that the sender takes part in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
+    /// The monotonic time of the sender.
+    pub(crate) sent_at: Timestamp,
     /// Whether it replaces all earlier announcements.
     is_complete: bool,
     /// `None` for a generation that the sender has left.
@@ -40,7 +42,8 @@ pub struct Message {
 }
 
 impl Message {
-    pub(super) fn send_to(self, context: &mut Context, receivers: PartySet) {
+    pub(super) fn send_to(mut self, context: &mut Context, receivers: PartySet) {
+        self.sent_at = context.now;
         let mut holdings = self.holdings.iter().flat_map(|(_, holding)| holding);
         if holdings.all(|holding| holding.blobs.is_empty()) {
             return context
@@ -117,6 +120,7 @@ impl Holdings {
             return Some(self.build_complete_message());
         }
         (!changes.is_empty()).then_some(Message {
+            sent_at: now,
             is_complete: false,
             holdings: changes,
         })
@@ -125,6 +129,7 @@ impl Holdings {
     pub(crate) fn build_complete_message(&self) -> Message {
         let own = self.parties[self.party.to_index()].iter().flatten();
         Message {
+            sent_at: Timestamp::default(),
             is_complete: true,
             holdings: Vec::from_iter(own.map(|(id, holding)| (*id, Some(holding.clone())))),
         }

@@ -5,6 +5,7 @@ mod bundles;
 mod common;
 mod dealers;
 mod epochs;
+mod stalls;
 mod tournament;
 
 use std::time::Duration;

@@ -30,9 +30,6 @@ const MAX_PENDING_HANDSHAKES: usize = 2048;
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// About the share of the parties that a quorum can do without.
-const MAX_RESERVING_PERCENT: usize = 37;
-
 /// An event of a [`PartyEndpoint`].
 #[derive(Debug)]
 pub enum PartyEvent {
@@ -160,15 +157,26 @@ impl PartyEndpoint {
     }
 
     /// While the link is reserved, this party and its peers hold back the bulk messages between them,
-    /// except for this party's uploads and the data that clients wait for. Call it on every tick: all
-    /// reservations are ignored while the parties without one may be too few for a quorum.
-    pub fn set_link_reserved(&self, is_reserved: bool) {
+    /// except for this party's uploads and the data that clients wait for. Call it on every tick.
+    /// `is_dispensable` gets the reserving peers, and tells whether the cluster has a quorum without
+    /// all reserving parties. Otherwise all reservations are ignored.
+    pub fn set_link_reserved(
+        &self,
+        is_reserved: bool,
+        is_dispensable: impl FnOnce(PartySet) -> bool,
+    ) {
         let peers = &self.shared.peers;
-        let reserving_peers = peers
+        let is_reserving = |peer: &PartyId| {
+            peers[peer.to_index()]
+                .get_channel(Lane::Bulk)
+                .is_reserved_remotely()
+        };
+        let reserving_peers: PartySet = PartySet::with_all(peers.len())
             .iter()
-            .filter(|peer| peer.get_channel(Lane::Bulk).is_reserved_remotely());
-        let reserving_count = reserving_peers.count() + usize::from(is_reserved);
-        let is_ignoring = 100 * reserving_count > MAX_RESERVING_PERCENT * peers.len();
+            .filter(is_reserving)
+            .collect();
+        let is_ignoring =
+            (is_reserved || !reserving_peers.is_empty()) && !is_dispensable(reserving_peers);
         for peer in peers {
             peer.get_channel(Lane::Bulk)
                 .set_ignores_reservations(is_ignoring);

@@ -131,7 +131,7 @@ async fn a_reserved_link_carries_only_uploads_and_control_messages_until_it_is_r
         priority: 0,
         tag: None,
     };
-    reserved.endpoint.set_link_reserved(true);
+    reserved.endpoint.set_link_reserved(true, |_| true);
     reserved.send_message(1, "vote", Delivery::Control);
     assert_eq!(peer.receive_message().await.1, "vote");
     reserved.send_message(1, "share", build_bulk_delivery(0));
@@ -140,16 +140,18 @@ async fn a_reserved_link_carries_only_uploads_and_control_messages_until_it_is_r
     peer.send_message(0, "share", build_bulk_delivery(0));
     peer.send_message(0, "list", list);
     assert_eq!(reserved.receive_message().await.1, "list");
-    reserved.endpoint.set_link_reserved(false);
+    reserved.endpoint.set_link_reserved(false, |_| true);
     for party in [&mut reserved, &mut peer] {
         assert_eq!(party.receive_message().await.1, "share");
     }
 
     // Without these two, the other parties are no quorum.
-    peer.endpoint.set_link_reserved(true);
+    peer.endpoint.set_link_reserved(true, |_| true);
     peer.send_message(0, "vote", Delivery::Control);
     assert_eq!(reserved.receive_message().await.1, "vote");
-    reserved.endpoint.set_link_reserved(true);
+    reserved
+        .endpoint
+        .set_link_reserved(true, |peers| peers.is_empty());
     reserved.send_message(1, "share", build_bulk_delivery(0));
     assert_eq!(peer.receive_message().await.1, "share");
 }

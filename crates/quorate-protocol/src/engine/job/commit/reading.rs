@@ -6,6 +6,7 @@ use super::{Commit, MAX_FAILED_READ_COUNT, Summary, get_summary_key};
 use crate::action::Action;
 use crate::context::Context;
 use crate::engine::attempt::Attempt;
+use crate::engine::progress::Position;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::ids::PlanDigest;
 use crate::storage::{BlobName, ReadError, ReadResult};
