@@ -116,8 +116,7 @@ impl ParsedExposures {
         let exposures = match self {
             Self::ById(exposures) => *exposures,
             Self::InListOrder(amounts, options) => {
-                let list = job.counterparties.as_ref();
-                let list = list.ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))?;
+                let list = job.require_counterparties()?;
                 parse_columns(
                     list.iter_counterparties().map(|row| row.id),
                     amounts,

@@ -18,6 +18,8 @@ use crate::usage::{
 };
 use crate::workload::Workload;
 
+const DISK_WRITTEN_BYTES: &str = "quorate_disk_written_bytes_total";
+const COMPUTE_SECONDS: &str = "quorate_compute_seconds_total";
 /// The name, the metric and the unit of each figure that only dealt randomness has. They count
 /// from the start of each process, so they include parties that were restarted.
 const DEALT_FIGURES: [(&str, &str, f64); 4] = [
@@ -142,68 +144,31 @@ pub fn measure_usage(
     after: &Usage,
     job_count: usize,
 ) {
-    let scale = |values: Vec<f64>, unit: f64| values.into_iter().map(move |value| value / unit);
-    let job_count = job_count as f64;
-    measurement.add_to_mean(
-        "sent_before_due_mb",
-        scale(before.get_values(SENT_BYTES), MEGA * job_count),
-    );
-    measurement.add_to_mean(
-        "received_before_due_mb",
-        scale(before.get_values(RECEIVED_BYTES), MEGA * job_count),
-    );
-    measurement.add_to_mean(
-        "sent_after_due_mb",
-        scale(after.get_increases(before, SENT_BYTES), MEGA * job_count),
-    );
-    measurement.add_to_mean(
-        "catch_up_sent_mb",
-        scale(
-            after.get_increases(before, "quorate_catch_up_sent_bytes"),
-            MEGA * job_count,
-        ),
-    );
-    measurement.add_to_mean(
-        "forwarded_mb",
-        scale(
-            after.get_increases(before, "quorate_forwarded_bytes"),
-            MEGA * job_count,
-        ),
-    );
-    measurement.add_to_mean(
-        "preemption_count",
-        scale(
-            after.get_increases(before, "quorate_preemption_count"),
-            job_count,
-        ),
-    );
-    measurement.add_to_mean(
-        "cpu_before_due_seconds",
-        scale(before.get_values(CPU_SECONDS), job_count),
-    );
-    measurement.add_to_mean(
-        "cpu_after_due_seconds",
-        scale(after.get_increases(before, CPU_SECONDS), job_count),
-    );
-    measurement.add_to_mean(
-        "compute_after_due_seconds",
-        scale(
-            after.get_increases(before, "quorate_compute_seconds_total"),
-            job_count,
-        ),
-    );
-    measurement.add_to_mean(
-        "disk_written_mb",
-        scale(
-            after.get_values("quorate_disk_written_bytes_total"),
-            MEGA * job_count,
-        ),
-    );
-    measurement.add_to_maximum(
-        "peak_memory_mb",
-        scale(after.get_values(PEAK_MEMORY_BYTES), MEGA),
-    );
-    let peak_memory_bytes: f64 = after.get_values(PEAK_MEMORY_BYTES).iter().sum();
+    let mut add_figure = |name, values: Vec<f64>, unit: f64| {
+        let divisor = unit * job_count as f64;
+        measurement.add_to_mean(name, values.iter().map(|value| value / divisor));
+    };
+    for (name, usage, metric, unit) in [
+        ("sent_before_due_mb", before, SENT_BYTES, MEGA),
+        ("received_before_due_mb", before, RECEIVED_BYTES, MEGA),
+        ("cpu_before_due_seconds", before, CPU_SECONDS, 1.0),
+        ("disk_written_mb", after, DISK_WRITTEN_BYTES, MEGA),
+    ] {
+        add_figure(name, usage.get_values(metric), unit);
+    }
+    for (name, metric, unit) in [
+        ("sent_after_due_mb", SENT_BYTES, MEGA),
+        ("catch_up_sent_mb", "quorate_catch_up_sent_bytes", MEGA),
+        ("forwarded_mb", "quorate_forwarded_bytes", MEGA),
+        ("preemption_count", "quorate_preemption_count", 1.0),
+        ("cpu_after_due_seconds", CPU_SECONDS, 1.0),
+        ("compute_after_due_seconds", COMPUTE_SECONDS, 1.0),
+    ] {
+        add_figure(name, after.get_increases(before, metric), unit);
+    }
+    let peak_bytes = after.get_values(PEAK_MEMORY_BYTES);
+    measurement.add_to_maximum("peak_memory_mb", peak_bytes.iter().map(|size| size / MEGA));
+    let peak_memory_bytes: f64 = peak_bytes.iter().sum();
     measurement.add_to_maximum("summed_peak_memory_mb", [peak_memory_bytes / MEGA]);
     measurement.add_to_maximum(
         "file_descriptor_count",

@@ -160,16 +160,13 @@ impl AmendmentOptions {
             column: self.column.clone(),
             ..InputOptions::default()
         };
+        let parse_table =
+            |name, source| ListFile::parse_table(name, source, &file_options, definitions.clone());
         let list = match list {
-            Some(ListSource::File(name, bytes)) => {
-                ListFile::parse_table(name, TableSource::Bytes(bytes), &file_options, definitions)?
+            Some(ListSource::File(name, bytes)) => parse_table(name, TableSource::Bytes(bytes))?,
+            Some(ListSource::Columns(columns)) => {
+                parse_table("table", TableSource::Columns(columns))?
             }
-            Some(ListSource::Columns(columns)) => ListFile::parse_table(
-                "table",
-                TableSource::Columns(columns),
-                &file_options,
-                definitions,
-            )?,
             _ if !definitions.is_empty() || self.sheet.is_some() || self.column.is_some() => {
                 return Err(build_error(
                     "counterparties",

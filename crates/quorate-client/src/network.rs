@@ -9,11 +9,9 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use quorate_api::request::{Request, RequestBody, Response};
 use quorate_transport::membership::{MembershipConfig, read_toml_file};
-use quorate_transport::{ClientEndpoint, ClientEvent, Dialing, Traffic, TransportConfig};
+use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
 use quorate_types::entropy::Entropy;
-use quorate_types::identity::Identity;
 use quorate_types::ids::PartySet;
-use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use rand::RngCore;
 use serde::{Deserialize, Serialize};
@@ -61,7 +59,10 @@ impl NetworkClient {
         let membership = config
             .membership
             .load_membership(path.parent().unwrap_or(path))?;
-        let environment = NetworkEnvironment::start_dialing(membership.transport, dialing)?;
+        let (endpoint, events) = ClientEndpoint::start_dialing(membership.transport, dialing)?;
+        let (endpoint, channels) = (Arc::new(endpoint), Arc::new(ChannelTable::default()));
+        tokio::spawn(route_events(events, channels.clone()));
+        let environment = NetworkEnvironment { endpoint, channels };
         let client = Self::new(
             environment,
             membership.roster,
@@ -72,17 +73,6 @@ impl NetworkClient {
             Some(directory) => client.with_cache_directory(&directory),
             None => client,
         })
-    }
-
-    /// Starts to connect to all parties. Needs a tokio runtime.
-    pub fn connect_to_parties(
-        transport: TransportConfig,
-        roster: Arc<Roster>,
-        identity: Arc<Identity>,
-        policy: Policy,
-    ) -> Result<Self, ClientError> {
-        let environment = NetworkEnvironment::start_dialing(transport, Dialing::AllParties)?;
-        Self::new(environment, roster, identity, policy)
     }
 
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.
@@ -101,11 +91,6 @@ impl NetworkClient {
             tracing::debug!("some parties have not received every upload");
         }
     }
-
-    /// Returns the traffic with all parties.
-    pub fn get_traffic(&self) -> Traffic {
-        self.environment.endpoint.get_traffic()
-    }
 }
 
 /// The [`Environment`] of a [`NetworkClient`].
@@ -113,18 +98,6 @@ impl NetworkClient {
 pub struct NetworkEnvironment {
     endpoint: Arc<ClientEndpoint>,
     channels: Arc<ChannelTable>,
-}
-
-impl NetworkEnvironment {
-    fn start_dialing(transport: TransportConfig, dialing: Dialing) -> Result<Self, ClientError> {
-        let (endpoint, events) = ClientEndpoint::start_with(transport, dialing)?;
-        let channels = Arc::new(ChannelTable::default());
-        tokio::spawn(route_events(events, channels.clone()));
-        Ok(Self {
-            endpoint: Arc::new(endpoint),
-            channels,
-        })
-    }
 }
 
 #[derive(Default)]

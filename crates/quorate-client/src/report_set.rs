@@ -165,7 +165,7 @@ impl<E: Environment> Client<E> {
                 .ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))
         };
         let (view, report) = tokio::try_join!(
-            self.reconstruct_report_view(&job.instance, Some(index), should_wait, deadline),
+            self.reconstruct_view(&job.instance, Some(index), should_wait, deadline),
             load_report
         )?;
         Ok(JobResult {

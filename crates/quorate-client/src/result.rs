@@ -94,7 +94,7 @@ impl<E: Environment> Client<E> {
     ) -> Result<JobResult, ClientError> {
         let (party, instance) = self.read_instance(id, should_wait, deadline).await?;
         let (view, job) = tokio::try_join!(
-            self.reconstruct_view(&instance, should_wait, deadline),
+            self.reconstruct_view(&instance, None, should_wait, deadline),
             self.download_job(party, instance.clone(), deadline)
         )?;
         self.add_list_changes(self.build_result(job, view), deadline)
@@ -110,7 +110,7 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
         let view = self
-            .reconstruct_view(&job.instance, should_wait, deadline)
+            .reconstruct_view(&job.instance, None, should_wait, deadline)
             .await?;
         self.add_list_changes(self.build_result(job.clone(), view), deadline)
             .await
@@ -145,18 +145,8 @@ impl<E: Environment> Client<E> {
         }
     }
 
-    async fn reconstruct_view(
-        &self,
-        job: &JobInstance,
-        should_wait: bool,
-        deadline: Timestamp,
-    ) -> Result<ReconstructedView, ClientError> {
-        self.reconstruct_report_view(job, None, should_wait, deadline)
-            .await
-    }
-
     /// Reconstructs the result of `job`, or that of its report with the index `report`.
-    pub(crate) async fn reconstruct_report_view(
+    pub(crate) async fn reconstruct_view(
         &self,
         job: &JobInstance,
         report: Option<u8>,

@@ -26,7 +26,6 @@ pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 const RUNNING_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// The end of the year 9999, after which RFC 3339 has no representation.
 const LATEST_FORMATTED_TIME: Duration = Duration::from_secs(253_402_300_799);
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state of a job. Its JSON form has times in RFC 3339.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -130,29 +129,6 @@ impl<E: Environment> Client<E> {
             .into_iter()
             .next()
             .ok_or_else(|| exchange.build_timeout_error())
-    }
-
-    /// Passes the status to `report_progress` repeatedly, and returns it once the job has ended.
-    pub async fn watch_status(
-        &self,
-        id: &JobId,
-        deadline: Timestamp,
-        mut report_progress: impl FnMut(&JobStatus) + Send,
-    ) -> Result<JobStatus, ClientError> {
-        let mut id = id.clone();
-        loop {
-            let status = self.get_status(&id, deadline).await?;
-            report_progress(&status);
-            if matches!(status.state, JobState::Finished | JobState::Failed) {
-                return Ok(status);
-            }
-            id = status.id;
-            let next_at = self.compute_deadline(WATCH_INTERVAL);
-            if next_at >= deadline {
-                return Err(ClientError::Unfinished(id));
-            }
-            self.sleep_until(next_at).await;
-        }
     }
 
     /// Returns the most recently opened jobs, newest first.

@@ -165,28 +165,16 @@ impl ReportComparison {
     }
 
     fn render_table(&self) -> String {
-        let mut rows = vec![(COLUMN_NAMES.map(str::to_owned), "name".to_owned())];
-        rows.extend(
-            (self.compare_rows().into_iter())
-                .map(|(_, change)| (change.format_cells(), change.name)),
-        );
-        let widths: [usize; 7] = std::array::from_fn(|column| {
-            let widths = rows.iter().map(|(cells, _)| cells[column].chars().count());
-            widths.max().unwrap_or(0)
+        let header = (COLUMN_NAMES.map(str::to_owned), "name".to_owned());
+        let changes = self.compare_rows().into_iter();
+        let rows = std::iter::once(header)
+            .chain(changes.map(|(_, change)| (change.format_cells(), change.name)));
+        let rows = rows.map(|(cells, name)| -> [String; 8] {
+            std::array::from_fn(|column| escape_terminal_text(cells.get(column).unwrap_or(&name)))
         });
-        let lines = rows.iter().map(|(cells, name)| {
-            let cells =
-                (cells.iter().zip(widths).zip(COLUMN_NAMES)).map(|((cell, width), column)| {
-                    match column {
-                        "counterparty_id" | "change" => format!("{cell:<width$}  "),
-                        _ => format!("{cell:>width$}  "),
-                    }
-                });
-            String::from_iter(cells) + name
-        });
-        (lines.chain(self.list_notes()))
-            .map(|line| escape_terminal_text(line.trim_end()) + "\n")
-            .collect()
+        let mut table = crate::align_columns(&Vec::from_iter(rows), &[0, 2, 4, 5, 6], usize::MAX);
+        table.extend((self.list_notes().iter()).map(|note| escape_terminal_text(note) + "\n"));
+        table
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-/// Where a spreadsheet that expects another separator starts a cell, even between quotes.
+///  Where a spreadsheet that expects another separator starts a cell, even between quotes.
 const CELL_BOUNDARIES: [char; 5] = [';', '\t', '|', '\r', '\n'];
 
 /// Prefixes an apostrophe to each part of `text` that a spreadsheet would evaluate as a formula.
@@ -62,6 +62,31 @@ pub(crate) fn write_csv<'a>(
     };
     let bytes = write_rows().expect("rows have the length of the header");
     String::from_utf8(bytes).expect("cells are UTF-8")
+}
+
+/// Returns one line per row, with two spaces between the columns. A cell that is longer than
+/// `max_width` does not widen its column.
+pub fn align_columns<const N: usize>(
+    rows: &[[impl AsRef<str>; N]],
+    right_aligned_columns: &[usize],
+    max_width: usize,
+) -> String {
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        let lengths = rows.iter().map(|row| row[column].as_ref().chars().count());
+        lengths.max().unwrap_or(0).min(max_width)
+    });
+    let mut table = String::new();
+    for row in rows {
+        let cells = (0..N).filter(|&column| widths[column] > 0).map(|column| {
+            let (cell, width) = (row[column].as_ref(), widths[column]);
+            match right_aligned_columns.contains(&column) {
+                true => format!("{cell:>width$}  "),
+                false => format!("{cell:<width$}  "),
+            }
+        });
+        table.extend([String::from_iter(cells).trim_end(), "\n"]);
+    }
+    table
 }
 
 #[cfg(test)]

@@ -30,18 +30,7 @@ pub(crate) fn has_program_header(bytes: &[u8], options: &InputOptions) -> bool {
 ///
 /// The rows of an input are its elements in row-major order, unless the column `index` numbers them
 /// from zero. Every element must have exactly one row and be within the input's range.
-pub fn parse_program_input(
-    file_name: &str,
-    bytes: &[u8],
-    program: &CustomProgram,
-    bank: usize,
-) -> Result<BankInput, FileError> {
-    parse_program_table(file_name, bytes, &InputOptions::default(), program, bank)
-        .map(|(arrays, _)| arrays)
-}
-
-/// Like [`parse_program_input`], with `options`.
-pub(crate) fn parse_program_table(
+pub fn parse_program_table(
     file_name: &str,
     bytes: &[u8],
     options: &InputOptions,

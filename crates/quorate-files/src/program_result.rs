@@ -55,19 +55,9 @@ impl ProgramResult {
                 let rows: Vec<_> = std::iter::once(COLUMN_NAMES.map(Cow::from))
                     .chain(rows)
                     .collect();
-                let [name_width, index_width, value_width] = [0, 1, 2].map(|column| {
-                    rows.iter()
-                        .map(|row| row[column].len().min(MAX_COLUMN_WIDTH))
-                        .max()
-                        .unwrap_or(0)
-                });
-                let lines = rows.iter().map(|[name, index, value]| {
-                    format!("{name:<name_width$}  {index:>index_width$}  {value:>value_width$}")
-                });
-                lines
-                    .chain(self.list_notes())
-                    .map(|line| line + "\n")
-                    .collect()
+                let mut table = crate::align_columns(&rows, &[1, 2], MAX_COLUMN_WIDTH);
+                table.extend(self.list_notes().into_iter().map(|note| note + "\n"));
+                table
             }
         }
     }

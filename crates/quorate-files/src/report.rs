@@ -169,12 +169,12 @@ impl Report {
     /// The name comes last, so that wide characters in it do not shift other columns.
     fn render_table(&self) -> String {
         let [rank, id, total] = COLUMN_NAMES;
-        let limit = if self.has_limits() { "  limit" } else { "" };
+        let limit = if self.has_limits() { "limit" } else { "" };
         let mut rows = vec![[rank, id, total, limit, "name"].map(str::to_owned)];
         rows.extend(self.rows.iter().map(|row| {
             let [id, name] =
                 [&row.counterparty_id, &row.name].map(|text| escape_terminal_text(text));
-            let limit = row.limit.map(|limit| format!("  {}", format_amount(limit)));
+            let limit = row.limit.map(format_amount);
             [
                 row.rank.to_string(),
                 id,
@@ -183,18 +183,7 @@ impl Report {
                 name,
             ]
         }));
-        let [rank_width, id_width, total_width, limit_width] = [0, 1, 2, 3].map(|column| {
-            rows.iter()
-                .map(|row| row[column].chars().count())
-                .max()
-                .unwrap_or(0)
-        });
-        let mut table = String::new();
-        for [rank, id, total, limit, name] in rows {
-            table += format!("{rank:>rank_width$}  {id:<id_width$}  {total:>total_width$}{limit:>limit_width$}  {name}")
-                .trim_end();
-            table.push('\n');
-        }
+        let mut table = crate::align_columns(&rows, &[0, 2, 3], usize::MAX);
         table.extend(self.list_notes().into_iter().map(|note| note + "\n"));
         table
     }

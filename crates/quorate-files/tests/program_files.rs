@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorate_circuit::custom::{CustomProgram, Input, Notation, Output, ProgramBuilder};
-use quorate_files::{OutputFormat, ProgramResult, parse_program_input};
+use quorate_files::{OutputFormat, ProgramResult, parse_program_table};
 
 type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 
@@ -31,7 +31,13 @@ fn build_program() -> TestResult<CustomProgram> {
 
 fn render_file(content: &str, format: OutputFormat) -> TestResult<String> {
     let program = build_program()?;
-    let arrays = parse_program_input("in.csv", content.as_bytes(), &program, 0)?;
+    let (arrays, _) = parse_program_table(
+        "in.csv",
+        content.as_bytes(),
+        &Default::default(),
+        &program,
+        0,
+    )?;
     assert_eq!(arrays["key"], [1, 1, 1, 1, 0, 1]);
     let outputs = program.evaluate_outputs(&BTreeMap::from([(0, arrays)]))?;
     Ok(ProgramResult {

@@ -6,6 +6,14 @@ use axum::routing::get;
 
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 
+/// Returns the entry of [`FILES`] for a file that is served under its own name.
+macro_rules! embed_file {
+    ($name:literal, $content_type:expr) => {{
+        let content = include_str!(concat!("../dashboard/", $name));
+        (concat!("/", $name), $content_type, content)
+    }};
+}
+
 /// The path, the content type and the content of each file.
 const FILES: [(&str, &str, &str); 11] = [
     (
@@ -13,48 +21,16 @@ const FILES: [(&str, &str, &str); 11] = [
         "text/html; charset=utf-8",
         include_str!("../dashboard/index.html"),
     ),
-    (
-        "/style.css",
-        "text/css; charset=utf-8",
-        include_str!("../dashboard/style.css"),
-    ),
-    (
-        "/icon.svg",
-        "image/svg+xml",
-        include_str!("../dashboard/icon.svg"),
-    ),
-    (
-        "/main.js",
-        SCRIPT_TYPE,
-        include_str!("../dashboard/main.js"),
-    ),
-    (
-        "/inputs.js",
-        SCRIPT_TYPE,
-        include_str!("../dashboard/inputs.js"),
-    ),
-    (
-        "/selection.js",
-        SCRIPT_TYPE,
-        include_str!("../dashboard/selection.js"),
-    ),
-    ("/api.js", SCRIPT_TYPE, include_str!("../dashboard/api.js")),
-    ("/dom.js", SCRIPT_TYPE, include_str!("../dashboard/dom.js")),
-    (
-        "/cluster.js",
-        SCRIPT_TYPE,
-        include_str!("../dashboard/cluster.js"),
-    ),
-    (
-        "/jobs.js",
-        SCRIPT_TYPE,
-        include_str!("../dashboard/jobs.js"),
-    ),
-    (
-        "/report.js",
-        SCRIPT_TYPE,
-        include_str!("../dashboard/report.js"),
-    ),
+    embed_file!("style.css", "text/css; charset=utf-8"),
+    embed_file!("icon.svg", "image/svg+xml"),
+    embed_file!("main.js", SCRIPT_TYPE),
+    embed_file!("inputs.js", SCRIPT_TYPE),
+    embed_file!("selection.js", SCRIPT_TYPE),
+    embed_file!("api.js", SCRIPT_TYPE),
+    embed_file!("dom.js", SCRIPT_TYPE),
+    embed_file!("cluster.js", SCRIPT_TYPE),
+    embed_file!("jobs.js", SCRIPT_TYPE),
+    embed_file!("report.js", SCRIPT_TYPE),
 ];
 
 pub(crate) fn build_router() -> Router {

@@ -15,10 +15,10 @@ type Task = Box<dyn FnOnce() + Send>;
 ///
 /// Dropping the pool discards the queued tasks and does not wait for the running ones.
 pub(crate) struct PriorityPool {
-    shared: Arc<Shared>,
+    state: Arc<PoolState>,
 }
 
-struct Shared {
+struct PoolState {
     queue: Mutex<Queue>,
     /// One for each thread.
     wakers: Vec<Condvar>,
@@ -37,17 +37,17 @@ impl PriorityPool {
     pub(crate) fn new(name: &str, thread_count: usize) -> io::Result<Self> {
         let wakers = (0..thread_count).map(|_| Condvar::new()).collect();
         let pool = Self {
-            shared: Arc::new(Shared {
+            state: Arc::new(PoolState {
                 queue: Mutex::default(),
                 wakers,
             }),
         };
         for thread_index in 0..thread_count {
-            let shared = Arc::clone(&pool.shared);
+            let state = Arc::clone(&pool.state);
             std::thread::Builder::new()
                 .name(name.to_owned())
                 .spawn(move || {
-                    while let Some(task) = shared.take_task(thread_index) {
+                    while let Some(task) = state.take_task(thread_index) {
                         task();
                     }
                 })?;
@@ -57,19 +57,19 @@ impl PriorityPool {
 
     /// Queues `task`.
     pub(crate) fn spawn_task(&self, priority: u64, task: impl FnOnce() + Send + 'static) {
-        let mut queue = self.shared.queue.lock();
+        let mut queue = self.state.queue.lock();
         queue.submitted_count += 1;
         let key = (priority, queue.submitted_count);
         queue.tasks.insert(key, Box::new(task));
         let idle_thread = queue.idle_threads.pop_first();
         drop(queue);
         if let Some(thread_index) = idle_thread {
-            self.shared.wakers[thread_index].notify_one();
+            self.state.wakers[thread_index].notify_one();
         }
     }
 }
 
-impl Shared {
+impl PoolState {
     fn take_task(&self, thread_index: usize) -> Option<Task> {
         let mut queue = self.queue.lock();
         while !queue.is_closed {
@@ -85,8 +85,8 @@ impl Shared {
 
 impl Drop for PriorityPool {
     fn drop(&mut self) {
-        self.shared.queue.lock().is_closed = true;
-        for waker in &self.shared.wakers {
+        self.state.queue.lock().is_closed = true;
+        for waker in &self.state.wakers {
             waker.notify_one();
         }
     }

@@ -68,15 +68,8 @@ struct ClientState {
 }
 
 impl ClientEndpoint {
-    /// Starts to dial every party. Must be called inside a tokio runtime.
+    /// Starts to dial the parties that `dialing` selects. Must be called inside a tokio runtime.
     pub fn start_dialing(
-        config: TransportConfig,
-    ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
-        Self::start_with(config, Dialing::AllParties)
-    }
-
-    /// Like [`Self::start_dialing`], for the parties that `dialing` selects.
-    pub fn start_with(
         config: TransportConfig,
         dialing: Dialing,
     ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {

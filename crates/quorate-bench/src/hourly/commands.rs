@@ -1,13 +1,12 @@
 //! Drives a local cluster through the commands of a `quorate` executable of any release.
 
 use std::ffi::OsStr;
-use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use quorate::cluster::{DEFAULT_START_TIMEOUT, LatencyRange, LocalCluster};
+use quorate::cluster::{DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
 use quorate_files::{Report, ReportRow};
 use quorate_types::ids::{MemberId, PartyId};
 use serde::Deserialize;
@@ -22,10 +21,11 @@ use crate::testbed::{apply_settings, find_executable};
 use crate::workload::TOP_COUNT;
 
 /// A cluster that `cluster up` has created. Dropping it kills the parties and deletes its files.
+#[derive(derive_more::Deref)]
 pub struct CommandCluster {
-    cluster: LocalCluster,
+    #[deref(forward)]
+    cluster: TemporaryCluster,
     executable: PathBuf,
-    _directory: TempDir,
 }
 
 /// The times of an `input submit` process that has exited with status 0.
@@ -75,9 +75,8 @@ impl CommandCluster {
         }
         read_output(&mut command).await?;
         let cluster = Self {
-            cluster: LocalCluster::open_cluster(directory.path(), &executable)?,
+            cluster: TemporaryCluster::adopt_cluster(directory, &executable)?,
             executable,
-            _directory: directory,
         };
         if !options.settings.is_empty() {
             apply_settings(&cluster, &options.settings)?;
@@ -169,22 +168,6 @@ impl CommandCluster {
         command.env("XDG_CACHE_HOME", config_path.with_file_name("cache"));
         command.stdin(Stdio::null()).kill_on_drop(true);
         command
-    }
-}
-
-impl Deref for CommandCluster {
-    type Target = LocalCluster;
-
-    fn deref(&self) -> &LocalCluster {
-        &self.cluster
-    }
-}
-
-impl Drop for CommandCluster {
-    fn drop(&mut self) {
-        if let Err(error) = self.kill_parties(self.get_parties()) {
-            eprintln!("cannot stop the cluster: {error}");
-        }
     }
 }
 

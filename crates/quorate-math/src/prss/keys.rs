@@ -102,16 +102,6 @@ impl PrssKeys {
         KeySet::new(subsets, seeds, Polynomial::Zero(self.party))
     }
 
-    /// Returns the parameters of the cluster.
-    pub fn get_parameters(&self) -> SharingParameters {
-        self.parameters
-    }
-
-    /// Returns the party that holds these keys.
-    pub fn get_party(&self) -> usize {
-        self.party
-    }
-
     /// Returns keys that are independent of these and of those of every other `context`.
     pub fn derive_keys(&self, context: &[u8]) -> Self {
         Self {

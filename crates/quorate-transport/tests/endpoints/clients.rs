@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_transport::{
-    ClientEndpoint, ClientEvent, MAX_CLIENT_CONNECTIONS_PER_MEMBER, PartyEvent, TransportConfig,
+    ClientEndpoint, ClientEvent, Dialing, MAX_CLIENT_CONNECTIONS_PER_MEMBER, PartyEvent,
+    TransportConfig,
 };
 use quorate_types::ids::{ClientId, Digest, MemberId, PartyId};
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -30,7 +31,7 @@ async fn receive_request(party: &mut Party) -> (ClientId, Bytes) {
 /// Returns the reason for which a client with `config` is refused.
 async fn wait_for_refusal(config: TransportConfig) -> String {
     let (client, mut events) =
-        ClientEndpoint::start_dialing(config).expect("a valid configuration");
+        ClientEndpoint::start_dialing(config, Dialing::AllParties).expect("a valid configuration");
     wait_for_event(&mut events, |event| match event {
         ClientEvent::Refused { reason, .. } => Some(reason),
         _ => {
@@ -47,7 +48,8 @@ async fn requests_name_their_member_and_get_responses() {
     let mut party = cluster.start_party(0);
     for member in [0, 1] {
         let (client, mut events) =
-            ClientEndpoint::start_dialing(cluster.build_config(member.into())).unwrap();
+            ClientEndpoint::start_dialing(cluster.build_config(member.into()), Dialing::AllParties)
+                .unwrap();
         wait_for_connection(&mut events).await;
         client.send_request(PartyId(0), vec!["request".into()]);
         let (id, request) = receive_request(&mut party).await;
@@ -68,7 +70,8 @@ async fn requests_name_their_member_and_get_responses() {
 #[tokio::test]
 async fn a_client_reconnects_to_a_restarted_party() {
     let cluster = Cluster::new(1);
-    let (client, mut events) = ClientEndpoint::start_dialing(cluster.build_config(1)).unwrap();
+    let (client, mut events) =
+        ClientEndpoint::start_dialing(cluster.build_config(1), Dialing::AllParties).unwrap();
     for _ in 0..2 {
         let mut party = cluster.start_party(0);
         wait_for_connection(&mut events).await;
@@ -81,7 +84,8 @@ async fn a_client_reconnects_to_a_restarted_party() {
 async fn a_request_overtakes_an_upload_that_outlives_its_drained_client() {
     let cluster = Cluster::with_links(1, 150.0, Some(8.0));
     let mut party = cluster.start_party(0);
-    let (client, mut events) = ClientEndpoint::start_dialing(cluster.build_config(1)).unwrap();
+    let (client, mut events) =
+        ClientEndpoint::start_dialing(cluster.build_config(1), Dialing::AllParties).unwrap();
     wait_for_connection(&mut events).await;
     client.send_upload(PartyId(0), 0, vec![vec![0; 1_000_000].into()]);
     tokio::time::sleep(Duration::from_millis(20)).await;
@@ -139,7 +143,8 @@ async fn a_connection_past_the_limit_is_refused_and_other_members_still_connect(
     let mut clients = Vec::new();
     for member in std::iter::repeat_n(1, MAX_CLIENT_CONNECTIONS_PER_MEMBER).chain([0]) {
         let (client, mut events) =
-            ClientEndpoint::start_dialing(cluster.build_config(member)).unwrap();
+            ClientEndpoint::start_dialing(cluster.build_config(member), Dialing::AllParties)
+                .unwrap();
         wait_for_connection(&mut events).await;
         client.send_request(PartyId(0), vec!["request".into()]);
         receive_request(&mut party).await;

@@ -32,6 +32,14 @@ impl TemporaryCluster {
             _directory: directory,
         })
     }
+
+    /// Takes over the cluster that `quorate cluster up` has started in `directory`.
+    pub fn adopt_cluster(directory: TempDir, executable: &Path) -> Result<Self, ClusterError> {
+        Ok(Self {
+            cluster: LocalCluster::open_cluster(directory.path(), executable)?,
+            _directory: directory,
+        })
+    }
 }
 
 impl Drop for TemporaryCluster {

@@ -58,16 +58,8 @@ struct PartyFile {
     directory: DirectoryConfig,
 }
 
-impl ConfigCommand {
-    /// Runs the command.
-    pub fn run_command(self) -> anyhow::Result<()> {
-        let Self::Create(command) = self;
-        command.run_command()
-    }
-}
-
 impl CreateCommand {
-    fn run_command(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let config = MembershipConfig {
             identity_file: IDENTITY_FILE_NAME.into(),
             roster_file: ROSTER_FILE_NAME.into(),

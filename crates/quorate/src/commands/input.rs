@@ -112,18 +112,8 @@ enum FileSummary {
     },
 }
 
-impl InputCommand {
-    /// Runs the command.
-    pub fn run_command(self) -> anyhow::Result<()> {
-        match self {
-            Self::Submit(command) => command.run_command(),
-            Self::Check(command) => command.run_command(),
-        }
-    }
-}
-
 impl SubmitCommand {
-    fn run_command(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let receipt_file = self
             .receipt
             .as_deref()
@@ -164,7 +154,7 @@ impl SubmitCommand {
 }
 
 impl CheckCommand {
-    fn run_command(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         let summary = if let Some((id, config)) = self.id.zip(self.config) {
             let timeout = self.timeout;
             let connection = SubmissionOptions { config, timeout };

@@ -3,7 +3,7 @@
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_client::{
-    ClientError, JobDescription, JobStatus, JobSummary, ListOptions, ReportSummary, format_time,
+    JobDescription, JobStatus, JobSummary, ListOptions, ReportSummary, format_time,
 };
 use serde::Serialize;
 
@@ -110,10 +110,7 @@ impl JobCommand {
                     return Ok(print_result(&job.require_counterparties()?.to_csv())?);
                 }
                 if program {
-                    let program = job
-                        .get_custom_program()
-                        .ok_or(ClientError::NotCustomProgram(query.id.clone()))?;
-                    return Ok(print_result(&program.to_json())?);
+                    return Ok(print_result(&job.require_custom_program()?.to_json())?);
                 }
                 let JobDescription { job, report } = job.build_description(client.get_roster());
                 let description = FlatDescription { job, report };

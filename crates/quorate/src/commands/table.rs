@@ -14,18 +14,7 @@ pub fn format_table<const N: usize>(
     let rows: Vec<_> = std::iter::once(header.map(str::to_owned))
         .chain(rows)
         .collect();
-    let widths: [usize; N] = std::array::from_fn(|column| {
-        let lengths = rows.iter().map(|row| row[column].chars().count());
-        lengths.max().unwrap_or(0).min(MAX_COLUMN_WIDTH)
-    });
-    let format_row = |row: &[String; N]| {
-        let cells = row.iter().zip(widths);
-        let line: String = cells
-            .map(|(cell, width)| format!("{cell:width$}  "))
-            .collect();
-        format!("{}\n", line.trim_end())
-    };
-    rows.iter().map(format_row).collect()
+    quorate_files::align_columns(&rows, &[], MAX_COLUMN_WIDTH)
 }
 
 /// Returns `record` as JSON, or with one field per line.
