@@ -44,6 +44,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::HourlyFaults
         | Scenario::HourlyCold
         | Scenario::SlowBank
+        | Scenario::Overload
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,

@@ -88,6 +88,8 @@ pub enum Scenario {
     SlowBank,
     /// `slow-bank` at its first cap, whose one job has 30 reports
     HourlySet,
+    /// The submissions of 10 jobs at 16 parties, and then ten times as many within the same time
+    Overload,
     /// One job, whose last input is late
     Single,
     /// 30 jobs due at once
@@ -122,6 +124,7 @@ impl Scenario {
     pub fn get_default_party_count(self) -> Option<usize> {
         match self {
             Self::Hundred => Some(100),
+            Self::Overload => Some(16),
             Self::RollingRestart => Some(31),
             _ => None,
         }

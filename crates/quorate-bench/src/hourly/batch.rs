@@ -111,6 +111,39 @@ impl Batch {
             .ok_or_else(|| anyhow::anyhow!("the first occurrence took longer than its period"))
     }
 
+    /// Submits the inputs of all other banks, and returns how many were saved.
+    pub async fn submit_without_last_bank(
+        &self,
+        cluster: &Arc<CommandCluster>,
+        measurement: &mut Measurement,
+    ) -> anyhow::Result<usize> {
+        let (start_at, mut submissions) = (Instant::now(), Vec::new());
+        for job in &self.jobs {
+            let delays = &job.delays[..job.delays.len() - 1];
+            for (bank, &delay) in cluster.get_parties().iter().zip(delays) {
+                let time = start_at + delay;
+                submissions.push((job, time, job.start_submission(cluster, bank, time)));
+            }
+        }
+        let mut saved_count = 0;
+        for (job, started_at, submission) in submissions {
+            match submission.await? {
+                Ok(input) => {
+                    saved_count += 1;
+                    measurement.add_duration(SUBMISSION, input.exited_at - started_at);
+                }
+                Err(error) => (measurement.violations).push(format!("{}: {error}", job.full_id)),
+            }
+        }
+        Ok(saved_count)
+    }
+
+    /// Keeps the first `job_count` jobs, whose later submissions start without a delay.
+    pub fn truncate_jobs(&mut self, job_count: usize) {
+        self.jobs.truncate(job_count);
+        (self.jobs.iter_mut()).for_each(|job| job.delays.fill(Duration::ZERO));
+    }
+
     /// Submits all inputs from `start_at` on, and checks and times the results.
     pub async fn run_jobs(&self, cluster: &Arc<CommandCluster>, start_at: Instant) -> Measurement {
         let runs = self.jobs.iter().map(async |job| {

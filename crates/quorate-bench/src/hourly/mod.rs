@@ -4,6 +4,7 @@ mod batch;
 mod commands;
 mod cost;
 mod options;
+mod overload;
 mod round;
 
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,6 +38,10 @@ async fn run_rounds(options: &Options) -> anyhow::Result<Measurement> {
     let mut measurement = Measurement::default();
     for index in 0..round_count {
         let seed = options.seed.wrapping_mul(1000).wrapping_add(index);
+        if options.scenario == Scenario::Overload {
+            measurement.merge_round(overload::run_overload(options, seed).await?);
+            continue;
+        }
         let round = if has_slow_bank {
             run_slow_bank(options, job_count, seed).await?
         } else {
