@@ -185,6 +185,12 @@ impl Party {
     fn run_timers(&mut self, now: Timestamp) -> bool {
         self.read_retries.start_due_reads(now, &mut self.outbox);
         let changes = self.router.update_routes(now);
+        let engine = &self.components.resources.engine;
+        (self.router).update_health(
+            now,
+            engine.get_slow_parties(now),
+            engine.get_faulty_parties(),
+        );
         (self.clocks).compare_clocks(now, self.router.list_clock_offsets(now));
         for peer in changes.rerouted_peers.iter() {
             self.reset_link(now, peer);
@@ -335,7 +341,6 @@ impl Party {
             );
             self.timers_resume_at
                 .get_or_insert(now + FREEZE_GRACE_PERIOD);
-            (self.components.resources.engine).handle_freeze_end(now);
         }
     }
 

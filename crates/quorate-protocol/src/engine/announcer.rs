@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::progress::Progress;
-use crate::ids::{PartySet, PlanDigest};
+use crate::ids::PlanDigest;
 use crate::time::Timestamp;
 
 /// Changes are announced on the next tick; everything is repeated at this interval.
@@ -14,25 +14,19 @@ const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Announcer {
     progress: BTreeMap<PlanDigest, Progress>,
-    suspects: PartySet,
     next_full_at: Timestamp,
     next_layer_at: Timestamp,
 }
 
 impl Announcer {
-    pub(crate) fn get_suspects(&self) -> PartySet {
-        self.suspects
-    }
-
     /// Makes the next announcement include `plan`, if it is active.
     pub(crate) fn forget_progress(&mut self, plan: PlanDigest) {
         self.progress.remove(&plan);
     }
 
     /// Returns whether everything is to be announced now.
-    pub(crate) fn poll_full_announcement(&mut self, now: Timestamp, suspects: PartySet) -> bool {
-        let is_due =
-            now >= self.next_full_at || std::mem::replace(&mut self.suspects, suspects) != suspects;
+    pub(crate) fn poll_full_announcement(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= self.next_full_at;
         if is_due {
             self.next_full_at = now + FULL_ANNOUNCEMENT_INTERVAL;
         }

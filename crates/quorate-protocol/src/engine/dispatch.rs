@@ -8,7 +8,6 @@ use crate::action::Delivery;
 use crate::context::Context;
 use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use crate::storage::{ReadResult, WriteError, WriteId};
-use crate::time::Timestamp;
 
 /// The most jobs in one progress message.
 const MAX_ANNOUNCED_JOB_COUNT: usize = 512;
@@ -22,34 +21,12 @@ impl Engine {
         resources.mask_recovery.expire_requests(context);
         self.advance_open_jobs(context);
         self.resources.faults.start_audit(context);
-        // The peers have to learn that the link is reserved, and that it is free again.
-        let is_link_report_due = self.resources.health.is_link_reserved(now)
-            || self.announcer.get_suspects().contains(context.party);
-        if !self.scheduler.is_idle() || is_link_report_due {
-            let healthy_parties = self.get_preferred_dealers(context);
-            (self.scheduler)
-                .handle_tick(&mut self.resources.extend_context(context), healthy_parties);
+        if !self.scheduler.is_idle() {
+            self.scheduler
+                .handle_tick(&mut self.resources.extend_context(context));
             self.announce_progress(context);
             self.scheduler.deactivate_idle_jobs(context);
         }
-    }
-
-    /// Applies a peer's message.
-    pub(crate) fn handle_message(
-        &mut self,
-        context: &mut Context,
-        sender: PartyId,
-        message: Message,
-    ) {
-        if let Message::Progress { suspects, .. } = &message {
-            (self.resources.health).record_report(context.now, sender, *suspects);
-        }
-        self.dispatch_message(context, sender, message);
-    }
-
-    /// Handles that this process was frozen until now.
-    pub(crate) fn handle_freeze_end(&mut self, now: Timestamp) {
-        self.resources.health.record_resumption(now);
     }
 
     /// Handles that messages to and from `peer` may have been lost.
@@ -119,7 +96,7 @@ impl Engine {
 
     pub(super) fn dispatch_early_messages(&mut self, context: &mut Context, digest: PlanDigest) {
         for (sender, message) in self.early_messages.take_messages(digest) {
-            self.dispatch_message(context, sender, message);
+            self.handle_message(context, sender, message);
         }
     }
 
@@ -129,16 +106,10 @@ impl Engine {
         peers: PartySet,
         plans: &[PlanDigest],
     ) {
-        let suspects = self.resources.health.get_own_suspects(
-            context.now,
-            context.party,
-            context.responsive_peers,
-        );
         for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
             let jobs = self.list_progress(plans);
             Message::Progress {
                 sent_at: context.now,
-                suspects,
                 jobs,
             }
             .send_to(context, peers, Delivery::Control);
@@ -152,11 +123,7 @@ impl Engine {
 
     fn announce_progress(&mut self, context: &mut Context) {
         let (now, peers, resources) = (context.now, context.peers, &mut self.resources);
-        let suspects =
-            resources
-                .health
-                .get_own_suspects(context.now, context.party, context.responsive_peers);
-        let is_full = self.announcer.poll_full_announcement(now, suspects);
+        let is_full = self.announcer.poll_full_announcement(now);
         if is_full {
             if resources.faults.has_findings(context.party) {
                 resources.faults.send_report(context, peers);
@@ -165,15 +132,6 @@ impl Engine {
                 .latencies
                 .publish_row(context.party, context.peer_view.round_trip_times);
             Message::Latencies(row).send_to(context, peers, Delivery::Control);
-            if self.scheduler.is_idle() {
-                let jobs = Vec::new();
-                Message::Progress {
-                    sent_at: context.now,
-                    suspects,
-                    jobs,
-                }
-                .send_to(context, peers, Delivery::Control);
-            }
         }
         let interval = resources.mode.layer_announcement_interval * (peers.len() as u32 + 1);
         let jobs = self.list_progress(&self.scheduler.list_active_plans());
@@ -181,7 +139,13 @@ impl Engine {
         self.send_progress(context, peers, &plans);
     }
 
-    fn dispatch_message(&mut self, context: &mut Context, sender: PartyId, message: Message) {
+    /// Applies a peer's message.
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: PartyId,
+        message: Message,
+    ) {
         let (plan, attempt, body, payload) = match message {
             Message::Progress { jobs, .. } => return self.handle_progress(context, sender, jobs),
             Message::FaultReport(report) => {
@@ -238,10 +202,9 @@ impl Engine {
         let mut answered_plans = Vec::new();
         for (plan, progress) in jobs {
             if self.scheduler.get_job(plan).is_none() {
-                let (suspects, jobs) = (PartySet::default(), vec![(plan, progress)]);
+                let jobs = vec![(plan, progress)];
                 let message = Message::Progress {
                     sent_at: context.now,
-                    suspects,
                     jobs,
                 };
                 (self.early_messages).add_message(context.now, plan, sender, message);

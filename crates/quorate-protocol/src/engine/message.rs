@@ -21,8 +21,7 @@ pub enum Message {
     Progress {
         /// The monotonic time of the sender.
         sent_at: Timestamp,
-        /// The parties that the sender finds unresponsive or slow, which may include itself.
-        suspects: PartySet,
+
         /// The jobs that changed since the last message, and periodically all active jobs.
         jobs: Vec<(PlanDigest, Progress)>,
     },

@@ -125,7 +125,6 @@ impl Engine {
                 known.decided_plan = known.decided_plan.or(assignment.decided_plan);
             });
         }
-        self.resources.link_load.preparation_count += usize::from(assignment.is_preparation());
         let mut job = Job::new(&mut self.resources.extend_context(context), assignment);
         if self.abandoned_plans.contains(&plan) {
             job.state.outcome = OutcomeAgreement::from_record();
@@ -146,13 +145,8 @@ impl Engine {
         {
             self.dispatch_early_messages(context, digest);
         }
-        let healthy_parties = self.resources.health.get_healthy_parties(
-            context.now,
-            context.party,
-            context.responsive_peers,
-        );
         self.update_job(context, plan, |job, context| {
-            job.update_members(context, healthy_parties, false)
+            job.update_members(context, false)
         });
     }
 
@@ -161,8 +155,6 @@ impl Engine {
         if let Some(mut job) = self.scheduler.remove_job(plan) {
             job.cancel_traffic(&mut self.resources.extend_context(context));
             self.announcer.forget_progress(plan);
-            let is_preparation = job.state.assignment.is_preparation();
-            self.resources.link_load.preparation_count -= usize::from(is_preparation);
             if let Some(pool) = job.mode.get_pool_mut() {
                 self.open_jobs.return_pool(pool);
             }
@@ -317,12 +309,17 @@ impl Engine {
 
     /// Keeps this party out of new jobs until `time`, while the others are a quorum without it.
     pub(crate) fn reserve_link_until(&mut self, context: &Context, time: Timestamp) {
-        (self.resources.health).reserve_link_until(context.party, time);
+        (self.resources.health).suspect_until(PartySet::from_iter([context.party]), time);
+    }
+
+    /// Returns the parties that have recently delayed a job, which may include this one.
+    pub(crate) fn get_slow_parties(&self, now: Timestamp) -> PartySet {
+        self.resources.health.get_slow_parties(now)
     }
 
     /// Panics if the state of the engine contradicts itself.
     pub(crate) fn check_invariants(&self) {
-        self.scheduler.check_invariants(&self.resources);
+        self.scheduler.check_invariants();
     }
 
     fn get_quorum_size(&self) -> usize {

@@ -87,9 +87,6 @@ pub(crate) trait RandomnessMode: Send {
     /// Returns the peers to ask for their snapshot.
     fn find_snapshot_sources(&self, context: &Context, job: &JobState) -> PartySet;
 
-    /// Returns whether the peers have a result that makes a committee unnecessary.
-    fn has_peer_result(&self, context: &Context, job: &JobState) -> bool;
-
     /// Returns whether the current stage may be built and evaluated.
     fn may_execute(&self, context: &Context, job: &JobState) -> bool;
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::{Assignment, Engine, PreparationGrant};
 use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
-use crate::ids::{PartySet, PlanDigest};
+use crate::ids::PlanDigest;
 use crate::preparation::{AttemptState, Demand, Preparation, PreparationId};
 
 impl Engine {
@@ -94,14 +94,5 @@ impl Engine {
     pub(crate) fn has_unused_preparation_failed(&self, digest: PlanDigest) -> bool {
         (self.scheduler.get_job(digest))
             .is_some_and(|job| job.state.is_background() && job.state.has_failed())
-    }
-
-    /// Returns the parties that neither are slow nor have sent corrupted data.
-    pub(crate) fn get_preferred_dealers(&self, context: &Context) -> PartySet {
-        self.resources.health.get_healthy_parties(
-            context.now,
-            context.party,
-            context.responsive_peers,
-        ) - self.get_faulty_parties()
     }
 }

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
+use crate::peers::timeouts::MAX_LAG_LAYER_COUNT;
 
 /// The position of a snapshot. A greater position supersedes a smaller one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +83,11 @@ impl Progress {
     /// Returns the position of the party's result, if it has one.
     pub(crate) fn get_result(&self) -> Option<Position> {
         self.certified.filter(|position| position.is_result)
+    }
+
+    /// Returns whether the party is too far behind to take part in `layer`.
+    pub(crate) fn is_lagging(&self, layer: u32) -> bool {
+        self.layer < layer.saturating_sub(MAX_LAG_LAYER_COUNT)
     }
 
     /// Returns whether `other` reports the same snapshots in memory and on disk.

@@ -69,7 +69,7 @@ impl Resources {
             committee_size: committee_size.clamp(parameters.get_quorum_size(), party_count),
             events: VecDeque::new(),
             statistics: EngineStatistics::default(),
-            health: PeerHealth::new(party_count, parameters.threshold),
+            health: PeerHealth::new(party_count),
             faults: FaultLocator::new(parameters),
             memory: MemoryBudget::new(&config),
             catch_up: RequestTable::new(party_count, 1, window_bytes),

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::job::Job;
 use super::mode::Transition;
-use super::resources::{JobContext, Resources};
+use super::resources::JobContext;
 use crate::context::Context;
-use crate::ids::{PartySet, PlanDigest};
+use crate::ids::PlanDigest;
 use crate::time::Timestamp;
 
 /// How much earlier than its due job a preparation ranks, in layers. It covers the preparation's
@@ -81,12 +81,12 @@ impl Scheduler {
     }
 
     /// Runs the timers of the active jobs, in their order, so that earlier jobs catch up first.
-    pub(crate) fn handle_tick(&mut self, context: &mut JobContext, healthy_parties: PartySet) {
+    pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
         let mut is_first = true;
         context.engine.memory.reset_buffered_bytes();
         for plan in self.list_active_plans() {
             if let Some(job) = self.jobs.get_mut(&plan) {
-                job.handle_tick(context, healthy_parties, is_first);
+                job.handle_tick(context, is_first);
                 is_first &= !job.state.is_running();
                 (context.engine.memory).add_buffered_bytes(job.get_buffered_bytes());
                 self.advance_preparation(context, plan);
@@ -99,17 +99,14 @@ impl Scheduler {
         (self.active_plans).retain(|plan| !self.jobs[plan].is_idle(context));
     }
 
-    pub(crate) fn check_invariants(&self, resources: &Resources) {
+    pub(crate) fn check_invariants(&self) {
         assert!((self.active_plans.iter()).all(|plan| self.jobs.contains_key(plan)));
-        let mut preparation_count = 0;
         for (plan, Job { state, .. }) in &self.jobs {
             state.check_invariants();
             let needs_events = state.is_running() || state.commit.has_pending_write();
             let is_active = self.active_plans.contains(plan);
             assert!(is_active || !needs_events, "plan {plan:?} is not scheduled");
-            preparation_count += usize::from(state.assignment.is_preparation());
         }
-        assert_eq!(preparation_count, resources.link_load.preparation_count);
     }
 
     /// Admits the stages of the jobs in their order while they fit the memory budget.

@@ -53,8 +53,6 @@ pub(crate) struct Capacity {
 #[derive(Default)]
 pub(crate) struct LinkLoad {
     layers: BTreeMap<PlanDigest, LayerDemand>,
-    /// Number of preparations that run or whose result is in memory.
-    pub preparation_count: usize,
 }
 
 impl LinkLoad {

@@ -2,58 +2,48 @@
 
 use std::time::Duration;
 
-use super::timeouts::{
-    FREEZE_RECOVERY_TIME, HopTimeout, INITIAL_HOP_TIME, MAX_HOP_TIME, REPORT_LIFETIME,
-    SUSPICION_DURATION,
-};
+use super::timeouts::{HopTimeout, INITIAL_HOP_TIME, MAX_HOP_TIME};
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
 
 /// The weight of the old estimate, relative to one new sample.
 const SMOOTHING_WEIGHT: u32 = 7;
 
-/// The local observations and the peers' reports.
+/// What this party's jobs have observed. [`super::Router`] announces it and adds the peers' reports.
 pub(crate) struct PeerHealth {
-    threshold: usize,
     hop_time: Duration,
-    resumed_at: Timestamp,
-    link_reserved_until: Timestamp,
     suspect_until: Vec<Timestamp>,
-    reports: Vec<(PartySet, Timestamp)>,
 }
 
 impl PeerHealth {
     /// Creates the state with no suspects.
-    pub(crate) fn new(party_count: usize, threshold: usize) -> Self {
+    pub(crate) fn new(party_count: usize) -> Self {
         Self {
-            threshold,
             hop_time: INITIAL_HOP_TIME,
-            resumed_at: Timestamp::default(),
-            link_reserved_until: Timestamp::default(),
             suspect_until: vec![Timestamp::default(); party_count],
-            reports: vec![Default::default(); party_count],
         }
     }
 
     /// Records the time from sending shares to having those of t+1 parties. A slow minority does
     /// not affect it, and load on all links does.
-    pub(crate) fn record_hop_time(&mut self, sent_at: Timestamp, majority_time: Timestamp) {
-        if sent_at < self.resumed_at {
-            return;
-        }
-        let sample = majority_time - sent_at;
+    pub(crate) fn record_hop_time(&mut self, sample: Duration) {
         self.hop_time =
             (self.hop_time * SMOOTHING_WEIGHT + sample.min(MAX_HOP_TIME)) / (SMOOTHING_WEIGHT + 1);
     }
 
-    /// Discards the hops that span a freeze of this process, which say nothing about the links.
-    pub(crate) fn record_resumption(&mut self, now: Timestamp) {
-        self.resumed_at = now;
+    /// Records that `parties` hold up a layer, or, for this party, that its disk or its link is slow.
+    pub(crate) fn suspect_until(&mut self, parties: PartySet, time: Timestamp) {
+        for party in parties.iter() {
+            let suspect_until = &mut self.suspect_until[party.to_index()];
+            *suspect_until = time.max(*suspect_until);
+        }
     }
 
-    /// Returns whether pieces that peers dropped during a freeze of this process may be missing.
-    pub(crate) fn has_just_resumed(&self, now: Timestamp) -> bool {
-        now - self.resumed_at < self.get_timeout(FREEZE_RECOVERY_TIME)
+    pub(crate) fn get_slow_parties(&self, now: Timestamp) -> PartySet {
+        let parties = PartySet::with_all(self.suspect_until.len()).iter();
+        parties
+            .filter(|party| self.suspect_until[party.to_index()] > now)
+            .collect()
     }
 
     /// Returns the current length of `timeout`.
@@ -61,90 +51,43 @@ impl PeerHealth {
         let HopTimeout(base_ms, hop_count) = timeout;
         Duration::from_millis(base_ms) + self.hop_time * hop_count
     }
+}
 
-    /// Records that `parties` hold up a layer, or, for this party, that its disk is slow.
-    pub(crate) fn suspect_parties(&mut self, now: Timestamp, parties: PartySet) {
-        for party in parties.iter() {
-            self.suspect_until[party.to_index()] = now + SUSPICION_DURATION;
-        }
-    }
-
-    /// Leaves this party's link to its bank's uploads until `time`, and reports the party as slow.
-    pub(crate) fn reserve_link_until(&mut self, party: PartyId, time: Timestamp) {
-        self.link_reserved_until = time;
-        let suspect_until = &mut self.suspect_until[party.to_index()];
-        *suspect_until = time.max(*suspect_until);
-    }
-
-    /// Returns whether the bank's uploads need the link.
-    pub(crate) fn is_link_reserved(&self, now: Timestamp) -> bool {
-        now < self.link_reserved_until
-    }
-
-    /// Returns whether this party keeps out of jobs, because the others are a quorum without its link.
-    pub(crate) fn is_standby(&self, now: Timestamp, healthy_parties: PartySet) -> bool {
-        self.is_link_reserved(now) && healthy_parties.len() > 2 * self.threshold
-    }
-
-    /// Returns the peers that report themselves as slow, if the others are a quorum without them.
-    pub(crate) fn get_standbys(&self, healthy_parties: PartySet) -> PartySet {
-        let is_standby = |party: &PartyId| {
-            healthy_parties.len() > 2 * self.threshold
-                && self.reports[party.to_index()].0.contains(*party)
-        };
-        let parties = PartySet::with_all(self.reports.len()) - healthy_parties;
-        parties.iter().filter(is_standby).collect()
-    }
-
-    /// Records the suspects of `sender`.
-    pub(crate) fn record_report(&mut self, now: Timestamp, sender: PartyId, suspects: PartySet) {
-        self.reports[sender.to_index()] = (suspects, now);
-    }
-
-    /// Returns the parties that this party finds slow or unresponsive.
-    pub(crate) fn get_own_suspects(
-        &self,
-        now: Timestamp,
-        party: PartyId,
-        responsive_peers: PartySet,
-    ) -> PartySet {
-        let is_slow = |party: &PartyId| self.suspect_until[party.to_index()] > now;
-        let slow_parties = PartySet::with_all(self.reports.len())
+/// Returns the `parties` that neither suspect themselves nor are suspected in more than `threshold`
+/// of the `reports`. A party whose own links are slow suspects everyone, so one report is not enough.
+pub(super) fn select_healthy_parties(
+    parties: PartySet,
+    reports: &[(PartyId, PartySet)],
+    threshold: usize,
+) -> PartySet {
+    let is_healthy = |&party: &PartyId| {
+        let mut reporters = reports
             .iter()
-            .filter(is_slow)
-            .collect();
-        (PartySet::with_all(self.reports.len()).without_party(party) - responsive_peers)
-            | slow_parties
+            .filter(|(_, suspects)| suspects.contains(party));
+        reporters.clone().count() <= threshold && reporters.all(|&(reporter, _)| reporter != party)
+    };
+    let suspects = (reports.iter()).fold(PartySet::default(), |union, report| union | report.1);
+    (parties - suspects) | (parties & suspects).iter().filter(is_healthy).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn suspicion_lasts_until_its_latest_end() {
+        let (mut health, parties) = (PeerHealth::new(4), PartySet::with_all(2));
+        health.suspect_until(parties, Timestamp(9));
+        health.suspect_until(PartySet::with_all(3), Timestamp(5));
+        let counts = [4, 5, 9].map(|time| health.get_slow_parties(Timestamp(time)).len());
+        assert_eq!(counts, [3, 2, 0]);
     }
 
-    /// Returns the responsive parties that neither suspect themselves nor are suspected by t+1
-    /// others. A party whose own links are slow suspects everyone, so one report is not enough.
-    pub(crate) fn get_healthy_parties(
-        &self,
-        now: Timestamp,
-        party: PartyId,
-        responsive_peers: PartySet,
-    ) -> PartySet {
-        let mut suspicion_counts = vec![0; self.reports.len()];
-        let parties = PartySet::with_all(self.reports.len());
-        for reporter in parties.iter() {
-            let suspects = match self.reports[reporter.to_index()] {
-                _ if reporter == party => self.get_own_suspects(now, party, responsive_peers),
-                (suspects, time) if now - time < REPORT_LIFETIME => suspects & parties,
-                _ => continue,
-            };
-            for suspect in suspects.iter() {
-                suspicion_counts[suspect.to_index()] += if suspect == reporter {
-                    self.threshold + 1
-                } else {
-                    1
-                };
-            }
-        }
-        let responsive_parties = responsive_peers | PartySet::from_iter([party]);
-        responsive_parties
-            .iter()
-            .filter(|party| suspicion_counts[party.to_index()] <= self.threshold)
-            .collect()
+    #[test]
+    fn timeouts_follow_the_hop_time_up_to_a_limit() {
+        let mut health = PeerHealth::new(4);
+        (0..100).for_each(|_| health.record_hop_time(60 * MAX_HOP_TIME));
+        let timeout = health.get_timeout(HopTimeout(0, 2));
+        assert!(MAX_HOP_TIME < timeout && timeout <= 2 * MAX_HOP_TIME);
     }
 }

@@ -1,8 +1,8 @@
 //! Pairwise reachability, and routes around cut links.
 //!
-//! Every party announces in its heartbeats which parties it hears, and passes on the announcements
-//! that the receiver does not get directly. The result is a directed graph, in which a message
-//! follows a shortest path. Routes affect only progress, never safety.
+//! Every party announces in its heartbeats which parties it hears and suspects, and passes on the
+//! announcements that the receiver does not get directly. The result is a directed graph, in which a
+//! message follows a shortest path. Routes affect only progress, never safety.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -12,9 +12,10 @@ use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
 use super::ClockOffset;
+use super::health::select_healthy_parties;
 use super::timeouts::{
-    CONGESTED_RELAY_DELAY, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INITIAL_ROUND_TRIP_TIME,
-    INTERMITTENT_DURATION, MIN_HEARTBEAT_INTERVAL, RELAY_DELAY, REPORT_ORDER_LIFETIME,
+    FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INITIAL_ROUND_TRIP_TIME,
+    MIN_HEARTBEAT_INTERVAL, RELAY_DELAY, REPORT_ORDER_LIFETIME,
 };
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -31,8 +32,8 @@ pub struct LinkReport {
     /// The reading of the host's wall clock.
     wall_time: Timestamp,
     heard_parties: PartySet,
-    /// See [`Router::is_congested`].
-    is_congested: bool,
+    /// The parties that `party` finds unresponsive or slow, which may include itself.
+    suspects: PartySet,
     /// The round-trip time between `party` and the party that has passed the report on.
     round_trip_ms: Option<u16>,
 }
@@ -40,18 +41,14 @@ pub struct LinkReport {
 #[derive(Clone, Copy, Default)]
 struct Peer {
     last_message_at: Option<Timestamp>,
-    /// When the last silence of the peer ended.
-    resumed_at: Timestamp,
-    /// When the peer was last known to hear this party.
-    last_direct_at: Timestamp,
+    /// When the peer last had a direct route, or last lost an indirect one.
+    reached_at: Timestamp,
     /// The latest report and the local time of its arrival.
     report: Option<(LinkReport, Timestamp)>,
     /// The offset of the peer's wall clock according to that report.
     clock_offset: ClockOffset,
     /// Since when every path to the peer has led through other parties.
     indirect_since: Option<Timestamp>,
-    /// When the last such period ended.
-    indirect_until: Timestamp,
     round_trip_ms: Option<u16>,
     /// The party that forwards messages to the peer.
     relay: Option<PartyId>,
@@ -60,20 +57,18 @@ struct Peer {
 /// One party's view of the links.
 pub(crate) struct Router {
     party: PartyId,
-    quorum_size: usize,
+    parameters: SharingParameters,
     clock_offset: ClockOffset,
     peers: Vec<Peer>,
     /// The round-trip time from each possible relay to each target, by relay and target.
     onward_round_trips_ms: BTreeMap<(PartyId, PartyId), u16>,
     responsive_peers: PartySet,
-    direct_peers: PartySet,
-    punctual_peers: PartySet,
-    relaying: Relaying,
+    suspects: PartySet,
+    view: PeerView<'static>,
     round_trip_times: Vec<Option<Duration>>,
     heartbeat_interval: Duration,
     next_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
-    freeze_ended_at: Option<Timestamp>,
 }
 
 /// What every component may read about the links, as of the last tick.
@@ -81,7 +76,12 @@ pub(crate) struct Router {
 pub(crate) struct PeerView<'a> {
     /// The peers whose messages arrive without a relay.
     pub direct_peers: PartySet,
-    /// The responsive peers whose direct heartbeat is not overdue by half an interval.
+    /// The responsive parties, with this one, that are not faulty, and that neither they themselves nor
+    /// t+1 others find slow.
+    pub healthy_parties: PartySet,
+    /// The parties that report themselves as slow, if the others are a quorum. They keep out of jobs.
+    pub standbys: PartySet,
+    /// The healthy peers whose direct heartbeat is not overdue by half an interval.
     pub punctual_peers: PartySet,
     /// When the last freeze of this process ended.
     pub resumed_at: Timestamp,
@@ -125,20 +125,18 @@ impl Router {
         let party_count = parameters.party_count;
         Self {
             party,
-            quorum_size: parameters.get_quorum_size(),
+            parameters,
             clock_offset: ClockOffset::default(),
             peers: vec![Peer::default(); party_count],
             onward_round_trips_ms: BTreeMap::new(),
             responsive_peers: PartySet::default(),
-            direct_peers: PartySet::default(),
-            punctual_peers: PartySet::default(),
-            relaying: Relaying::default(),
+            suspects: PartySet::default(),
+            view: PeerView::default(),
             round_trip_times: Vec::new(),
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
             next_heartbeat_at: now,
             last_event_at: now,
-            freeze_ended_at: None,
         }
     }
 
@@ -150,12 +148,9 @@ impl Router {
     /// Returns the links as of the last [`Self::update_routes`].
     pub(crate) fn get_view(&self, clock_error_seconds: i64) -> PeerView<'_> {
         PeerView {
-            direct_peers: self.direct_peers,
-            punctual_peers: self.punctual_peers,
-            resumed_at: self.freeze_ended_at.unwrap_or_default(),
-            relaying: self.relaying,
             round_trip_times: &self.round_trip_times,
             clock_error_seconds,
+            ..self.view
         }
     }
 
@@ -233,7 +228,7 @@ impl Router {
     pub(crate) fn advance_time(&mut self, now: Timestamp) -> Option<Duration> {
         let gap = now - std::mem::replace(&mut self.last_event_at, now);
         if gap > FREEZE_THRESHOLD {
-            self.freeze_ended_at = Some(now);
+            self.view.resumed_at = now;
             for peer in &mut self.peers {
                 peer.last_message_at = peer.last_message_at.map(|time| time + gap);
                 peer.report = peer.report.map(|(report, time)| (report, time + gap));
@@ -245,11 +240,7 @@ impl Router {
     /// Records that the link from `sender` works. Returns whether it was silent before.
     pub(crate) fn record_message(&mut self, now: Timestamp, sender: PartyId) -> bool {
         let previous_time = self.peers[sender.to_index()].last_message_at.replace(now);
-        let was_silent = previous_time.is_none_or(|time| !self.is_recent(now, time));
-        if was_silent && previous_time.is_some() {
-            self.peers[sender.to_index()].resumed_at = now;
-        }
-        was_silent
+        previous_time.is_none_or(|time| !self.is_recent(now, time))
     }
 
     /// Records that the connection to `peer` closed, which is faster than a timeout. The report of
@@ -271,9 +262,7 @@ impl Router {
         reports: &[LinkReport],
     ) {
         let heard_parties = self.get_heard_parties(now);
-        let was_frozen = self
-            .freeze_ended_at
-            .is_some_and(|time| self.is_recent(now, time));
+        let was_frozen = self.is_recent(now, self.view.resumed_at);
         for mut report in (reports.iter().copied()).filter(|report| report.party != self.party) {
             let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
                 continue;
@@ -320,7 +309,7 @@ impl Router {
             time: now,
             wall_time: self.clock_offset.to_wall_time(now),
             heard_parties,
-            is_congested: self.is_congested(now),
+            suspects: self.suspects,
             round_trip_ms: None,
         };
         let receiver_report = self.get_report(now, receiver);
@@ -349,7 +338,7 @@ impl Router {
         // Parties start the search at different indices, which spreads the forwarding load.
         let rotation = unreached.partition_point(|report| report.party < self.party);
         unreached.rotate_left(rotation);
-        unreached.sort_by_key(|report| report.is_congested);
+        unreached.sort_by_key(|report| !self.view.healthy_parties.contains(report.party));
         let mut next_hops = vec![None; self.peers.len()];
         let mut queue = VecDeque::from([self.party]);
         while let Some(sender) = queue.pop_front() {
@@ -366,33 +355,23 @@ impl Router {
 
         let mut changes = RouteChanges::default();
         let previous_peers = std::mem::take(&mut self.responsive_peers);
-        let is_congested = self.is_congested(now);
         let is_indirect = |(index, hop): (usize, &Option<PartyId>)| {
             hop.is_some_and(|hop| hop.to_index() != index)
         };
         let needs_relays = next_hops.iter().enumerate().any(is_indirect)
-            && self.find_clique(now).len() < self.quorum_size;
+            && self.find_clique(now).len() < self.parameters.get_quorum_size();
         for party in PartySet::with_all(self.peers.len()).iter() {
             let next_hop = next_hops[party.to_index()];
             let relay = (next_hop.filter(|&hop| hop != party))
                 .map(|hop| self.find_fastest_relay(now, party).unwrap_or(hop));
             let peer = &mut self.peers[party.to_index()];
-            if relay.is_none() && peer.indirect_since.is_some() {
-                peer.indirect_until = now;
+            if next_hop == Some(party) || (relay.is_none() && peer.indirect_since.is_some()) {
+                peer.reached_at = now;
             }
             peer.indirect_since = relay.map(|_| peer.indirect_since.unwrap_or(now));
-            if next_hop == Some(party) {
-                peer.last_direct_at = now;
-            }
-            let may_be_delayed = now - peer.last_direct_at < CONGESTED_RELAY_DELAY
-                && (is_congested || peer.report.is_some_and(|(report, _)| report.is_congested));
             let has_waited = (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY);
-            let was_reached = peer.relay.is_some()
-                || now - peer.last_direct_at.max(peer.indirect_until) < RELAY_DELAY;
-            let relay = relay.filter(|_| match needs_relays {
-                true => has_waited || was_reached,
-                false => has_waited && !may_be_delayed,
-            });
+            let was_reached = peer.relay.is_some() || now - peer.reached_at < RELAY_DELAY;
+            let relay = relay.filter(|_| has_waited || (needs_relays && was_reached));
             if std::mem::replace(&mut peer.relay, relay) != relay {
                 changes.rerouted_peers.insert(party);
             }
@@ -401,13 +380,48 @@ impl Router {
             }
         }
         changes.returned_peers = self.responsive_peers - previous_peers;
+        self.view.direct_peers = self.get_heard_parties(now);
+        self.view.relaying = self.get_relaying(now);
+        changes
+    }
+
+    /// Combines `slow_parties`, which this party has observed, with the reports of the peers. A change
+    /// of its own suspects makes the next heartbeat due.
+    pub(crate) fn update_health(
+        &mut self,
+        now: Timestamp,
+        slow_parties: PartySet,
+        faulty_parties: PartySet,
+    ) {
+        let parties = PartySet::with_all(self.peers.len());
+        let responsive_parties = self.responsive_peers | PartySet::from_iter([self.party]);
+        let suspects = (parties - responsive_parties) | slow_parties;
+        if std::mem::replace(&mut self.suspects, suspects) != suspects {
+            self.next_heartbeat_at = now;
+        }
+        let reports = parties.iter().flat_map(|party| self.get_report(now, party));
+        let reports: Vec<_> = reports
+            .map(|report| (report.party, report.suspects))
+            .chain([(self.party, suspects)])
+            .collect();
+        let healthy_parties = select_healthy_parties(
+            responsive_parties - faulty_parties,
+            &reports,
+            self.parameters.threshold,
+        );
+        // The heartbeats of a party with a saturated link are late, so its last report stays valid.
+        let is_standby = |&party: &PartyId| match self.peers[party.to_index()].report {
+            _ if healthy_parties.len() < self.parameters.get_quorum_size() => false,
+            Some((report, _)) => report.suspects.contains(party),
+            None => party == self.party && suspects.contains(party),
+        };
         let is_punctual = |peer: &PartyId| {
             let last_message_at = self.peers[peer.to_index()].last_message_at;
             last_message_at.is_some_and(|time| now - time <= self.heartbeat_interval * 3 / 2)
         };
-        self.punctual_peers = self.responsive_peers.iter().filter(is_punctual).collect();
-        (self.direct_peers, self.relaying) = (self.get_heard_parties(now), self.get_relaying(now));
-        changes
+        self.view.standbys = parties.iter().filter(is_standby).collect();
+        self.view.punctual_peers = healthy_parties.iter().filter(is_punctual).collect();
+        self.view.healthy_parties = healthy_parties;
     }
 
     /// Returns the relay with the shortest round trip to `target`, if a single relay reaches it.
@@ -427,7 +441,8 @@ impl Router {
                     Some(time_ms) => time_ms + time_ms / 3 + MIN_RELAY_GAIN_MS,
                     None => u32::MAX,
                 };
-            (relay.is_congested, cost_ms, relay.party < self.party)
+            let is_slow = !self.view.healthy_parties.contains(relay.party);
+            (is_slow, cost_ms, relay.party < self.party)
         });
         Some(fastest?.party)
     }
@@ -443,15 +458,6 @@ impl Router {
             .iter()
             .filter(is_heard)
             .collect()
-    }
-
-    /// Returns whether more of this party's links are intermittent than steady. Packet loss on its
-    /// access link interrupts all of them in turn, whereas a cut leaves the others steady.
-    fn is_congested(&self, now: Timestamp) -> bool {
-        let intermittent_peers: PartySet = (PartySet::with_all(self.peers.len()).iter())
-            .filter(|peer| now - self.peers[peer.to_index()].resumed_at < INTERMITTENT_DURATION)
-            .collect();
-        intermittent_peers.len() > (self.get_heard_parties(now) - intermittent_peers).len()
     }
 
     fn get_report(&self, now: Timestamp, party: PartyId) -> Option<LinkReport> {

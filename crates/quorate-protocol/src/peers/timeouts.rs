@@ -9,19 +9,12 @@ pub(super) const HEARTBEAT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(
 /// Unless the quorum needs it, a peer is sent to through a relay only after its direct link has failed
 /// for this long. So is a peer that returns, because the nearest parties hear it first.
 pub(super) const RELAY_DELAY: Duration = Duration::from_millis(600);
-/// While either end is congested and a quorum has direct links, a relay is used only after this long.
-/// The relay would feed the same bottleneck, with copies that the sender cannot cancel.
-pub(super) const CONGESTED_RELAY_DELAY: Duration = Duration::from_secs(10);
-/// A link counts as intermittent for this long after a silence has ended.
-pub(super) const INTERMITTENT_DURATION: Duration = Duration::from_secs(3);
-/// After this long, the time in a report no longer rejects other reports. It may have been wrong.
+/// A report is ignored if it precedes a known one by at most this long.
 pub(super) const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
 /// A longer gap between two events means that this process was frozen.
 pub(super) const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 /// A party stays suspect for this long after it was last late, so that it does not flap.
 pub(crate) const SUSPICION_DURATION: Duration = Duration::from_secs(5);
-/// A peer's list of suspects is ignored after this long.
-pub(crate) const REPORT_LIFETIME: Duration = Duration::from_millis(2500);
 pub(crate) const INITIAL_HOP_TIME: Duration = Duration::from_millis(60);
 pub(crate) const MAX_HOP_TIME: Duration = Duration::from_secs(1);
 /// After a freeze, the timers wait this long for the messages in the socket buffers.
@@ -40,6 +33,9 @@ pub(crate) const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// The shortest timeout of a request. It doubles while no source delivers anything.
 pub(crate) const SILENT_LINK_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(32);
+
+/// A member whose reported layer trails by more than this many does not keep up.
+pub(crate) const MAX_LAG_LAYER_COUNT: u32 = 3;
 
 /// A number of milliseconds plus a number of typical hops, so that it grows with the load.
 #[derive(Clone, Copy)]

@@ -85,7 +85,7 @@ impl Runs {
         (resources.engine).admit_preparations(&mut demands, resources.inputs.get_early_bytes());
         let view = ClusterView {
             continuity: resources.directory.get_registers().get_continuity(),
-            preferred_dealers: resources.engine.get_preferred_dealers(context),
+            preferred_dealers: context.peer_view.healthy_parties,
         };
         (resources.preparations).advance_jobs(context, &mut resources.content, &view, &demands);
         while let Some(event) = resources.preparations.poll_event() {

@@ -183,10 +183,6 @@ impl RandomnessMode for DealtMode {
         self.handoff.find_sources(context, job)
     }
 
-    fn has_peer_result(&self, _: &Context, _: &JobState) -> bool {
-        (self.handoff.get_target()).is_some_and(|target| target.is_result)
-    }
-
     /// While no party reports a snapshot, the base can only be the inputs, so the first segments are
     /// dealt during its decision.
     fn may_execute(&self, context: &Context, job: &JobState) -> bool {

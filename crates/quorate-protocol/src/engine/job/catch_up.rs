@@ -12,7 +12,8 @@ use crate::engine::progress::Position;
 use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{
-    BARE_QUORUM_LAG_TIMEOUT, CERTIFICATE_TIMEOUT, LAG_TIMEOUT, PIECE_TIMEOUT, VOTE_TIMEOUT,
+    BARE_QUORUM_LAG_TIMEOUT, CERTIFICATE_TIMEOUT, FREEZE_RECOVERY_TIME, LAG_TIMEOUT, PIECE_TIMEOUT,
+    VOTE_TIMEOUT,
 };
 use crate::retry::Backoff;
 use crate::time::Timestamp;
@@ -106,7 +107,8 @@ impl CatchUp {
         let (now, peers, attempt) = (context.now, context.responsive_peers, job.channel.attempt);
         let (next_layer, leading_layer) = (layers.get_opened_count(), job.get_leading_layer(peers));
         let health = &context.engine.health;
-        if now < self.gap_until || health.has_just_resumed(now) {
+        let recovered_at = context.peer_view.resumed_at + health.get_timeout(FREEZE_RECOVERY_TIME);
+        if now < self.gap_until.max(recovered_at) {
             self.missed_layer_count = leading_layer;
         }
         let lag_count = leading_layer - next_layer;

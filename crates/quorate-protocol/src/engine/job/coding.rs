@@ -8,15 +8,15 @@ use crate::engine::resources::JobContext;
 use crate::engine::wire_form::{Capacity, LayerDemand, WireForm};
 use crate::ids::{PartyId, PartySet};
 
-/// The announced layer of a member that keeps up trails this party's by at most this many.
-const MAX_ANNOUNCEMENT_LAG: u32 = 2;
+/// A preparation that no job waits for is coded, unless that would save less than this.
+const MAX_BACKGROUND_EXTRA_BYTES: usize = 64 << 10;
 
 /// Returns the members that are likely to send their shares of `layer` in time.
 fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
     let is_lag_visible = context.engine.mode.layer_announcement_interval.is_zero();
     let is_current = |&peer: &PartyId| {
-        let peer_layer = job.reports.get_progress(peer).map_or(0, |peer| peer.layer);
-        !is_lag_visible || peer_layer >= layer.saturating_sub(MAX_ANNOUNCEMENT_LAG)
+        let progress = job.reports.get_progress(peer).unwrap_or_default();
+        !is_lag_visible || !progress.is_lagging(layer)
     };
     let members = (job.receivers & context.responsive_peers).iter();
     members.filter(is_current).chain([context.party]).collect()
@@ -43,23 +43,18 @@ pub(crate) fn choose_coding(
     let senders = find_senders(context, job, layer);
     let is_degraded = is_degraded(context, job, layer);
     let (engine, quorum_size) = (&*context.engine, context.parameters.get_quorum_size());
-    // A preparation has to end before its job is due, and shares the links with the uploads of
-    // all jobs that have one.
-    let (is_traffic_limited, hop_divisor) = match *job.assignment.program {
-        _ if job.is_background => (!is_degraded, engine.link_load.preparation_count),
-        Program::Report(_) => (!is_degraded, 1),
-        _ => (false, 1),
+    let max_extra_bytes = match *job.assignment.program {
+        _ if job.is_background => MAX_BACKGROUND_EXTRA_BYTES,
+        Program::Report(_) if !is_degraded => engine.config.coding_threshold_bytes,
+        _ => usize::MAX,
     };
     let capacity = Capacity {
         quorum_size,
         sender_count: senders.len().clamp(quorum_size, engine.committee_size),
         committee_size: engine.committee_size,
         is_degraded,
-        hop_bytes: engine.config.hop_bytes / hop_divisor.max(1),
-        max_extra_bytes: match is_traffic_limited {
-            true => engine.config.coding_threshold_bytes,
-            false => usize::MAX,
-        },
+        hop_bytes: engine.config.hop_bytes,
+        max_extra_bytes,
     };
     match engine.link_load.choose_form(plan, demand, capacity) {
         WireForm::Direct => Coding::Direct,

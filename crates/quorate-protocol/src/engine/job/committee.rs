@@ -16,11 +16,10 @@ use crate::engine::resources::JobContext;
 use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{
     ESCALATION_INTERVAL, HANDOFF_TIMEOUT, LATE_PIECE_TIMEOUT, STALLED_JOB_TIMEOUT,
+    SUSPICION_DURATION,
 };
 use crate::time::Timestamp;
 
-/// A member this many layers behind the leading one no longer counts.
-const MAX_LAG_LAYER_COUNT: u32 = 3;
 /// A job that has been due for longer may have been run by the peers already.
 const STALE_JOB_AGE: Duration = Duration::from_secs(3);
 /// How long a party listens for the peers' progress in such a job before it computes.
@@ -68,12 +67,7 @@ impl Committee {
             is_handoff_counted: false,
             serving_members: PartySet::default(),
             receivers: if size == party_count && !assignment.is_preparation() {
-                let healthy_parties = context.engine.health.get_healthy_parties(
-                    context.now,
-                    context.party,
-                    context.responsive_peers,
-                );
-                context.peers - context.engine.health.get_standbys(healthy_parties)
+                context.peers - context.peer_view.standbys
             } else {
                 PartySet::default()
             },
@@ -152,7 +146,7 @@ impl Committee {
         context: &mut JobContext,
         job: &JobView,
         layers: &Layers,
-        healthy_parties: PartySet,
+
         is_first: bool,
     ) -> CommitteeChange {
         let (now, party, party_count) = (context.now, self.party, self.joined_at.len());
@@ -176,19 +170,18 @@ impl Committee {
         let established_members =
             self.get_members(now, context.engine.health.get_timeout(HANDOFF_TIMEOUT));
         let lagging_members = job.reports.find_peers(established_members, |peer| {
-            peer.attempt > job.channel.attempt
-                || peer.layer < leading_layer.saturating_sub(MAX_LAG_LAYER_COUNT)
+            peer.attempt > job.channel.attempt || peer.is_lagging(leading_layer)
         });
         self.suspect_late_members(context, job, layers, established_members);
-        let serving_members = (members & healthy_parties) - lagging_members;
-        let candidates = self.select_candidates(context, job, healthy_parties, serving_members);
+        let serving_members = (members & context.peer_view.healthy_parties) - lagging_members;
+        let candidates = self.select_candidates(context, job, serving_members);
 
         // Whatever the views are, the first job in the order gets every party if it does not move.
         let is_stalled = is_first
             && now - self.leading_layer.1 > context.engine.health.get_timeout(STALLED_JOB_TIMEOUT);
         let has_all_parties = self.size == party_count;
         let is_selected = (has_all_parties || candidates.contains(party))
-            && !context.engine.health.is_standby(now, healthy_parties);
+            && !context.peer_view.standbys.contains(party);
         if !self.is_member() && (is_stalled || is_selected) {
             self.joined_at[party.to_index()] = Some(now);
             change.is_takeover =
@@ -207,7 +200,7 @@ impl Committee {
         // A party on a slow link may never get the bundles of a preparation.
         let expected_members = match job.is_background {
             true => members,
-            false => members | (candidates - context.engine.health.get_standbys(healthy_parties)),
+            false => members | (candidates - context.peer_view.standbys),
         };
         change.new_receivers = expected_members.without_party(party) - self.receivers;
         self.receivers = self.receivers | change.new_receivers;
@@ -220,7 +213,7 @@ impl Committee {
         &mut self,
         context: &JobContext,
         job: &JobView,
-        healthy_parties: PartySet,
+
         serving_members: PartySet,
     ) -> PartySet {
         let vacancy_count = self.size.saturating_sub(serving_members.len());
@@ -233,6 +226,7 @@ impl Committee {
         let first = (job.channel.plan.0.to_prefix() % self.joined_at.len() as u64) as usize;
         let members = self.get_members(context.now, Duration::ZERO);
         let mut parties = Vec::from_iter((context.get_responsive_parties() - members).iter());
+        let healthy_parties = context.peer_view.healthy_parties;
         parties.sort_by_key(|&party| (!healthy_parties.contains(party), party.to_index() < first));
         parties.truncate(vacancy_count.saturating_add(extra_count));
         PartySet::from_iter(parties)
@@ -263,7 +257,8 @@ impl Committee {
                     peer.handoff_count == 0
                 });
             let late_members = (established_members | initial_members) - senders;
-            (context.engine.health).suspect_parties(now, late_members.without_party(self.party));
+            (context.engine.health)
+                .suspect_until(late_members & context.peers, now + SUSPICION_DURATION);
         }
     }
 }

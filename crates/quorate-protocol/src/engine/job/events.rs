@@ -13,6 +13,7 @@ use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::{JobOutput, SnapshotSource};
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::SUSPICION_DURATION;
 use crate::storage::{ReadResult, WriteError, WriteId};
 
 /// A peer drops a preparation without notice, so its progress in one is valid only for this long.
@@ -177,12 +178,7 @@ impl Job {
     }
 
     /// Runs the timers. `is_first` tells whether no running job ranks before this one.
-    pub(crate) fn handle_tick(
-        &mut self,
-        context: &mut JobContext,
-        healthy: PartySet,
-        is_first: bool,
-    ) {
+    pub(crate) fn handle_tick(&mut self, context: &mut JobContext, is_first: bool) {
         let (now, party, state) = (context.now, context.party, &mut self.state);
         if state.outcome.get_failure().is_some() {
             return;
@@ -190,33 +186,29 @@ impl Job {
         if state.assignment.is_preparation() {
             (state.reports).expire_reports(now, PREPARATION_PROGRESS_LIFETIME);
         }
-        (state.reports).set_unhealthy_peers(context.responsive_peers - healthy);
         self.follow_peers(context);
-        self.update_members(context, healthy, is_first);
+        self.update_members(context, is_first);
         if let (job, Some(run), ..) = self.state.borrow_components(context) {
-            run.openings.update_relaying(context, &job, healthy);
+            run.openings.update_relaying(context, &job);
         }
         if self.state.commit.is_disk_slow(now) {
-            (context.engine.health).suspect_parties(now, PartySet::from_iter([party]));
+            (context.engine.health)
+                .suspect_until(PartySet::from_iter([party]), now + SUSPICION_DURATION);
         }
         self.notify_mode(context, ModeEvent::Tick { is_first });
-        let next_attempt = self.request_data(context, healthy);
+        let next_attempt = self.request_data(context);
         self.follow_attempt(context, next_attempt);
         self.advance_state(context);
     }
 
     /// Updates the committee, and sends its new members what they have missed.
-    pub(crate) fn update_members(
-        &mut self,
-        context: &mut JobContext,
-        healthy: PartySet,
-        is_first: bool,
-    ) {
-        if !self.mode.has_peer_result(context, &self.state)
+    pub(crate) fn update_members(&mut self, context: &mut JobContext, is_first: bool) {
+        let target = self.mode.find_target(context, &self.state);
+        if target.is_none_or(|target| !target.is_result)
             && let (job, Some(run), _, committee) = self.state.borrow_components(context)
         {
             let layers = run.openings.get_layers();
-            let change = committee.update_members(context, &job, layers, healthy, is_first);
+            let change = committee.update_members(context, &job, layers, is_first);
             if change.is_takeover {
                 run.catch_up.expect_gap(context.now);
             }
@@ -290,9 +282,9 @@ impl Job {
     }
 
     /// Requests what this party lacks. Returns a peer's later attempt if this one has stalled.
-    fn request_data(&mut self, context: &mut JobContext, healthy: PartySet) -> Option<Attempt> {
+    fn request_data(&mut self, context: &mut JobContext) -> Option<Attempt> {
         let is_member = self.state.committee.is_member();
-        let is_standby = !is_member && context.engine.health.is_standby(context.now, healthy);
+        let is_standby = !is_member && context.peer_view.standbys.contains(context.party);
         if self.state.commit.is_reading() || is_standby {
             return None;
         }

@@ -84,7 +84,7 @@ impl Job {
         // A stored result can become committed after this party has started the next epoch.
         !state.is_running()
             && (state.assignment.is_preparation() || state.commit.is_settled())
-            && !self.is_acquiring_snapshot(context)
+            && !self.is_superseded(context)
     }
 
     /// Returns whether the job needs `layer` now or next. Faster members send the next layer before
@@ -124,8 +124,8 @@ impl Job {
             size_bytes: run.executor.get_memory_bytes()? + self.get_segment_bytes().1,
             is_evaluating: run.executor.is_evaluating(),
         };
-        let is_superseded = !demand.is_evaluating && self.is_acquiring_snapshot(context);
-        (state.committee.is_member() && !is_waiting && !is_superseded).then_some(demand)
+        let is_skipped = !demand.is_evaluating && self.is_superseded(context);
+        (state.committee.is_member() && !is_waiting && !is_skipped).then_some(demand)
     }
 
     /// Admits or preempts the job.
@@ -158,7 +158,7 @@ impl Job {
                 _ => state.numbering.get_first_epoch(state.attempt).0,
             },
             is_restoring: state.commit.is_reading()
-                || self.is_acquiring_snapshot(context)
+                || self.is_superseded(context)
                 || (self.mode.lacks_base() && !self.mode.may_execute(context, state)),
         })
     }
@@ -175,7 +175,8 @@ impl Job {
         })
     }
 
-    fn is_acquiring_snapshot(&self, context: &Context) -> bool {
+    /// Returns whether a snapshot of the peers replaces this party's own work.
+    fn is_superseded(&self, context: &Context) -> bool {
         self.mode.find_target(context, &self.state).is_some()
     }
 }

@@ -80,8 +80,14 @@ impl Openings {
         if kind == PieceKind::Value {
             tracing::debug!(plan = ?job.channel.plan, layer, source = %sender, "layer opened");
             let sent = self.last_sent.take_if(|(sent, _)| *sent == layer);
-            if let Some(((_, sent_at), majority_time)) = sent.zip(majority_time) {
-                (context.engine.health).record_hop_time(sent_at, majority_time);
+            // A hop that spans a freeze of this process says nothing about the links.
+            if let Some(((_, sent_at), majority_time)) = sent.zip(majority_time)
+                && sent_at >= context.peer_view.resumed_at
+            {
+                context
+                    .engine
+                    .health
+                    .record_hop_time(majority_time - sent_at);
             }
             let key = (job.channel.plan, CatchUpItem::Value(layer));
             context.engine.catch_up.finish_request(now, &key, sender);
@@ -177,12 +183,7 @@ impl Openings {
     /// Sends pieces through relays only while the job has no quorum without them. A congested link
     /// delays heartbeats and then looks like a cut one, and a relay would feed the same queue. A
     /// member without the pieces pulls the opened values, at the rate that its link allows.
-    pub(crate) fn update_relaying(
-        &mut self,
-        context: &mut JobContext,
-        job: &JobView,
-        healthy: PartySet,
-    ) {
+    pub(crate) fn update_relaying(&mut self, context: &mut JobContext, job: &JobView) {
         let relaying = context.peer_view.relaying;
         // The first layer starts before the members have announced themselves.
         let members = match job.get_leading_layer(context.responsive_peers) {
@@ -190,7 +191,7 @@ impl Openings {
             _ => job.serving_members,
         };
         let has_direct_quorum = !context.engine.mode.has_private_masks
-            && context.is_quorum(relaying.clique & healthy & members);
+            && context.is_quorum(relaying.clique & context.peer_view.healthy_parties & members);
         let is_relayed = !relaying.relayed_peers.is_empty() && !has_direct_quorum;
         if !std::mem::replace(&mut self.is_relayed, is_relayed) && is_relayed {
             let receivers = job.receivers & relaying.relayed_peers;
@@ -250,7 +251,7 @@ fn send_piece(context: &mut JobContext, job: &JobView, receivers: PartySet, piec
     });
     let lagging_peers = (job.reports)
         .find_peers(context.peer_view.relaying.relayed_peers, |peer| {
-            peer.attempt == attempt && peer.layer < layer.saturating_sub(2)
+            peer.attempt == attempt && peer.is_lagging(layer)
         });
     (job.channel).send_piece(context, receivers - finished_peers - lagging_peers, piece);
 }

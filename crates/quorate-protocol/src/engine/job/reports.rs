@@ -16,8 +16,6 @@ pub(crate) struct PeerReports {
     parameters: SharingParameters,
     numbering: AttemptNumbering,
     reports: Vec<Report>,
-    /// The responsive peers that were not healthy at the last tick.
-    unhealthy_peers: PartySet,
 }
 
 #[derive(Clone, Default)]
@@ -34,7 +32,6 @@ impl PeerReports {
             parameters,
             numbering,
             reports: vec![Report::default(); parameters.party_count],
-            unhealthy_peers: PartySet::default(),
         }
     }
 
@@ -58,10 +55,6 @@ impl PeerReports {
         for report in &mut self.reports {
             (report.progress).take_if(|_| now - report.received_at > lifetime);
         }
-    }
-
-    pub(crate) fn set_unhealthy_peers(&mut self, peers: PartySet) {
-        self.unhealthy_peers = peers;
     }
 
     pub(crate) fn get_progress(&self, peer: PartyId) -> Option<Progress> {
@@ -169,7 +162,7 @@ impl PeerReports {
     /// Returns this party and the healthy peers, or all responsive parties if those are no quorum.
     fn get_available_parties(&self, context: &Context) -> PartySet {
         let responsive_parties = context.responsive_peers | PartySet::from_iter([context.party]);
-        Some(responsive_parties - self.unhealthy_peers)
+        Some(context.peer_view.healthy_parties)
             .filter(|parties| parties.len() >= self.parameters.get_quorum_size())
             .unwrap_or(responsive_parties)
     }

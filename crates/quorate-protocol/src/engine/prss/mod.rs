@@ -69,11 +69,6 @@ impl RandomnessMode for PrssMode {
         })
     }
 
-    fn has_peer_result(&self, context: &Context, job: &JobState) -> bool {
-        let is_result = |position: &Position| position.is_result;
-        (job.reports.find_corroborated_position(context, is_result)).is_some()
-    }
-
     fn may_execute(&self, context: &Context, job: &JobState) -> bool {
         !job.lacks_dealers() && self.find_target(context, job).is_none()
     }

@@ -105,7 +105,7 @@ fn committee_is_joined_as_soon_as_a_quorum_lacks_the_result() {
             };
             let memberships = [1, 2].map(|peer| {
                 job.handle_progress(context, PartyId(peer), progress);
-                job.update_members(context, context.get_responsive_parties(), false);
+                job.update_members(context, false);
                 job.state.committee.is_member()
             });
             assert_eq!(memberships, [false, !has_result]);

@@ -1,4 +1,4 @@
-//! Four routers that exchange heartbeats over cut and congested links.
+//! Four routers that exchange heartbeats over cut links.
 
 use super::*;
 use crate::time::TICK_INTERVAL;
@@ -26,6 +26,7 @@ fn run_routers_for(
         for sender in PartySet::with_all(4).iter() {
             routers[sender.to_index()].advance_time(now);
             routers[sender.to_index()].update_routes(now);
+            routers[sender.to_index()].update_health(now, PartySet::default(), PartySet::default());
             for receiver in routers[sender.to_index()]
                 .poll_heartbeat_receivers(now, false)
                 .iter()
@@ -105,45 +106,13 @@ fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
         party: PartyId(3),
         time: now,
         heard_parties: PartySet::from_iter([PartyId(1)]),
-        is_congested: false,
+        suspects: PartySet::default(),
         round_trip_ms: None,
     };
     routers[0].handle_heartbeat(now, PartyId(3), &[report]);
     assert!(routers[0].update_routes(now).rerouted_peers.is_empty());
     assert!(routers[0].get_responsive_peers().contains(PartyId(3)));
     assert_eq!(routers[0].get_relay(PartyId(3)), None);
-}
-
-/// Returns whether a congested party hears `sender`. Each link is silent for 0.5 s per second.
-fn is_heard_under_congestion(elapsed_ms: u128, sender: u8) -> bool {
-    (elapsed_ms + 300 * u128::from(sender)) % 1000 < 500
-}
-
-#[test]
-fn congested_party_gets_a_relay_only_after_a_long_silence() {
-    let get_relay_after = |duration_ms| {
-        let (routers, _) = run_routers_for(duration_ms, |elapsed_ms, sender, receiver| {
-            match (sender, receiver) {
-                (0, 3) => elapsed_ms < 2000,
-                (_, 3) => is_heard_under_congestion(elapsed_ms, sender),
-                _ => true,
-            }
-        });
-        routers[0].get_relay(PartyId(3))
-    };
-    assert_eq!(
-        [4000, 11_000, 13_000].map(get_relay_after),
-        [None, None, Some(PartyId(1))]
-    );
-}
-
-#[test]
-fn congested_party_is_the_last_choice_of_relay() {
-    let (routers, _) = run_routers_for(3000, |elapsed_ms, sender, receiver| match receiver {
-        1 => is_heard_under_congestion(elapsed_ms, sender),
-        _ => (sender, receiver) != (0, 3),
-    });
-    assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(2)));
 }
 
 #[test]
@@ -169,7 +138,7 @@ fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
                 party,
                 time: now,
                 heard_parties: peers,
-                is_congested: false,
+                suspects: PartySet::default(),
                 round_trip_ms: None,
             };
             routers[0].handle_heartbeat(now, party, &[report]);
@@ -248,4 +217,48 @@ fn party_that_restarts_with_an_earlier_clock_is_reached_through_a_relay() {
         routers[0].update_routes(now);
     }
     assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(1)));
+}
+
+/// Makes `reporter` find `suspect` slow, and returns the view of party 0 after its heartbeat.
+fn report_suspect(
+    routers: &mut [Router],
+    now: Timestamp,
+    reporter: u8,
+    suspect: u8,
+) -> PeerView<'static> {
+    let router = &mut routers[usize::from(reporter)];
+    router.update_health(
+        now,
+        PartySet::from_iter([PartyId(suspect)]),
+        PartySet::default(),
+    );
+    assert!(!router.poll_heartbeat_receivers(now, false).is_empty());
+    let reports = router.build_heartbeat(now, PartyId(0));
+    routers[0].handle_heartbeat(now, PartyId(reporter), &reports);
+    routers[0].update_health(now, PartySet::default(), PartySet::default());
+    routers[0].update_routes(now);
+    routers[0].view
+}
+
+#[test]
+fn party_that_t_plus_one_others_find_slow_is_unhealthy_and_the_last_choice_of_relay() {
+    let (mut routers, now) = run_routers(|sender, receiver| (sender, receiver) != (0, 3));
+    for (reporter, is_healthy, relay) in [(2, true, 1), (3, false, 2)] {
+        let view = report_suspect(&mut routers, now, reporter, 1);
+        assert_eq!(view.healthy_parties.contains(PartyId(1)), is_healthy);
+        assert_eq!(view.punctual_peers.contains(PartyId(1)), is_healthy);
+        assert_eq!(routers[0].get_relay(PartyId(3)), Some(PartyId(relay)));
+        assert!(view.standbys.is_empty());
+    }
+}
+
+#[test]
+fn party_that_reports_itself_is_a_standby_only_while_the_others_are_a_quorum() {
+    let (mut routers, now) = run_routers(|_, _| true);
+    let counts = [1, 2].map(|party| {
+        report_suspect(&mut routers, now, party, party)
+            .standbys
+            .len()
+    });
+    assert_eq!(counts, [1, 0]);
 }
