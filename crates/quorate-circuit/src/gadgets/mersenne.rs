@@ -45,6 +45,8 @@ pub fn sum_columns_modulo_prime(
     reader: SumReader,
 ) -> Vec<NodeId> {
     let length = builder.get_length(columns[0][0]);
+    let zero = builder.create_constant(0, length);
+    insert_half_adders(&mut columns, zero);
     let mut layer = 0;
     while columns.iter().any(|column| column.len() > 2) {
         for bit in 0..PRIME_BIT_COUNT {
@@ -59,13 +61,27 @@ pub fn sum_columns_modulo_prime(
         }
         layer += 1;
     }
-    let zero = builder.create_constant(0, length);
     columns.iter_mut().for_each(|column| column.resize(2, zero));
     // With a carry of 1 into the top column, the carry out of it is that of `compute_end_around_carry`.
     columns.rotate_right(1);
     columns.truncate(1 + bit_count);
     let one = builder.create_constant(1, length);
     sum_columns_with_carry(builder, columns, Some(one), length, reader).split_off(1)
+}
+
+/// Adds `zero` to each column that has an odd number of planes with the carries into it. Its first adder
+/// is then a half adder, and its last one does not wait for the last of those carries.
+fn insert_half_adders(columns: &mut [Vec<NodeId>], zero: NodeId) {
+    let count_adders = |carry_count: usize, column: &Vec<NodeId>| {
+        (carry_count + column.len()).saturating_sub(1) / 2
+    };
+    let mut carry_count = columns.iter().fold(0, count_adders);
+    for column in columns {
+        if (carry_count + column.len()) % 2 == 1 {
+            column.insert(0, zero);
+        }
+        carry_count = count_adders(carry_count, column);
+    }
 }
 
 /// Returns whether two integers with these `top_bits` add up to `x + p` and not to `x`.
