@@ -182,6 +182,7 @@ mod tests {
             as_of: None,
             series: None,
             waits_for_deadline: false,
+            is_filtered_first: false,
             origin: Origin::Creation,
         };
         let definition = Definition {

@@ -36,6 +36,9 @@ pub struct Specification {
     pub id: JobId,
     /// The postcard encoding of the [`Program`].
     pub program: ContentId,
+    /// Whether a user's program runs as [`CustomProgram::to_filtered`]. The choice is not part of the
+    /// program, whose digest banks approve. A report has its algorithm in its parameters.
+    pub is_filtered_first: bool,
     /// The counterparty list, which parties store and never interpret.
     pub counterparties: Option<ContentId>,
     /// The only members that get the result.
@@ -160,6 +163,11 @@ impl Specification {
 
     /// Returns whether `requested` has the options that this specification was created with.
     pub fn is_repeated_by(&self, requested: &Self) -> bool {
+        // A client of another version may have chosen other stages for the same program.
+        let requested = &Self {
+            is_filtered_first: self.is_filtered_first,
+            ..requested.clone()
+        };
         let mut upgraded = self.clone();
         // The default alignment of release 0.1.0 stands for the current default.
         if let Some(series) = &mut upgraded.series
@@ -237,7 +245,18 @@ impl Specification {
                 return Err(SpecificationError::View(name));
             }
         }
-        Ok(program)
+        self.select_stages(program)
+    }
+
+    /// Applies [`Self::is_filtered_first`] to the decoded `program`.
+    pub fn select_stages(&self, program: Program) -> Result<Program, SpecificationError> {
+        let selected = match &program {
+            _ if !self.is_filtered_first => Some(program),
+            Program::Custom(custom) => custom.to_filtered().map(Program::Custom),
+            Program::Report(_) | Program::ReportSet(_) => None,
+        };
+        let cause = "is_filtered_first is set, but no top-k operation can filter first";
+        selected.ok_or_else(|| SpecificationError::Program(cause.to_owned()))
     }
 }
 

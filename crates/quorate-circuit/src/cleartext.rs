@@ -46,7 +46,7 @@ pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
         let layout = bit_layout.unwrap_or_else(|| program.get_input_layout(bank));
         evaluator.set_bundle(InputSource::Bank(bank), &layout, parts);
     }
-    if let Program::Report(parameters) = program {
+    if let Some(parameters) = program.get_bundle_parameters() {
         let (layout, mut rng) = (
             parameters.get_dealer_layout(context.threshold),
             StdRng::seed_from_u64(0),

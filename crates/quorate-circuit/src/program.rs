@@ -1,5 +1,6 @@
 //! Programs: what a job computes, as a deterministic sequence of stages.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,8 +10,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::custom::CustomProgram;
-use crate::report::filter_first::{self, FilterFirst};
+use crate::custom::{CustomProgram, FilteredPlan};
+use crate::report::filter_first::{self, FilteredReport};
 use crate::report::{self, ReportParameters, ReportSet, RowMap};
 use crate::stage::{Release, Stage, Step, VariableId};
 
@@ -52,7 +53,7 @@ pub struct ProgramContext {
     pub phase: Phase,
 }
 
-/// A part of a program. Only one with a [`Program::estimate_preparation_bytes`] has parts.
+/// A part of a program. See [`Program::has_phases`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// The whole program.
@@ -198,6 +199,14 @@ impl CostEstimate {
     }
 }
 
+impl FromIterator<Stage> for CostEstimate {
+    fn from_iter<Stages: IntoIterator<Item = Stage>>(stages: Stages) -> Self {
+        let mut cost = Self::default();
+        stages.into_iter().for_each(|stage| cost.add_stage(&stage));
+        cost
+    }
+}
+
 /// Why a program, an input or an output is unusable.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProgramError {
@@ -292,17 +301,15 @@ impl Program {
     /// both encodings needs [`Self::get_mixed_dealer_count`].
     pub fn get_dealer_count(&self, cluster: SharingParameters) -> usize {
         match self.get_report() {
-            Some(parameters) if parameters.has_comparisons() => {
-                self.get_mixed_dealer_count(cluster)
-            }
-            _ => 0,
+            Some(parameters) if !parameters.has_comparisons() => 0,
+            _ => self.get_mixed_dealer_count(cluster),
         }
     }
 
     /// Returns the number of dealers of a plan in which some, but not all, of the included banks are
     /// [`ProgramContext::bit_input_banks`]. Only the dealers' mask converts between the encodings.
     pub fn get_mixed_dealer_count(&self, cluster: SharingParameters) -> usize {
-        if self.get_filter_first_report().is_some() {
+        if self.get_filter_first_report().is_some() || self.get_filtered_plan().is_some() {
             return filter_first::count_dealers(cluster.threshold);
         }
         (self.get_shuffle_report()).map_or(0, |_| {
@@ -312,7 +319,7 @@ impl Program {
 
     /// Returns the parts of a dealer's bundle.
     pub fn get_dealer_layout(&self, cluster: SharingParameters) -> Vec<InputPart> {
-        (self.get_report()).map_or(Vec::new(), |parameters| {
+        (self.get_bundle_parameters()).map_or(Vec::new(), |parameters| {
             parameters.get_dealer_layout(cluster.threshold)
         })
     }
@@ -323,19 +330,42 @@ impl Program {
         cluster: SharingParameters,
         rng: &mut impl CryptoRng,
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        (self.get_report()).map_or(Vec::new(), |parameters| {
+        (self.get_bundle_parameters()).map_or(Vec::new(), |parameters| {
             parameters.draw_dealer_parts(cluster.threshold, rng)
         })
     }
 
     /// Returns whether a stage after those with the outputs `revealed` may read a dealer's part.
     pub fn needs_dealers(&self, context: &ProgramContext, revealed: &[Bytes]) -> bool {
+        if let Some(plan) = self.get_filtered_plan() {
+            return plan.needs_dealers(context, revealed);
+        }
         if self.get_filter_first_report().is_some() {
             return revealed.len() < filter_first::DEALER_STAGE_COUNT;
         }
         (self.get_shuffle_report()).is_some_and(|parameters| {
             revealed.len() < report::count_dealer_stages(parameters, context)
         })
+    }
+
+    /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`].
+    pub fn has_phases(&self) -> bool {
+        self.get_shuffle_report().is_some()
+    }
+
+    /// Returns the report whose bundles the dealers draw.
+    pub(crate) fn get_bundle_parameters(&self) -> Option<Cow<'_, ReportParameters>> {
+        match self.get_filtered_plan() {
+            Some(plan) => Some(Cow::Owned(plan.dimensions.get_bundle_parameters())),
+            None => self.get_report().map(Cow::Borrowed),
+        }
+    }
+
+    fn get_filtered_plan(&self) -> Option<&FilteredPlan> {
+        match self {
+            Self::Custom(program) => program.get_filtered_plan(),
+            Self::Report(_) | Self::ReportSet(_) => None,
+        }
     }
 
     fn get_report(&self) -> Option<&ReportParameters> {
@@ -376,9 +406,7 @@ impl Program {
         self.validate_parameters()?;
         match self {
             Self::Report(parameters) => report::build_step(parameters, context, revealed),
-            Self::Custom(program) => Ok(program
-                .get_plan(context)?
-                .build_step(context, revealed.len())),
+            Self::Custom(program) => program.build_step(context, revealed),
             Self::ReportSet(_) => Err(ProgramError::NoStages),
         }
     }
@@ -405,7 +433,7 @@ impl Program {
         }
         if let Some(parameters) = self.get_filter_first_report() {
             self.validate_parameters()?;
-            return FilterFirst::new(parameters, context)?
+            return FilteredReport::new(parameters, context)?
                 .build_release(revealed, &get_variable_length);
         }
         match self.build_step(context, revealed)? {
@@ -429,7 +457,10 @@ impl Program {
         context: &ProgramContext,
         revealed: &[Bytes],
     ) -> Option<Vec<Stage>> {
-        let report = FilterFirst::new(self.get_filter_first_report()?, context).ok()?;
+        if let Some(plan) = self.get_filtered_plan() {
+            return plan.predict_stages(context, revealed).ok();
+        }
+        let report = FilteredReport::new(self.get_filter_first_report()?, context).ok()?;
         report.predict_stages(revealed).ok()
     }
 
@@ -438,7 +469,7 @@ impl Program {
         self.validate_parameters()?;
         match self {
             Self::Report(parameters) => report::estimate_cost(parameters, context),
-            Self::Custom(program) => Ok(program.get_plan(context)?.compute_cost(context)),
+            Self::Custom(program) => program.estimate_cost(context),
             Self::ReportSet(_) => Err(ProgramError::NoStages),
         }
     }

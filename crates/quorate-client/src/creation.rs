@@ -88,7 +88,7 @@ impl JobParameters {
         self.series = Some(Series::new(period, max_input_age.unwrap_or(default_age)));
     }
 
-    /// Returns the validated specification, its program, and the blobs that it names.
+    /// Returns the validated specification, its program before [`Specification::select_stages`], and the blobs that it names.
     pub(crate) fn build_specification(
         mut self,
         roster: &Roster,
@@ -151,6 +151,7 @@ impl JobParameters {
         let mut specification = Specification {
             id: self.id,
             program: ContentId::from_bytes(&program),
+            is_filtered_first: false,
             counterparties: list.as_deref().map(ContentId::from_bytes),
             recipients,
             suppliers,
@@ -166,6 +167,8 @@ impl JobParameters {
         specification.min_bank_count = specification.min_bank_count.max(min_fresh_count);
         specification.validate_fields(roster)?;
         let validated = specification.decode_program(roster, &program)?;
+        specification.is_filtered_first =
+            matches!(&validated, Program::Custom(program) if program.to_filtered().is_some());
         Ok((
             specification,
             validated,
@@ -196,6 +199,7 @@ fn find_repeated_program(
                 ..requested.clone()
             })
         })
+        .and_then(|program| decided.select_stages(program).ok())
 }
 
 impl<E: Environment> Client<E> {

@@ -3,6 +3,7 @@
 use quorate_circuit::custom::{ArrayType, CustomProgram, Notation, Operation};
 use quorate_circuit::{CostEstimate, Program, ProgramContext, ProgramError};
 use quorate_files::format_decimal;
+use quorate_math::SharingParameters;
 use serde::Serialize;
 
 use crate::program::compute_program_digest;
@@ -57,12 +58,25 @@ pub struct ArraySummary {
     pub default: Option<String>,
 }
 
+/// Returns the stage count and the cost of a new job of `program`, with the smallest threshold that its
+/// banks allow.
+fn estimate_cost(program: &CustomProgram) -> Result<(usize, CostEstimate), ProgramError> {
+    let bank_count = program.get_definition().banks.len();
+    let cluster = SharingParameters::with_default_threshold(bank_count).ok();
+    let program = (cluster.and_then(|_| program.to_filtered())).unwrap_or_else(|| program.clone());
+    let (stage_count, program) = (program.get_stage_count(), Program::Custom(program));
+    let context = match cluster {
+        Some(cluster) => program.create_context(cluster),
+        None => ProgramContext::with_banks(1, 0..bank_count),
+    };
+    Ok((stage_count, program.estimate_cost(&context)?))
+}
+
 impl ProgramSummary {
     /// Summarizes `program`. It builds every stage, so it blocks for up to seconds.
     pub fn new(program: &CustomProgram) -> Result<Self, ProgramError> {
         let definition = program.get_definition();
-        let context = ProgramContext::with_banks(1, 0..definition.banks.len());
-        let cost = Program::Custom(program.clone()).estimate_cost(&context)?;
+        let (stage_count, cost) = estimate_cost(program)?;
         let inputs = definition.operations.iter().filter_map(|operation| {
             let Operation::Input(input) = operation else {
                 return None;
@@ -100,7 +114,7 @@ impl ProgramSummary {
             inputs: inputs.collect(),
             outputs: outputs.collect(),
             operation_count: definition.operations.len(),
-            stage_count: program.get_stage_count(),
+            stage_count,
             round_count: cost.round_count,
             opened_bytes: cost.opened_bytes,
             estimated_seconds: (10.0 * estimate_seconds(cost)).round() / 10.0,

@@ -109,7 +109,7 @@ fn the_stages_of_a_tournament_match_their_snapshot() {
     }));
     assert_eq!(
         Digest::from_value("snapshot", &digests).to_string(),
-        "3531d951f58c7c0fd10a13e53eab1b7e75f170d197fcd52f38f69902282ece3e"
+        "4e8f4f4203e4a40f6ac6b5293543275ade96fbf886e494f123a30f312aa2fa72"
     );
 }
 

@@ -34,6 +34,8 @@ enum VersionedFields {
     Clock(Duration, Duration),
     StartAt(Duration, Duration, Timestamp),
     Extended(Option<(Duration, Duration, Alignment)>, bool, Origin),
+    /// The same fields with [`Specification::is_filtered_first`].
+    FilteredFirst(Option<(Duration, Duration, Alignment)>, bool, Origin),
 }
 
 impl From<Specification> for EncodedSpecification {
@@ -51,6 +53,9 @@ impl From<Specification> for EncodedSpecification {
             currency: value.currency,
             as_of: value.as_of,
             series: match series {
+                _ if value.is_filtered_first => {
+                    VersionedFields::FilteredFirst(series, value.waits_for_deadline, value.origin)
+                }
                 _ if value.waits_for_deadline || value.origin != Origin::Creation => {
                     VersionedFields::Extended(series, value.waits_for_deadline, value.origin)
                 }
@@ -67,6 +72,7 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
+        let is_filtered_first = matches!(value.series, VersionedFields::FilteredFirst(..));
         let add_defaults = |series| (series, false, Origin::Creation);
         let (series, waits_for_deadline, origin) = match value.series {
             VersionedFields::None => add_defaults(None),
@@ -79,7 +85,8 @@ impl From<EncodedSpecification> for Specification {
             VersionedFields::StartAt(period, age, time) => {
                 add_defaults(Some((period, age, Alignment::StartAt(time))))
             }
-            VersionedFields::Extended(series, waits_for_deadline, origin) => {
+            VersionedFields::Extended(series, waits_for_deadline, origin)
+            | VersionedFields::FilteredFirst(series, waits_for_deadline, origin) => {
                 (series, waits_for_deadline, origin)
             }
         };
@@ -99,6 +106,7 @@ impl From<EncodedSpecification> for Specification {
                 alignment,
             }),
             waits_for_deadline,
+            is_filtered_first,
             origin,
         }
     }

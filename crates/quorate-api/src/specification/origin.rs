@@ -139,6 +139,7 @@ impl JobInstance {
             as_of: self.get_as_of_time(),
             series: None,
             waits_for_deadline: false,
+            is_filtered_first: false,
             origin: Origin::Restatement(Restatement { source, bank }),
             ..self.get_specification().clone()
         }

@@ -18,27 +18,39 @@ use crate::stage::InputId;
 /// Plans the stages of a program, and checks their cost against the limits.
 pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramError> {
     check_definition(&interface.definition)?;
-    let mut lowering = Lowering {
-        interface,
-        planner: Planner::new(interface.field),
-        vectors: Vec::new(),
-        sorted: BTreeMap::new(),
-    };
-    for (index, operation) in interface.definition.operations.iter().enumerate() {
-        let vector = lowering.lower_operation(operation, &interface.types[index].shape);
-        lowering.vectors.push(vector);
-        check_tasks(&lowering.planner).map_err(|cause| operation.build_error(index, cause))?;
-    }
-    let list_vectors = |view| {
-        interface
-            .iter_outputs(view)
-            .map(|output| lowering.vectors[output.array.0])
-            .collect()
-    };
-    let views = (0..interface.recipients.len()).map(list_vectors).collect();
-    let plan = StagePlan::new(lowering.planner, views);
-    check_stages(&plan).map_err(ProgramError::InvalidParameters)?;
-    Ok(plan)
+    let mut lowering = Lowering::new(interface);
+    lowering.lower_operations(interface.types.len())?;
+    lowering.plan_outputs()
+}
+
+/// Plans stages whose one view is `operand` minus its least possible element.
+pub(super) fn plan_operand(
+    interface: &Interface,
+    operand: Array,
+) -> Result<StagePlan, ProgramError> {
+    let mut lowering = Lowering::new(interface);
+    lowering.lower_operations(operand.0 + 1)?;
+    let summands = [(1, lowering.vectors[operand.0])];
+    let view = (lowering.planner).combine_vectors(&summands, -interface.types[operand.0].minimum);
+    lowering.plan_views(vec![vec![view]])
+}
+
+/// Like [`plan_stages`], without a selection among `operand`. The parameter of the plan has the `count`
+/// largest elements of the view of [`plan_operand`] in descending order, and then their indices.
+pub(super) fn plan_with_top_elements(
+    interface: &Interface,
+    operand: Array,
+    count: usize,
+) -> Result<StagePlan, ProgramError> {
+    let mut lowering = Lowering::new(interface);
+    let planner = &mut lowering.planner;
+    let parameter = planner.add_parameter(2 * count);
+    let [values, indices] =
+        [0, count].map(|start| planner.slice_vector(parameter, start..start + count));
+    let values = planner.combine_vectors(&[(1, values)], interface.types[operand.0].minimum);
+    lowering.top_elements = Some((operand, [values, indices]));
+    lowering.lower_operations(interface.types.len())?;
+    lowering.plan_outputs()
 }
 
 struct Lowering<'a> {
@@ -48,10 +60,67 @@ struct Lowering<'a> {
     vectors: Vec<Vector>,
     /// The sorted values and indices for each operand and count of a top-k.
     sorted: BTreeMap<(Array, usize), [Vector; 2]>,
+    /// An operand whose largest values and their indices are given.
+    top_elements: Option<(Array, [Vector; 2])>,
 }
 
 impl<'a> Lowering<'a> {
+    fn new(interface: &'a Interface) -> Self {
+        Self {
+            interface,
+            planner: Planner::new(interface.field),
+            vectors: Vec::new(),
+            sorted: BTreeMap::new(),
+            top_elements: None,
+        }
+    }
+
+    fn lower_operations(&mut self, count: usize) -> Result<(), ProgramError> {
+        let interface = self.interface;
+        for (index, operation) in interface.definition.operations[..count].iter().enumerate() {
+            let vector = self.lower_operation(operation, &interface.types[index].shape);
+            self.vectors.push(vector);
+            check_tasks(&self.planner).map_err(|cause| operation.build_error(index, cause))?;
+        }
+        Ok(())
+    }
+
+    fn plan_outputs(self) -> Result<StagePlan, ProgramError> {
+        let list_vectors = |view| {
+            (self.interface.iter_outputs(view))
+                .map(|output| self.vectors[output.array.0])
+                .collect()
+        };
+        let views = (0..self.interface.recipients.len())
+            .map(list_vectors)
+            .collect();
+        self.plan_views(views)
+    }
+
+    fn plan_views(self, views: Vec<Vec<Vector>>) -> Result<StagePlan, ProgramError> {
+        let plan = StagePlan::new(self.planner, views);
+        check_stages(&plan).map_err(ProgramError::InvalidParameters)?;
+        Ok(plan)
+    }
+
+    /// Returns the result of `operation`, if it is a top-k whose elements are given.
+    fn read_top_elements(&mut self, operation: &Operation) -> Option<Vector> {
+        let (operand, count) = operation.get_top_k()?;
+        let (_, vectors) = self.top_elements.filter(|&(given, _)| given == operand)?;
+        // No output depends on a larger count.
+        let [values, indices] = (count <= vectors[0].length)
+            .then(|| vectors.map(|vector| self.planner.slice_vector(vector, 0..count)))?;
+        Some(match operation {
+            Operation::TopKValues { .. } => values,
+            Operation::TopKIndices { .. } => indices,
+            _ => (self.planner).mark_indices(indices, self.vectors[operand.0].length),
+        })
+    }
+
     fn lower_operation(&mut self, operation: &Operation, shape: &[usize]) -> Vector {
+        if let Some(vector) = self.read_top_elements(operation) {
+            return vector;
+        }
         match *operation {
             Operation::Input(ref input) => self.lower_input(input),
             Operation::Presence => {

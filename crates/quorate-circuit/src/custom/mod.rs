@@ -33,6 +33,7 @@ mod builder;
 mod definition;
 mod exchange;
 mod file;
+mod filtered;
 mod generator;
 mod limits;
 mod lowering;
@@ -48,6 +49,7 @@ pub use definition::{
     Array, BinaryOperator, Definition, Input, Notation, Operation, Output, Reduction,
 };
 pub use exchange::{BankInput, OutputArray};
+pub(crate) use filtered::FilteredPlan;
 pub use generator::{generate_input, generate_program};
 pub use program::{CustomProgram, MAX_OPERATION_COUNT};
 pub use shape::MAX_ELEMENT_COUNT;

@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorate_math::{Field, MAX_PARTY_COUNT};
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::filtered::FilteredPlan;
 use super::lowering::plan_stages;
 use super::typing::{TypeTable, check_condition, validate_name};
 use super::{ArrayType, Definition, Input, Operation, Output};
 use crate::planner::StagePlan;
-use crate::{ProgramContext, ProgramError};
+use crate::stage::Step;
+use crate::{CostEstimate, ProgramContext, ProgramError};
 
 /// The most operations of one program.
 pub const MAX_OPERATION_COUNT: usize = 100_000;
@@ -33,6 +36,8 @@ const MAX_RECIPIENT_COUNT: usize = 128;
 pub struct CustomProgram {
     interface: Arc<Interface>,
     plan: Arc<StagePlan>,
+    /// Replaces `plan`.
+    filtered_plan: Option<Arc<FilteredPlan>>,
 }
 
 /// What a program computes, with everything that follows from that.
@@ -56,6 +61,7 @@ impl TryFrom<Definition> for CustomProgram {
         Ok(Self {
             interface: Arc::new(interface),
             plan,
+            filtered_plan: None,
         })
     }
 }
@@ -81,14 +87,25 @@ impl CustomProgram {
         &self.interface.recipients
     }
 
-    /// Returns the number of stages, each of which ends in a checkpoint.
+    /// Returns the same program with a top-k that filters first, if it has one that can. The serialized
+    /// form is the same, so the specification of a job records the choice.
+    pub fn to_filtered(&self) -> Option<Self> {
+        Some(Self {
+            filtered_plan: Some(Arc::new(FilteredPlan::new(&self.interface)?)),
+            ..self.clone()
+        })
+    }
+
+    /// Returns the number of stages, each of which ends in a checkpoint. With a filter it can vary, and this
+    /// is the number that is dealt ahead.
     pub fn get_stage_count(&self) -> usize {
-        self.plan.get_stage_count()
+        (self.get_filtered_plan()).map_or(self.plan.get_stage_count(), FilteredPlan::count_stages)
     }
 
     /// Returns the size of the vectors of all stages.
     pub fn get_vector_bytes(&self) -> u64 {
-        self.plan.get_vector_bytes()
+        (self.get_filtered_plan())
+            .map_or(self.plan.get_vector_bytes(), FilteredPlan::get_vector_bytes)
     }
 
     /// Returns the zero-based index of the bank with this `name`.
@@ -109,11 +126,38 @@ impl CustomProgram {
         self.interface.iter_outputs(view)
     }
 
-    /// Returns the plan of the stages, if `context` includes every bank that has no defaults.
-    pub(crate) fn get_plan(&self, context: &ProgramContext) -> Result<&StagePlan, ProgramError> {
+    pub(crate) fn get_filtered_plan(&self) -> Option<&FilteredPlan> {
+        self.filtered_plan.as_deref()
+    }
+
+    /// Builds the step after the stages whose outputs are `revealed`.
+    pub(crate) fn build_step(
+        &self,
+        context: &ProgramContext,
+        revealed: &[Bytes],
+    ) -> Result<Step, ProgramError> {
+        self.validate_context(context)?;
+        match &self.filtered_plan {
+            Some(plan) => plan.build_step(context, revealed),
+            None => Ok(self.plan.build_step(context, revealed.len())),
+        }
+    }
+
+    pub(crate) fn estimate_cost(
+        &self,
+        context: &ProgramContext,
+    ) -> Result<CostEstimate, ProgramError> {
+        self.validate_context(context)?;
+        match &self.filtered_plan {
+            Some(plan) => plan.estimate_cost(context),
+            None => Ok(self.plan.compute_cost(context)),
+        }
+    }
+
+    /// Checks that `context` includes every bank that has no defaults.
+    fn validate_context(&self, context: &ProgramContext) -> Result<(), ProgramError> {
         context.validate_banks()?;
-        self.require_inputs(|bank| context.included_banks.contains(&bank))?;
-        Ok(&self.plan)
+        self.require_inputs(|bank| context.included_banks.contains(&bank))
     }
 
     pub(super) fn require_inputs(

@@ -36,14 +36,12 @@ pub fn compress_difference(
     (pair, compute_end_around_carry(builder, top_bits))
 }
 
-/// Returns the `bit_count` low planes of `x`: the sum of `2^i` times each plane in the 61 `columns`,
-/// modulo `p`. Some bit of each element must be zero.
-pub fn sum_columns_modulo_prime(
+/// Reduces each of the 61 `columns` to two planes. The sum of `2^i` times each plane in column `i` stays
+/// the same modulo `p`.
+pub fn compress_columns_modulo_prime(
     builder: &mut Builder,
     mut columns: Vec<Vec<NodeId>>,
-    bit_count: usize,
-    reader: SumReader,
-) -> Vec<NodeId> {
+) -> Vec<Vec<NodeId>> {
     let length = builder.get_length(columns[0][0]);
     let zero = builder.create_constant(0, length);
     insert_half_adders(&mut columns, zero);
@@ -62,6 +60,29 @@ pub fn sum_columns_modulo_prime(
         layer += 1;
     }
     columns.iter_mut().for_each(|column| column.resize(2, zero));
+    columns
+}
+
+/// Returns the 61 planes of the sum of the `columns` modulo `p`, for one opening each.
+/// A sum of zero may give `p`.
+pub fn add_modulo_prime(builder: &mut Builder, columns: Vec<Vec<NodeId>>) -> Vec<NodeId> {
+    let columns = compress_columns_modulo_prime(builder, columns);
+    let length = builder.get_length(columns[0][0]);
+    // The carry out of the first copy is the end-around carry into the second.
+    let columns = [columns.clone(), columns].concat();
+    sum_columns_with_carry(builder, columns, None, length, SumReader::PlaneOpenings)
+        .split_off(PRIME_BIT_COUNT)
+}
+
+/// Returns the `bit_count` low planes of `x`: the sum modulo `p` of `columns` from
+/// [`compress_columns_modulo_prime`]. Some bit of each element must be zero.
+pub fn sum_columns_modulo_prime(
+    builder: &mut Builder,
+    mut columns: Vec<Vec<NodeId>>,
+    bit_count: usize,
+    reader: SumReader,
+) -> Vec<NodeId> {
+    let length = builder.get_length(columns[0][0]);
     // With a carry of 1 into the top column, the carry out of it is that of `compute_end_around_carry`.
     columns.rotate_right(1);
     columns.truncate(1 + bit_count);

@@ -15,7 +15,10 @@ pub use adder::{
 pub use comparator::{
     combine_digit_orders, compare_for_product, compare_greater, extend_comparison,
 };
-pub use mersenne::{ReducedMask, compress_difference, sum_columns_modulo_prime};
+pub use mersenne::{
+    ReducedMask, add_modulo_prime, compress_columns_modulo_prime, compress_difference,
+    sum_columns_modulo_prime,
+};
 
 use crate::Builder;
 use crate::stage::{NodeId, Term};

@@ -35,17 +35,36 @@ impl Planner {
     /// Returns the values and the indices of `ranking` in the order of the ranks.
     pub fn sort_ranking(&mut self, ranking: Ranking) -> [Vector; 2] {
         let count = ranking.ranks.length;
-        // `[rank][element]`: whether the element has that rank, as far as the bits so far tell.
-        let mut has_rank = self.create_constant(1, count);
-        for bit in self.decompose_bits(ranking.ranks, 0, count as u64 - 1) {
-            let bits = self.gather_strided(bit, 0, &[(has_rank.length / count, 0), (count, 1)]);
-            let with_bit = self.multiply_vectors(has_rank, bits);
-            let without_bit = self.combine_vectors(&[(1, has_rank), (-1, with_bit)], 0);
-            has_rank = self.concatenate_vectors(&[without_bit, with_bit]);
-        }
+        let ones = self.create_constant(1, count);
+        let bits = self.decompose_bits(ranking.ranks, 0, count as u64 - 1);
+        let has_rank = self.encode_one_hot(ones, &bits);
         let permutation = self.slice_vector(has_rank, 0..count * count);
         [ranking.values, ranking.indices]
             .map(|column| self.multiply_matrices(permutation, column, [1, count, count, 1]))
+    }
+
+    /// Returns `length` flags, of which those at the distinct `indices` are set.
+    pub fn mark_indices(&mut self, indices: Vector, length: usize) -> Vector {
+        let ones = self.create_constant(1, indices.length);
+        let bits = self.decompose_bits(indices, 0, length as u64 - 1);
+        let digits: [_; 2] = bits.split_at(bits.len() / 2).into();
+        let [low, high] = digits.map(|bits| self.encode_one_hot(ones, bits));
+        let [low_radix, high_radix] = digits.map(|bits| 1 << bits.len());
+        let low = self.transpose_matrix(low, low_radix);
+        let flags = self.multiply_matrices(high, low, [1, high_radix, indices.length, low_radix]);
+        self.slice_vector(flags, 0..length)
+    }
+
+    /// Returns `[value][element]`: whether the element with these `bits` has that value. `ones` has a 1
+    /// for each element.
+    fn encode_one_hot(&mut self, ones: Vector, bits: &[Vector]) -> Vector {
+        bits.iter().fold(ones, |has_value, &bit| {
+            let axes = [(has_value.length / ones.length, 0), (ones.length, 1)];
+            let bits = self.gather_strided(bit, 0, &axes);
+            let with_bit = self.multiply_vectors(has_value, bits);
+            let without_bit = self.combine_vectors(&[(1, has_value), (-1, with_bit)], 0);
+            self.concatenate_vectors(&[without_bit, with_bit])
+        })
     }
 
     fn compute_ranks(&mut self, values: Vector, max_difference: u64) -> Vector {

@@ -121,6 +121,26 @@ impl Planner {
         )
     }
 
+    /// Adds the vector that [`StagePlan::build_first_stage`] is given. It must precede all other tasks.
+    pub fn add_parameter(&mut self, length: usize) -> Vector {
+        assert!(self.tasks.is_empty(), "the parameter is the first vector");
+        let source = self.add_source(length, false, |_, _| {
+            unreachable!("only the first stage reads the parameter, and is given its node")
+        });
+        self.copy_vector(source)
+    }
+
+    /// Returns a copy of `vector` that a checkpoint can keep.
+    fn copy_vector(&mut self, vector: Vector) -> Vector {
+        let copy_operands = |_: &mut Builder, nodes: &[NodeId]| nodes.to_vec();
+        self.add_task(
+            &[vector],
+            &[vector.length],
+            TaskCost::default(),
+            copy_operands,
+        )[0]
+    }
+
     /// Adds a rearrangement of `operands`, which each stage that needs it builds with `recipe`.
     pub fn add_view(
         &mut self,

@@ -1,8 +1,8 @@
 //! Assigns tasks to stages, and builds one stage or the release.
 
 use super::footprint::{Footprint, FootprintMeter};
-use super::{Planner, TaskCost, Vector};
-use crate::stage::{NodeId, Step, VariableId};
+use super::{Planner, Vector};
+use crate::stage::{NodeId, Stage, Step, VariableId};
 use crate::{Builder, CostEstimate, ProgramContext};
 use quorate_math::Field;
 
@@ -30,13 +30,7 @@ impl StagePlan {
     pub fn new(mut planner: Planner, mut views: Vec<Vec<Vector>>) -> Self {
         for vector in views.iter_mut().flatten() {
             if planner.get_producer(*vector).reads_source {
-                let copy_operands = |_: &mut Builder, nodes: &[NodeId]| nodes.to_vec();
-                *vector = planner.add_task(
-                    &[*vector],
-                    &[vector.length],
-                    TaskCost::default(),
-                    copy_operands,
-                )[0];
+                *vector = planner.copy_vector(*vector);
             }
         }
         let mut plan = Self {
@@ -97,28 +91,59 @@ impl StagePlan {
 
     /// Builds all stages and returns their exact cost.
     pub fn compute_cost(&self, context: &ProgramContext) -> CostEstimate {
-        let mut cost = CostEstimate::default();
-        for stage_index in 0..self.stage_count {
-            if let Step::Stage(stage) = self.build_step(context, stage_index) {
-                cost.add_stage(&stage);
-            }
-        }
-        cost
+        (0..self.stage_count)
+            .map(|index| self.build_stage(context, index))
+            .collect()
     }
 
     /// Builds the stage with `stage_index`, or the release if there is no such stage.
     pub fn build_step(&self, context: &ProgramContext, stage_index: usize) -> Step {
-        let stage_index = stage_index.min(self.stage_count);
-        let mut builder = Builder::new(self.planner.field);
-        let nodes = self.build_tasks(&mut builder, context, stage_index);
-        if stage_index == self.stage_count {
-            let build_view = |vectors: &Vec<Vector>| {
-                let parts: Vec<_> = vectors.iter().map(|vector| nodes[vector.index]).collect();
-                builder.concatenate_values(&parts)
-            };
-            let views: Vec<_> = self.views.iter().map(build_view).collect();
-            return Step::Release(builder.compile_release(&views));
+        if stage_index < self.stage_count {
+            return Step::Stage(self.build_stage(context, stage_index));
         }
+        let mut builder = Builder::new(self.planner.field);
+        let views = self.build_views(&mut builder, context, self.stage_count);
+        Step::Release(builder.compile_release(&views))
+    }
+
+    /// Builds the stage with `stage_index`, which must not be the first of a plan with a parameter.
+    pub fn build_stage(&self, context: &ProgramContext, stage_index: usize) -> Stage {
+        let mut builder = Builder::new(self.planner.field);
+        let nodes = self.build_tasks(&mut builder, context, stage_index, &[], None);
+        self.finish_stage(builder, stage_index, &nodes)
+    }
+
+    /// Builds the first stage of a plan whose [`Planner::add_parameter`] has the node `parameter`.
+    pub fn build_first_stage(
+        &self,
+        mut builder: Builder,
+        context: &ProgramContext,
+        parameter: NodeId,
+    ) -> Stage {
+        let nodes = self.build_tasks(&mut builder, context, 0, &[], Some(parameter));
+        self.finish_stage(builder, 0, &nodes)
+    }
+
+    /// Adds the tasks of the last stage to `builder`, and returns the views instead of storing them.
+    pub fn compute_views(&self, builder: &mut Builder, context: &ProgramContext) -> Vec<NodeId> {
+        self.build_views(builder, context, self.stage_count - 1)
+    }
+
+    fn build_views(
+        &self,
+        builder: &mut Builder,
+        context: &ProgramContext,
+        stage_index: usize,
+    ) -> Vec<NodeId> {
+        let nodes = self.build_tasks(builder, context, stage_index, &self.views.concat(), None);
+        let build_view = |vectors: &Vec<Vector>| {
+            let parts: Vec<_> = vectors.iter().map(|vector| nodes[vector.index]).collect();
+            builder.concatenate_values(&parts)
+        };
+        self.views.iter().map(build_view).collect()
+    }
+
+    fn finish_stage(&self, mut builder: Builder, stage_index: usize, nodes: &[NodeId]) -> Stage {
         for (vector, stages) in self.iter_variables() {
             if stages.start == stage_index {
                 builder.store_variable(get_variable(vector), nodes[vector.index]);
@@ -126,20 +151,22 @@ impl StagePlan {
                 builder.retain_variable(get_variable(vector));
             }
         }
-        Step::Stage(builder.compile_stage())
+        builder.compile_stage()
     }
 
-    /// Returns the node of each vector that the stage computes or reads.
+    /// Returns the node of each vector that the stage computes or reads, and of `read_vectors`.
     fn build_tasks(
         &self,
         builder: &mut Builder,
         context: &ProgramContext,
         stage_index: usize,
+        read_vectors: &[Vector],
+        parameter: Option<NodeId>,
     ) -> Vec<NodeId> {
         let tasks = &self.planner.tasks;
         let mut is_read = vec![false; self.last_stages.len()];
-        for vector in self.views.iter().flatten() {
-            is_read[vector.index] = stage_index == self.stage_count;
+        for vector in read_vectors {
+            is_read[vector.index] = true;
         }
         let mut is_built = vec![false; tasks.len()];
         for (index, task) in tasks.iter().enumerate().rev() {
@@ -149,8 +176,10 @@ impl StagePlan {
                 is_read[operand.index] |= is_built[index];
             }
         }
-        let mut nodes = vec![NodeId(u32::MAX); is_read.len()];
-        for (task, is_built) in tasks.iter().zip(is_built) {
+        let mut nodes = Vec::from_iter(parameter);
+        let given_count = nodes.len();
+        nodes.resize(is_read.len(), NodeId(u32::MAX));
+        for (task, is_built) in tasks.iter().zip(is_built).skip(given_count) {
             if is_built {
                 let operands: Vec<_> = task
                     .operands

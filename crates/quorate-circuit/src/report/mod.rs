@@ -48,7 +48,7 @@ pub(crate) use cost::estimate_reveals;
 pub(crate) use release::build_stored_release;
 pub(crate) use stages::count_dealer_stages;
 
-use self::filter_first::FilterFirst;
+use self::filter_first::FilteredReport;
 use crate::stage::Step;
 use crate::{CostEstimate, ProgramContext, ProgramError};
 
@@ -61,7 +61,7 @@ pub(crate) fn build_step(
     parameters.validate_inputs(context)?;
     match parameters.algorithm {
         _ if parameters.is_filtered_first() => {
-            FilterFirst::new(parameters, context)?.build_step(revealed)
+            FilteredReport::new(parameters, context)?.build_step(revealed)
         }
         TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
             stages::build_step(parameters, context, revealed)
@@ -79,7 +79,7 @@ pub(crate) fn estimate_cost(
 ) -> Result<CostEstimate, ProgramError> {
     match parameters.algorithm {
         _ if parameters.is_filtered_first() => {
-            FilterFirst::new(parameters, context)?.estimate_cost()
+            FilteredReport::new(parameters, context)?.estimate_cost()
         }
         TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
             cost::estimate_cost(parameters, context)

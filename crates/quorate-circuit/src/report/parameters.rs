@@ -132,7 +132,12 @@ impl ReportParameters {
     }
 
     pub(super) fn get_filter_first_shape(&self) -> Result<Shape, ProgramError> {
-        Shape::new(self).ok_or_else(|| {
+        Shape::new(
+            self.counterparty_count,
+            self.get_result_row_count(),
+            self.is_sorted_by_parties(),
+        )
+        .ok_or_else(|| {
             ProgramError::InvalidParameters(format!(
                 "FilterFirst for top_count {} of {} counterparties would shuffle more than \
                  {MAX_SHUFFLED_ROW_COUNT} rows",

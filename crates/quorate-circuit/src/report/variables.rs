@@ -24,6 +24,8 @@ pub(super) const DIGITS: VariableId = VariableId(11);
 pub(super) const MASKED_SUM: VariableId = VariableId(12);
 /// The totals in the prime field, if they are released without a conversion.
 pub(super) const RING_TOTALS: VariableId = VariableId(13);
+/// Filter first: the planes `[bit][summand]` of the masks under which the top rows return to the prime field.
+pub(super) const RESULT_MASK: VariableId = VariableId(14);
 
 /// A numbered sequence of variables.
 #[derive(Clone, Copy)]

@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod bristol;
+mod filtered;
 mod format;
 mod limits;
 mod refusals;
@@ -21,7 +22,11 @@ type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 const BANKS: [&str; 3] = ["bank-01", "bank-02", "bank-03"];
 
 fn create_context(included_banks: Vec<usize>) -> ProgramContext {
-    ProgramContext::with_banks(1, included_banks)
+    ProgramContext {
+        party_count: BANKS.len(),
+        dealers: vec![0, 2],
+        ..ProgramContext::with_banks(1, included_banks)
+    }
 }
 
 /// Runs the compiled stages, compares each view with the reference evaluator, and returns the
@@ -120,13 +125,13 @@ fn random_programs_agree_with_the_reference_and_reveal_nothing() -> TestResult {
         evaluate_both_ways(&program, &inputs.collect())
             .map_err(|error| format!("seed {seed}: {error}"))?;
 
-        max_stage_count = max_stage_count.max(program.get_stage_count());
         let (program, context) = (Program::Custom(program), create_context(included_banks));
         let mut revealed = Vec::new();
         while let Step::Stage(stage) = program.build_step(&context, &revealed)? {
             assert!(stage.openings.iter().all(|opening| !opening.is_revealed));
             revealed.push(bytes::Bytes::new());
         }
+        max_stage_count = max_stage_count.max(revealed.len());
     }
     assert!(max_stage_count > 3);
     Ok(())

@@ -51,8 +51,12 @@ impl ProgramLoads {
             {
                 let specification = job.instance.get_specification();
                 let report = job.get_report().cloned();
-                let key =
-                    encode_value(&(&specification.recipients, specification.suppliers, &report));
+                let key = encode_value(&(
+                    &specification.recipients,
+                    specification.suppliers,
+                    specification.is_filtered_first,
+                    &report,
+                ));
                 let (.., ids) = groups
                     .entry(key)
                     .or_insert((specification, report, Vec::new()));

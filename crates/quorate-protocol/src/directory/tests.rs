@@ -25,6 +25,7 @@ pub(super) fn build_plan() -> Plan {
     let content = ContentId::from_bytes(b"content");
     let specification = Specification {
         waits_for_deadline: false,
+        is_filtered_first: false,
         origin: Default::default(),
         id: "hourly".parse().unwrap(),
         program: content,

@@ -245,7 +245,7 @@ fn assign_plan(
             included_banks,
             bit_input_banks,
             input_maps,
-            phase: match needs_dealers && randomness.can_prepare_early() {
+            phase: match needs_dealers && randomness.can_prepare_early() && program.has_phases() {
                 true => Phase::Remainder,
                 false => Phase::Whole,
             },

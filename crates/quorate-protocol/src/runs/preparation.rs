@@ -129,6 +129,7 @@ impl Runs {
             && let Ok(Some(randomness)) =
                 (self.randomness).find_source(directory, job, preparation.key_epoch)
             && randomness.can_prepare_early()
+            && program.has_phases()
         {
             let priority = Priority::Open(job.instance.get_deadline() + job.get_rank_offset());
             let assignment = Assignment {

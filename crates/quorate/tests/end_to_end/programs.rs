@@ -65,6 +65,8 @@ fn an_approved_program_gives_each_recipient_its_outputs() {
     create_job("--program limits.json --recipient bank-02")
         .expect_error(2, "names its own recipients");
     create_job("--program limits.json").expect_success();
+    // The specification records that the top-k filters first, which a repetition chooses again.
+    create_job("--program limits.json").expect_success();
 
     let digest = get_digest(&cluster, "limits.json");
     let submit_input = |bank: usize, options: &str| {

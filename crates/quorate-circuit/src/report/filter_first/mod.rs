@@ -1,4 +1,4 @@
-//! The top k for dealt randomness. `docs/filter-first.md` describes the algorithm.
+//! The top k at a cost that barely grows with t. `docs/filter-first.md` describes the algorithm.
 //!
 //! The parties compare all rows with a secret pivot, and shuffle only those above it.
 
@@ -8,53 +8,80 @@ mod conversion;
 mod counter;
 mod extension;
 mod extraction;
+mod integer_result;
 mod pivot;
 mod progress;
+mod report;
 mod shape;
 
-use bytes::Bytes;
 use quorate_math::Field;
 
 use self::conversion::Conversion;
 pub(super) use self::conversion::get_bundle_layout;
 use self::extraction::Extraction;
-use self::progress::{CONVERSION_STAGE_INDEX, NextStep, Survivors};
+pub(crate) use self::progress::Progress;
+use self::progress::{NextStep, PendingStage, Survivors};
+pub(crate) use self::report::{DEALER_STAGE_COUNT, FilteredReport};
 use self::shape::Filter;
-pub(super) use self::shape::{MAX_SHUFFLED_ROW_COUNT, Shape};
+pub(crate) use self::shape::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use super::digits::DigitTable;
 use super::keys::{KeyTable, compare_rows, pack_keys};
 use super::layout::Layout;
-use super::output_stage::OutputStage;
-use super::parameters::ReportParameters;
+use super::parameters::{ReportParameters, TopKAlgorithm};
 use super::query::Partitions;
-use super::release::ReleaseFormat;
-use super::totals::Totals;
-use super::variables::{DIGITS, KEY_BITS, OUTPUT_BITS, VariableArray};
-use crate::gadgets::SumReader;
-use crate::stage::{NodeId, Release, Stage, Step, VariableId};
-use crate::{Builder, CostEstimate, Phase, ProgramContext, ProgramError};
-
-/// The number of stages that read the dealers' bundles.
-pub(crate) const DEALER_STAGE_COUNT: usize = CONVERSION_STAGE_INDEX + 1;
+use super::variables::{DIGITS, KEY_BITS, RESULT_MASK, VariableArray};
+use crate::gadgets::{SumReader, sum_columns_modulo_prime};
+use crate::stage::{NodeId, PRIME_BIT_COUNT, Stage, VariableId};
+use crate::{Builder, Phase, ProgramContext, ProgramError};
 
 /// Returns the number of dealers of the conversion mask.
 pub(crate) fn count_dealers(threshold: usize) -> usize {
     Extraction::new(threshold).get_dealer_count()
 }
 
-/// A report with comparisons, and the banks of one plan.
+/// What the stages of a selection depend on, besides the plan.
+#[derive(Clone, Copy)]
+pub(crate) struct Dimensions {
+    pub shape: Shape,
+    /// The *totals* that are ranked are from 0 to `2^total_bit_count - 1`.
+    pub total_bit_count: usize,
+    /// The index of the stage after the one that publishes the totals.
+    pub first_stage_index: usize,
+    /// Whether the top rows are converted back to the prime field.
+    pub has_integer_result: bool,
+}
+
+impl Dimensions {
+    /// Returns a report whose dealers draw the same bundles.
+    pub fn get_bundle_parameters(&self) -> ReportParameters {
+        ReportParameters {
+            algorithm: TopKAlgorithm::Tournament,
+            ..ReportParameters::new(self.shape.row_count + self.count_results(), 1)
+        }
+    }
+
+    /// Returns the size of the output of [`FilterFirst::build_result_stage`].
+    pub fn get_result_size_bytes(&self) -> usize {
+        PRIME_BIT_COUNT * self.count_results().div_ceil(8)
+    }
+
+    /// Returns the number of integers that are converted back.
+    fn count_results(&self) -> usize {
+        2 * self.shape.top_count * usize::from(self.has_integer_result)
+    }
+}
+
+/// The stages of one plan from its published totals to the top rows.
 pub(crate) struct FilterFirst<'a> {
-    parameters: &'a ReportParameters,
-    context: &'a ProgramContext,
-    layout: Layout,
+    dimensions: Dimensions,
     shape: Shape,
+    context: &'a ProgramContext,
+    /// The layout of the keys.
+    layout: Layout,
 }
 
 impl<'a> FilterFirst<'a> {
-    pub fn new(
-        parameters: &'a ReportParameters,
-        context: &'a ProgramContext,
-    ) -> Result<Self, ProgramError> {
+    pub fn new(dimensions: Dimensions, context: &'a ProgramContext) -> Result<Self, ProgramError> {
         context.validate_banks()?;
         if context.phase != Phase::Whole || !context.bit_input_banks.is_empty() {
             return Err(ProgramError::InvalidContext(format!(
@@ -62,69 +89,52 @@ impl<'a> FilterFirst<'a> {
                 context.phase, context.bit_input_banks
             )));
         }
+        let shape = dimensions.shape;
         Ok(Self {
-            parameters,
+            dimensions,
+            shape,
             context,
-            layout: Layout::new(parameters),
-            shape: parameters.get_filter_first_shape()?,
+            layout: Layout::new(&ReportParameters::new(shape.row_count, shape.row_count)),
         })
     }
 
-    /// Builds the step after the stages whose outputs are `revealed`.
-    pub fn build_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
-        self.compile_step(&self.replay_outputs(revealed)?)
-    }
-
-    /// Builds the stages that usually follow that of [`Self::build_step`], each at its largest size.
-    pub fn predict_stages(&self, revealed: &[Bytes]) -> Result<Vec<Stage>, ProgramError> {
-        let (mut step, mut stages) = (self.replay_outputs(revealed)?, Vec::new());
-        while let Some(successor) = self.predict_successor(&step)
-            && let Step::Stage(stage) = self.compile_step(&successor)?
-        {
-            stages.push(stage);
-            step = successor;
-        }
-        Ok(stages)
-    }
-
-    /// Returns the cost of a usual run, with each stage at its largest size.
-    pub fn estimate_cost(&self) -> Result<CostEstimate, ProgramError> {
-        let mut cost = CostEstimate::default();
-        if let Step::Stage(stage) = self.build_step(&[])? {
-            cost.add_stage(&stage);
-        }
-        (self.predict_stages(&[])?.iter()).for_each(|stage| cost.add_stage(stage));
-        Ok(cost)
-    }
-
-    /// Builds the release of a stored result: see [`crate::Program::build_release`].
-    pub fn build_release(
+    /// Publishes the masked `totals`, in the last stage of the prime field.
+    pub fn publish_totals(
         &self,
-        revealed: &[Bytes],
-        get_length: &dyn Fn(VariableId) -> Option<usize>,
-    ) -> Result<Release, ProgramError> {
-        let NextStep::Release(rows) = self.replay_outputs(revealed)? else {
-            return Err(ProgramError::Unfinished);
-        };
-        let mut table = self.get_table();
-        let length = get_length(KEY_BITS[1]).ok_or(ProgramError::Unfinished)?;
-        table.key_bit_count = table.key_bit_count.min(length / table.row_count);
-        let output_bit_count = get_length(OUTPUT_BITS).unwrap_or(0) / rows.len();
-        Ok(self.release_rows(table, &rows, output_bit_count))
+        builder: &mut Builder,
+        totals: NodeId,
+    ) -> Result<(), ProgramError> {
+        self.get_conversion()?.publish_totals(builder, totals);
+        Ok(())
     }
 
-    fn compile_step(&self, step: &NextStep) -> Result<Step, ProgramError> {
-        let output_stage = OutputStage::new(self.parameters, &self.layout, self.context);
-        let mut builder = Builder::new(match step {
-            NextStep::Publish => Field::Prime,
-            _ => Field::Binary,
-        });
+    /// Builds the stages of the selection that usually follow the pending one, each at its largest size.
+    pub fn predict_stages(&self, progress: &Progress) -> Result<Vec<Stage>, ProgramError> {
+        let first = match progress {
+            Progress::Unpublished => Some(NextStep::Convert),
+            Progress::Pending(PendingStage(step)) => self.predict_successor(step),
+            Progress::Selected(..) => None,
+        };
+        std::iter::successors(first, |step| self.predict_successor(step))
+            .map(|step| self.compile_stage(&step))
+            .collect()
+    }
+
+    /// Returns as many rows as will be selected.
+    pub fn predict_rows(&self) -> Vec<u32> {
+        (0..self.shape.top_count as u32).collect()
+    }
+
+    pub fn build_stage(&self, PendingStage(step): &PendingStage) -> Result<Stage, ProgramError> {
+        self.compile_stage(step)
+    }
+
+    fn compile_stage(&self, step: &NextStep) -> Result<Stage, ProgramError> {
+        let mut builder = Builder::new(Field::Binary);
+        if self.dimensions.has_integer_result && !matches!(step, NextStep::Convert) {
+            builder.retain_variable(RESULT_MASK);
+        }
         match step {
-            NextStep::Publish => {
-                let totals = Totals::new(&self.layout, self.context, &[]);
-                let totals = totals.sum_ring_inputs(&mut builder, totals.get_ring_offset());
-                self.get_conversion()?.publish_totals(&mut builder, totals);
-            }
             NextStep::Convert => self.convert_totals(&mut builder)?,
             NextStep::Resample(filter) => {
                 let totals = self.retain_totals(&mut builder);
@@ -154,17 +164,8 @@ impl<'a> FilterFirst<'a> {
                 partitions,
                 previous,
             } => self.reveal_comparisons(&mut builder, *step, partitions, previous.as_ref()),
-            NextStep::Output(rows) => {
-                let planes = self.load_rows(&mut builder, rows);
-                output_stage.store_planes(&mut builder, &planes);
-                builder.retain_variable(KEY_BITS[1]);
-            }
-            NextStep::Release(rows) => {
-                let release = self.release_rows(self.get_table(), rows, output_stage.plane_count);
-                return Ok(Step::Release(release));
-            }
         }
-        Ok(Step::Stage(builder.compile_stage()))
+        Ok(builder.compile_stage())
     }
 
     fn convert_totals(&self, builder: &mut Builder) -> Result<(), ProgramError> {
@@ -172,8 +173,23 @@ impl<'a> FilterFirst<'a> {
             Some(_) => SumReader::NextLayer,
             None => SumReader::PlaneOpenings,
         };
+        let (row_count, result_count) = (self.shape.row_count, self.dimensions.count_results());
+        let columns = self.get_conversion()?.add_published_totals(builder);
+        let [columns, result_mask] =
+            [(0, row_count), (row_count, result_count)].map(|(start, count)| {
+                let mut slice_plane = |&plane| builder.gather_strided(plane, start, &[(count, 1)]);
+                Vec::from_iter(
+                    columns
+                        .iter()
+                        .map(|column| Vec::from_iter(column.iter().map(&mut slice_plane))),
+                )
+            });
+        if self.dimensions.has_integer_result {
+            let mask = builder.concatenate_values(&result_mask.concat());
+            builder.store_variable(RESULT_MASK, mask);
+        }
         let totals =
-            (self.get_conversion()?).compute_planes(builder, self.get_total_bit_count(), reader);
+            sum_columns_modulo_prime(builder, columns, self.dimensions.total_bit_count, reader);
         for (variable, &plane) in self.iter_total_variables().zip(&totals) {
             builder.store_variable(variable, plane);
         }
@@ -197,7 +213,7 @@ impl<'a> FilterFirst<'a> {
                 &survivors.prefixes,
             );
         }
-        let row_count = self.layout.counterparty_count;
+        let row_count = self.shape.row_count;
         let planes = pack_keys(builder, &self.layout, &totals, row_count);
         let keys = builder.concatenate_values(&planes);
         builder.gather_strided(keys, 0, &[(row_count, 1), (planes.len(), row_count)])
@@ -239,7 +255,7 @@ impl<'a> FilterFirst<'a> {
     }
 
     fn read_totals(&self, builder: &mut Builder) -> Vec<NodeId> {
-        let read_plane = |variable| builder.read_bits(variable, self.layout.counterparty_count);
+        let read_plane = |variable| builder.read_bits(variable, self.shape.row_count);
         self.iter_total_variables().map(read_plane).collect()
     }
 
@@ -249,33 +265,22 @@ impl<'a> FilterFirst<'a> {
         self.read_totals(builder)
     }
 
-    fn release_rows(&self, table: KeyTable, rows: &[u32], output_bit_count: usize) -> Release {
-        let empty_table = KeyTable {
-            key_bit_count: 0,
-            ..table
-        };
-        ReleaseFormat::new(self.parameters, &self.layout, self.context).release_rows(
-            [empty_table, table],
-            rows,
-            output_bit_count,
+    fn get_conversion(&self) -> Result<Conversion<'_>, ProgramError> {
+        Conversion::new(
+            self.context,
+            self.shape.row_count,
+            self.dimensions.count_results(),
         )
     }
 
-    fn get_conversion(&self) -> Result<Conversion<'_>, ProgramError> {
-        Conversion::new(self.context, self.layout.counterparty_count)
-    }
-
-    fn get_total_bit_count(&self) -> usize {
-        self.layout.count_total_bits(self.context.party_count)
-    }
-
     fn iter_total_variables(&self) -> impl Iterator<Item = VariableId> + use<> {
-        (0..self.get_total_bit_count()).map(|bit| VariableArray::TotalBits.get_id(bit))
+        (0..self.dimensions.total_bit_count).map(|bit| VariableArray::TotalBits.get_id(bit))
     }
 
     /// Returns the shape of the shuffled keys.
     fn get_table(&self) -> KeyTable {
-        (self.shape.shuffle).get_table(self.layout.count_key_bits(self.context.party_count))
+        (self.shape.shuffle)
+            .get_table(self.layout.index_bit_count + self.dimensions.total_bit_count)
     }
 
     /// Returns the bit planes of the keys in the cells `rows`.

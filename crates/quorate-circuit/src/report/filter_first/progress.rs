@@ -12,15 +12,23 @@ use crate::report::adaptive::MAX_COMPARISON_STAGE_COUNT;
 use crate::report::query::Partitions;
 use crate::report::selection::{Selection, order_draws};
 
-/// The stage that converts the totals to bits.
-pub(super) const CONVERSION_STAGE_INDEX: usize = 1;
-
 /// A correct run exceeds this with probability below 2^-60.
 const MAX_SAMPLE_COUNT: usize = 8;
 
+/// Where a selection stands.
+pub(crate) enum Progress<'a> {
+    /// The stage that publishes the totals has not ended.
+    Unpublished,
+    Pending(PendingStage),
+    /// The cells of the top rows, and the outputs of the stages after the selection.
+    Selected(Vec<u32>, &'a [Bytes]),
+}
+
+/// The next stage of a selection.
+pub(crate) struct PendingStage(pub(super) Box<NextStep>);
+
 /// A step, with the public values that it depends on. Rows are cells of the shuffle.
 pub(super) enum NextStep {
-    Publish,
     /// Converts the totals, and draws the first sample or, without a filter, the cells.
     Convert,
     /// Draws another sample.
@@ -43,8 +51,6 @@ pub(super) enum NextStep {
         partitions: Partitions,
         previous: Option<Partitions>,
     },
-    Output(Vec<u32>),
-    Release(Vec<u32>),
 }
 
 /// What a filter has revealed.
@@ -72,13 +78,15 @@ fn read_output<'a>(
 }
 
 impl FilterFirst<'_> {
-    /// Returns the step after the stages whose outputs are `revealed`.
-    pub(super) fn replay_outputs(&self, revealed: &[Bytes]) -> Result<NextStep, ProgramError> {
-        let mut outputs = revealed;
+    /// Returns the state after the stages whose outputs are `revealed`.
+    pub fn find_progress<'a>(&self, revealed: &'a [Bytes]) -> Result<Progress<'a>, ProgramError> {
+        let Some(mut outputs) = revealed.get(self.dimensions.first_stage_index..) else {
+            return Ok(Progress::Unpublished);
+        };
         let cells = self.replay_shuffle(&mut outputs);
         match cells.and_then(|cells| self.replay_selection(cells, &mut outputs)) {
-            Ok(rows) => Ok(NextStep::Release(rows)),
-            Err(Interruption::Pending(step)) => Ok(*step),
+            Ok(rows) => Ok(Progress::Selected(rows, outputs)),
+            Err(Interruption::Pending(step)) => Ok(Progress::Pending(PendingStage(step))),
             Err(Interruption::Inconsistent) => Err(ProgramError::InconsistentReveal {
                 stage_index: revealed.len() - outputs.len() - 1,
             }),
@@ -97,20 +105,17 @@ impl FilterFirst<'_> {
                 prefixes,
             }
         };
-        let predict_comparisons = |step: usize| match step < self.shape.get_planned_step_count() {
-            true => Some(NextStep::Compare {
+        let predict_comparisons = |step: usize| {
+            (step < self.shape.get_planned_step_count()).then(|| NextStep::Compare {
                 step,
                 partitions: Partitions {
                     rows: list_rows(capacity),
                     buckets: vec![(0..2, 1); self.shape.get_comparison_limit(step)],
                 },
                 previous: None,
-            }),
-            false => (self.parameters.has_output_stage())
-                .then(|| NextStep::Output(list_rows(self.parameters.get_result_row_count()))),
+            })
         };
         match (step, self.shape.filter) {
-            (NextStep::Publish, _) => Some(NextStep::Convert),
             (NextStep::Convert, Some(filter)) | (&NextStep::Resample(filter), _) => {
                 Some(NextStep::OrderSample(filter))
             }
@@ -127,14 +132,12 @@ impl FilterFirst<'_> {
             }
             (NextStep::Shuffle { .. }, _) => predict_comparisons(0),
             (NextStep::Compare { step, .. }, _) => predict_comparisons(step + 1),
-            (NextStep::Output(_) | NextStep::Release(_), _) => None,
         }
     }
 
     /// Returns the occupied cells.
     fn replay_shuffle(&self, outputs: &mut &[Bytes]) -> Result<Vec<u32>, Interruption> {
         let shuffle = self.shape.shuffle;
-        read_output(outputs, || NextStep::Publish)?;
         let (survivors, tags) = match self.shape.filter {
             Some(filter) => {
                 let (survivors, tags) = self.replay_filter(filter, outputs)?;
@@ -179,7 +182,7 @@ impl FilterFirst<'_> {
                 .ok_or(Interruption::Inconsistent)?;
             let prefixes =
                 (counter.parse_prefixes(&products, counts)).ok_or(Interruption::Inconsistent)?;
-            if (self.parameters.top_count..=shuffle.capacity).contains(&prefixes.total) {
+            if (self.shape.top_count..=shuffle.capacity).contains(&prefixes.total) {
                 let survivors = Survivors {
                     filter,
                     products,
@@ -197,11 +200,7 @@ impl FilterFirst<'_> {
         cells: Vec<u32>,
         outputs: &mut &[Bytes],
     ) -> Result<Vec<u32>, Interruption> {
-        let mut selection = Selection::with_rows(
-            cells,
-            self.parameters.get_result_row_count(),
-            self.parameters.is_sorted_by_parties(),
-        );
+        let mut selection = Selection::with_rows(cells, self.shape.top_count, self.shape.is_sorted);
         let (mut step, mut previous) = (0, None);
         while !selection.is_finished() {
             let partitions = selection.limit_partitions(self.shape.get_comparison_limit(step));
@@ -215,10 +214,6 @@ impl FilterFirst<'_> {
                 .ok_or(Interruption::Inconsistent)?;
             (step, previous) = (step + 1, Some(partitions));
         }
-        let rows = selection.get_top_rows().to_vec();
-        if self.parameters.has_output_stage() {
-            read_output(outputs, || NextStep::Output(rows.clone()))?;
-        }
-        Ok(rows)
+        Ok(selection.get_top_rows().to_vec())
     }
 }

@@ -1,12 +1,11 @@
 //! The sizes of the filter and of the selection, from a model of their traffic with dealt randomness.
 //!
-//! They depend only on the report's parameters. The release of a stored result replays its selection
+//! They depend only on the program. The release of a stored result replays its selection
 //! with them, so a change to this model takes a new [`crate::report::TopKAlgorithm`].
 
 use super::cells::CellShuffle;
 use super::compaction::{Compaction, MAX_SLOT_COUNT};
 use super::pivot::Sample;
-use crate::report::parameters::ReportParameters;
 use crate::report::tuning::count_pairs;
 
 /// What a party receives for one product of bits, in half bytes.
@@ -19,7 +18,7 @@ const ROUND_COST: usize = 3 << 20;
 pub(super) const KEY_SIZE_BYTES: usize = 10;
 
 /// The time of a shuffle is quadratic in its rows.
-pub(in crate::report) const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 16;
+pub(crate) const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 16;
 
 /// The rounds of the sample, the filter and the compaction.
 const FILTER_ROUND_COUNT: usize = 10;
@@ -36,13 +35,15 @@ const MAX_SHORT_ROW_COUNT: usize = 4096;
 /// The least limit of the first two stages, which covers all pairs of 157 rows.
 const MIN_COMPARISON_LIMIT: usize = 12 << 10;
 
-/// How a report finds its top rows.
+/// How the `top_count` greatest of `row_count` rows are found.
 #[derive(Clone, Copy, Debug)]
-pub(in crate::report) struct Shape {
+pub(crate) struct Shape {
+    pub(super) row_count: usize,
+    pub(super) top_count: usize,
     /// `None` if all rows are shuffled.
     pub(super) filter: Option<Filter>,
     pub(super) shuffle: CellShuffle,
-    is_sorted: bool,
+    pub(super) is_sorted: bool,
 }
 
 /// The *survivors* of a filter are the rows above the draw with `pivot_rank` in the sample.
@@ -56,14 +57,16 @@ pub(super) struct Filter {
 
 impl Shape {
     /// Returns the cheapest shape, or `None` if each shuffles over [`MAX_SHUFFLED_ROW_COUNT`] rows.
-    pub fn new(parameters: &ReportParameters) -> Option<Self> {
-        let row_count = parameters.counterparty_count;
+    pub fn new(row_count: usize, top_count: usize, is_sorted: bool) -> Option<Self> {
         let unfiltered = (row_count <= MAX_SHUFFLED_ROW_COUNT).then(|| Self {
+            row_count,
+            top_count,
             filter: None,
             shuffle: CellShuffle::new(row_count),
-            is_sorted: parameters.is_sorted_by_parties(),
+            is_sorted,
         });
-        let filtered = SAMPLE_SIZES.map(|draw_count| Self::with_sample(parameters, draw_count));
+        let filtered = SAMPLE_SIZES
+            .map(|draw_count| Self::with_sample(row_count, top_count, is_sorted, draw_count));
         ([unfiltered].into_iter().chain(filtered).flatten()).min_by_key(Self::estimate_cost)
     }
 
@@ -84,6 +87,11 @@ impl Shape {
         limit.min(count_pairs(row_count))
     }
 
+    /// Returns the number of stages, from the conversion on, that are dealt ahead.
+    pub fn count_planned_stages(&self) -> usize {
+        2 + 2 * usize::from(self.filter.is_some()) + self.get_planned_step_count()
+    }
+
     /// Returns the number of comparison stages that are dealt ahead.
     pub(super) fn get_planned_step_count(&self) -> usize {
         let pair_count = count_pairs(self.shuffle.capacity);
@@ -94,11 +102,12 @@ impl Shape {
     }
 
     /// Returns `None` if a sample of `draw_count` rows cannot bound the survivors.
-    fn with_sample(parameters: &ReportParameters, draw_count: usize) -> Option<Self> {
-        let (row_count, top_count) = (
-            parameters.counterparty_count,
-            parameters.get_result_row_count(),
-        );
+    fn with_sample(
+        row_count: usize,
+        top_count: usize,
+        is_sorted: bool,
+        draw_count: usize,
+    ) -> Option<Self> {
         let sample = Sample::new(row_count, draw_count);
         let iter_distribution = |top_row_count: usize| {
             let probability = top_row_count as f64 * sample.get_row_probability();
@@ -123,13 +132,15 @@ impl Shape {
             }
         }
         Some(Self {
+            row_count,
+            top_count,
             filter: Some(Filter {
                 sample,
                 pivot_rank,
                 compaction: Compaction::new(row_count),
             }),
             shuffle: CellShuffle::new(capacity),
-            is_sorted: parameters.is_sorted_by_parties(),
+            is_sorted,
         })
     }
 
@@ -179,7 +190,7 @@ mod tests {
     fn a_second_sample_is_rare() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         for (row_count, top_count) in [(9001, 1), (40_000, 200), (40_000, 5000), (900_000, 200)] {
-            let shape = Shape::new(&ReportParameters::new(row_count, top_count)).unwrap();
+            let shape = Shape::new(row_count, top_count, false).unwrap();
             let counts = (0..10_000).map(|_| draw_survivor_count(shape, &mut rng));
             let usable_counts = top_count..=shape.shuffle.capacity;
             let count = counts
@@ -191,7 +202,7 @@ mod tests {
 
     #[test]
     fn the_main_job_usually_ends_with_all_pairs_in_its_second_comparison_stage() {
-        let shape = Shape::new(&ReportParameters::new(40_000, 200)).unwrap();
+        let shape = Shape::new(40_000, 200, false).unwrap();
         let (mut rng, mut run_counts) = (ChaCha8Rng::seed_from_u64(1), [0; 8]);
         for _ in 0..2000 {
             let row_count = draw_survivor_count(shape, &mut rng).clamp(200, shape.shuffle.capacity);

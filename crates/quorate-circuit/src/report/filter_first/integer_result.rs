@@ -1,0 +1,61 @@
+//! Converts the totals and the indices of the sorted top rows back to the prime field.
+//!
+//! The conversion mask has one further row for each of these integers. A binary stage reveals their sums
+//! modulo the prime, and the next stage subtracts the mask. The integers depend only on the published
+//! totals and on the bundles, so every attempt with the same bundles reveals the same sums.
+
+use quorate_math::Field;
+
+use super::FilterFirst;
+use crate::gadgets::add_modulo_prime;
+use crate::integer::combine_values;
+use crate::report::selection::read_bits;
+use crate::report::variables::RESULT_MASK;
+use crate::stage::{NodeId, PRIME_BIT_COUNT, Stage};
+use crate::{Builder, ProgramError};
+
+impl FilterFirst<'_> {
+    /// Builds the stage that reveals the masked totals and indices of the selected `rows`.
+    pub fn build_result_stage(&self, rows: &[u32]) -> Stage {
+        let (mut builder, length) = (Builder::new(Field::Binary), self.dimensions.count_results());
+        let mut indices = self.load_rows(&mut builder, rows);
+        let totals = indices.split_off(self.layout.index_bit_count);
+        (indices.iter_mut()).for_each(|plane| *plane = builder.complement_bits(*plane));
+        let zero = builder.create_constant(0, rows.len());
+        let mask = builder.read_bits(RESULT_MASK, 2 * PRIME_BIT_COUNT * length);
+        let columns = Vec::from_iter((0..PRIME_BIT_COUNT).map(|bit| {
+            let parts = [&totals, &indices].map(|planes| planes.get(bit).copied().unwrap_or(zero));
+            let [first, second] = [2 * bit, 2 * bit + 1]
+                .map(|plane| builder.gather_strided(mask, plane * length, &[(length, 1)]));
+            vec![builder.concatenate_values(&parts), first, second]
+        }));
+        for plane in add_modulo_prime(&mut builder, columns) {
+            builder.reveal_value(plane);
+        }
+        builder.compile_stage()
+    }
+
+    /// Returns the totals followed by the indices, in a stage of the prime field, from the `output` of
+    /// [`Self::build_result_stage`], which has `stage_index`.
+    pub fn unmask_results(
+        &self,
+        builder: &mut Builder,
+        output: &[u8],
+        stage_index: usize,
+    ) -> Result<NodeId, ProgramError> {
+        let mut sums = vec![0; self.dimensions.count_results()];
+        let plane_size_bytes = sums.len().div_ceil(8);
+        if output.len() != self.dimensions.get_result_size_bytes() {
+            return Err(ProgramError::InconsistentReveal { stage_index });
+        }
+        for (shift, plane) in output.chunks(plane_size_bytes).enumerate() {
+            let bits = read_bits(plane, sums.len()).into_iter().flatten();
+            for (sum, bit) in sums.iter_mut().zip(bits) {
+                *sum = Field::Prime.add_elements(*sum, u64::from(bit) << shift);
+            }
+        }
+        let sums = builder.create_literal(Field::Prime.encode_elements(&sums).into());
+        let mask = self.get_conversion()?.read_spare_mask(builder);
+        Ok(combine_values(builder, &[(1, sums), (-1, mask)], 0))
+    }
+}
