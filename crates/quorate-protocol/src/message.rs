@@ -156,6 +156,7 @@ impl Message {
         head.extend(crc32fast::hash(&head).to_le_bytes());
         let payload = match self {
             Self::Engine(engine::Message::Job { payload, .. })
+            | Self::Directory(DirectoryMessage::Content(content::Message::Data(_, payload)))
             | Self::Forward(Forward { frame: payload, .. }) => payload.clone(),
             _ => Bytes::new(),
         };
@@ -174,6 +175,7 @@ impl Message {
         let checksum = crc32fast::hash(&frame[..frame.len() - rest.len()]).to_le_bytes();
         let rest = (rest.strip_prefix(&checksum)).ok_or(FrameError::WrongChecksum)?;
         if let Self::Engine(engine::Message::Job { payload, .. })
+        | Self::Directory(DirectoryMessage::Content(content::Message::Data(_, payload)))
         | Self::Forward(Forward { frame: payload, .. }) = &mut message
         {
             *payload = frame.slice_ref(rest);
@@ -210,6 +212,21 @@ mod tests {
                 .to_frame()
                 .concat(),
             frame
+        );
+    }
+
+    #[test]
+    fn chunk_of_a_blob_is_not_copied_into_its_frame_or_out_of_it() {
+        let chunk = Bytes::from(vec![5; 1000]);
+        let message = Message::from(content::Message::Data((Digest([7; 32]), 1), chunk.clone()));
+        let pieces = message.to_frame();
+        assert_eq!(pieces[1].as_ptr_range(), chunk.as_ptr_range());
+        let frame = Bytes::from(pieces.concat());
+        let decoded_pieces = Message::from_frame(frame.clone()).unwrap().to_frame();
+        assert_eq!(decoded_pieces, pieces);
+        assert_eq!(
+            decoded_pieces[1].as_ptr(),
+            frame[pieces[0].len()..].as_ptr()
         );
     }
 

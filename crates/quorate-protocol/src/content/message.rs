@@ -68,8 +68,9 @@ pub enum Message {
     Missing(Digest),
     /// The sender may hold the blob, but cannot serve it now.
     Unavailable(Digest),
-    /// The chunk of this blob with this index. The receiver verifies the digest of the whole blob.
-    Data((Digest, u32), Bytes),
+    /// The chunk of this blob with this index. The receiver verifies the digest of the whole blob,
+    /// so the chunk follows the checksum in its frame.
+    Data((Digest, u32), #[serde(skip)] Bytes),
 }
 
 /// A peer's `Fetch`.
