@@ -74,7 +74,7 @@ impl Registers {
             let is_answerable = match request.first_vote {
                 Some(_) => self.writer.is_recorded(peer, requester),
                 // The log of a recovering party differs from all others, and holds nothing new.
-                None => self.is_source,
+                None => self.is_source && !self.vote_delay.is_active(context.now),
             };
             if !is_answerable {
                 self.catch_up.unanswered_requests.insert(peer, request);

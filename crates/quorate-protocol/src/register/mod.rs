@@ -306,9 +306,11 @@ impl Registers {
         self.poll_sync_timer(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
+        let has_peer_quorum = context.responsive_peers.len() >= self.quorums.vote_count;
+        let is_pending = |key: &RegisterKey| self.open_registers.contains_key(key);
         let votes = self
             .vote_delay
-            .take_due_keys(context.now)
+            .take_due_keys(context.now, has_peer_quorum, is_pending)
             .into_iter()
             .filter_map(|key| {
                 let vote = self
@@ -324,7 +326,8 @@ impl Registers {
         (self.continuity).handle_tick(context, self.incarnations.get_vector());
     }
 
-    /// Until `time`, sends a new vote only if its register is still undecided shortly afterwards.
+    /// Until `time`, sends a vote only if its register stays undecided, and leaves the peers'
+    /// background pulls to the other parties.
     pub(crate) fn delay_votes_until(&mut self, time: crate::time::Timestamp) {
         self.vote_delay.activate_until(time);
     }

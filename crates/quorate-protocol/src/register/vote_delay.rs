@@ -6,33 +6,48 @@ use std::time::Duration;
 use super::key::RegisterKey;
 use crate::time::Timestamp;
 
-/// A quorum of the other parties decides within this time. If none does, the vote is sent.
-const VOTE_DELAY: Duration = Duration::from_millis(600);
+/// A quorum of responsive peers decides within this time, also under load.
+const SPARE_VOTE_DELAY: Duration = Duration::from_secs(2);
+/// Applies while too few peers respond. A saturated link can cause that for a moment.
+const NEEDED_VOTE_DELAY: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub(super) struct VoteDelay {
     active_until: Timestamp,
-    send_times: BTreeMap<RegisterKey, Timestamp>,
+    /// Since when the votes of each register have been delayed, or `None` once its delay has passed.
+    start_times: BTreeMap<RegisterKey, Option<Timestamp>>,
 }
 
 impl VoteDelay {
-    pub(crate) fn activate_until(&mut self, time: Timestamp) {
+    pub(super) fn activate_until(&mut self, time: Timestamp) {
         self.active_until = time;
     }
 
-    /// Returns whether a new vote for `key` is delayed.
-    pub(crate) fn delay_vote(&mut self, now: Timestamp, key: &RegisterKey) -> bool {
-        if now < self.active_until {
-            self.send_times
-                .entry(key.clone())
-                .or_insert(now + VOTE_DELAY);
-        }
+    pub(super) fn is_active(&self, now: Timestamp) -> bool {
         now < self.active_until
     }
 
-    /// Returns the registers whose delay has passed.
-    pub(crate) fn take_due_keys(&mut self, now: Timestamp) -> Vec<RegisterKey> {
-        let due = self.send_times.extract_if(.., |_, time| *time <= now);
-        due.map(|(key, _)| key).collect()
+    /// Returns whether a new or repeated vote for `key` is delayed. Each register is delayed once.
+    pub(super) fn delay_vote(&mut self, now: Timestamp, key: &RegisterKey) -> bool {
+        self.is_active(now) && (self.start_times.entry(key.clone()).or_insert(Some(now))).is_some()
+    }
+
+    /// Returns the registers that `is_pending` accepts and whose delay has just passed.
+    pub(super) fn take_due_keys(
+        &mut self,
+        now: Timestamp,
+        has_peer_quorum: bool,
+        is_pending: impl Fn(&RegisterKey) -> bool,
+    ) -> Vec<RegisterKey> {
+        let delay = match has_peer_quorum {
+            _ if !self.is_active(now) => Duration::ZERO,
+            true => SPARE_VOTE_DELAY,
+            false => NEEDED_VOTE_DELAY,
+        };
+        self.start_times.retain(|key, _| is_pending(key));
+        let take_key = |(key, start_time): (&RegisterKey, &mut Option<Timestamp>)| {
+            (start_time.take_if(|time| now - *time >= delay)).map(|_| key.clone())
+        };
+        self.start_times.iter_mut().filter_map(take_key).collect()
     }
 }

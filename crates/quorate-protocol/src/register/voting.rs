@@ -207,7 +207,7 @@ impl Registers {
     }
 
     /// Sends all durable votes of this incarnation to `peer`.
-    pub(super) fn resend_votes(&self, context: &mut Context, peer: PartyId) {
+    pub(super) fn resend_votes(&mut self, context: &mut Context, peer: PartyId) {
         let votes = self.open_registers.iter().filter_map(|(key, register)| {
             let vote = register.instance.durable_votes.get(&context.party)?;
             Some((key.clone(), vote.clone()))
@@ -217,12 +217,13 @@ impl Registers {
     }
 
     pub(super) fn send_votes(
-        &self,
+        &mut self,
         context: &mut Context,
         receivers: PartySet,
-        votes: Vec<(RegisterKey, Vote)>,
+        mut votes: Vec<(RegisterKey, Vote)>,
         is_retry: bool,
     ) {
+        votes.retain(|(key, _)| !self.vote_delay.delay_vote(context.now, key));
         for votes in split_pages(votes) {
             let delivery = select_delivery(votes.iter().map(|(_, vote)| get_value_length(vote)));
             self.send_body(

@@ -115,7 +115,6 @@ impl Registers {
                 self.record_vote(key.clone(), context.party, vote.clone());
             }
         }
-        (write.votes).retain(|(key, _)| !self.vote_delay.delay_vote(context.now, key));
         self.send_votes(context, context.peers, write.votes, false);
         true
     }

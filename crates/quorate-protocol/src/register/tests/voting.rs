@@ -245,3 +245,18 @@ fn a_delayed_vote_is_sent_only_if_the_quorum_needs_it() {
         "{spare_count}, {needed_count}"
     );
 }
+
+#[test]
+fn a_party_that_delays_votes_sends_no_value_in_a_retry_or_a_pull() {
+    const VALUE_BYTES: usize = 10_000;
+    let mut cluster = Cluster::start_cluster(11, 3);
+    cluster.latency_ms = 700..=700;
+    let registers = cluster.nodes[0].registers.as_mut().unwrap();
+    registers.delay_votes_until(crate::time::Timestamp(u64::MAX));
+    cluster.propose_value(0..11, 0, vec![0; VALUE_BYTES].into());
+    cluster.wait_for_decision(0);
+    cluster.run_for(3000);
+    // It only answers the retry of each peer with the outcome.
+    let value_count = cluster.nodes[0].sent_bytes / VALUE_BYTES;
+    assert!(value_count <= 10, "{value_count}");
+}
