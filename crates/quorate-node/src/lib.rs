@@ -18,5 +18,5 @@ pub mod storage;
 
 pub use config::{NodeConfig, validate_committee_size};
 pub use error::NodeError;
-pub use process::disable_core_dumps;
+pub use process::{disable_core_dumps, disable_huge_pages};
 pub use startup::{declare_storage_intact, run_party};

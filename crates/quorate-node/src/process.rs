@@ -23,6 +23,15 @@ pub fn disable_core_dumps() -> io::Result<()> {
     Ok(setrlimit(Resource::Core, limit)?)
 }
 
+/// Keeps the kernel from zeroing a huge page for each thread's first objects. For a short command, that
+/// is two thirds of its memory (`journal/submissions.md`).
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
+    }
+}
+
 /// Makes a panic on any thread end the process, and raises the limit of open files.
 pub(crate) fn configure_process() -> io::Result<()> {
     let print_panic = std::panic::take_hook();

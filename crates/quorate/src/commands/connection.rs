@@ -74,6 +74,7 @@ fn run_with_client<T>(
     timeout: Duration,
     operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
+    quorate_node::disable_huge_pages();
     // Without worker threads, none can be in a handshake at exit; see `stop_runtime`.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
