@@ -42,3 +42,24 @@ impl BlobCache {
             .retain(|_, (used_at, _)| now - *used_at < LIFETIME);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn least_recently_used_blob_is_evicted_and_unused_ones_expire() {
+        let (mut cache, data) = (
+            BlobCache::default(),
+            Bytes::from(vec![0; MAX_SIZE_BYTES / 2]),
+        );
+        let [first, second, third] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+        cache.insert_blob(Timestamp(0), first, data.clone());
+        cache.insert_blob(Timestamp(1), second, data.clone());
+        assert!(cache.get_blob(Timestamp(2), first).is_some());
+        cache.insert_blob(Timestamp(3), third, data);
+        assert!(cache.blobs.keys().eq(&[first, third]));
+        cache.expire_blobs(Timestamp(2) + LIFETIME);
+        assert!(cache.blobs.keys().eq(&[third]));
+    }
+}

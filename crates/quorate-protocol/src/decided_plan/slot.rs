@@ -162,3 +162,27 @@ impl Slot {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decided_value_replaces_a_probable_one_and_is_final() {
+        let (mut slot, confirmation) = (Slot::default(), SlotValue::Confirmed { nonce: 1 });
+        let mut record_value = |value, is_decided| {
+            slot.record_value(0, Candidate { value, is_decided });
+            slot.get_settled_status().map(|status| status.is_closed)
+        };
+        assert_eq!(record_value(confirmation.clone(), false), None);
+        assert_eq!(record_value(SlotValue::Closed, true), Some(true));
+        assert_eq!(record_value(confirmation, false), Some(true));
+    }
+
+    #[test]
+    fn proposal_after_an_undecided_position_is_premature() {
+        let (slot, value) = (Slot::default(), SlotValue::Confirmed { nonce: 1 });
+        assert_eq!(slot.get_proposal_state(0, &value), ProposalState::Undecided);
+        assert_eq!(slot.get_proposal_state(1, &value), ProposalState::Premature);
+    }
+}

@@ -166,3 +166,50 @@ fn decode_group(group: &[u8]) -> Option<u64> {
         group.strip_prefix(GROUP_PREFIX)?.try_into().ok()?,
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::Outbox;
+    use crate::directory::fixture::create_context;
+
+    const PERIOD: Duration = Duration::from_secs(100);
+
+    fn get_time(seconds: u64) -> Timestamp {
+        Timestamp::default() + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn epoch_is_missing_once_per_period_even_after_one_from_a_fast_clock() {
+        let mut outbox = Outbox::default();
+        let context = &mut create_context(&mut outbox);
+        for (latest_epoch, seconds, expected) in [
+            (200, 299, None),
+            (200, 301, Some(300)),
+            (9000, 349, None),
+            (9000, 350, Some(9001)),
+        ] {
+            let mut epochs = KeyEpochs::new(None, Some(PERIOD));
+            epochs.installed_at.insert(latest_epoch, get_time(250));
+            (context.now, context.wall_clock.is_unconfirmed) = (get_time(seconds), false);
+            assert_eq!(epochs.find_missing_epoch(context), expected);
+            context.wall_clock.is_unconfirmed = true;
+            assert_eq!(epochs.find_missing_epoch(context), None);
+        }
+    }
+
+    #[test]
+    fn epoch_expires_only_if_it_is_unused_and_was_superseded_before_the_cutoff() {
+        let mut epochs = KeyEpochs::new(None, Some(PERIOD));
+        epochs.installed_at = [100, 200, 300, 400]
+            .map(|epoch| (epoch, get_time(epoch)))
+            .into();
+        for (cutoff, expected) in [(400, vec![200]), (9000, vec![200, 300])] {
+            let groups = epochs.find_expired_groups(&[100].into(), get_time(cutoff));
+            assert_eq!(
+                groups,
+                Vec::from_iter(expected.into_iter().map(encode_group))
+            );
+        }
+    }
+}

@@ -228,3 +228,53 @@ fn find_used_epochs(directory: &Directory) -> BTreeSet<u64> {
     let epochs = directory.jobs.values().filter_map(find_epoch);
     epochs.chain(directory.archive.iter_key_epochs()).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::Outbox;
+    use crate::directory::fixture::{create_context, create_resources, decide_plan, get_job_id};
+
+    const PERIOD: Duration = Duration::from_secs(24 * 3600);
+
+    #[test]
+    fn job_that_ends_after_its_retention_period_is_kept_for_the_grace_period() {
+        let (mut outbox, id) = (Outbox::default(), get_job_id());
+        let context = &mut create_context(&mut outbox);
+        let resources = &mut create_resources(context);
+        let (retention, closing) = (
+            Retention::new(PERIOD, &StoredState::default()),
+            Closing::Run { key_epoch: 0 },
+        );
+        decide_plan(context, resources, closing);
+        let (directory, ended_at) = (&mut resources.directory, context.now + 10 * PERIOD);
+        context.now = ended_at;
+        assert_eq!(
+            retention.find_expired_closing(context, &directory.jobs[&id]),
+            None
+        );
+        directory.record_outcome(ended_at, &id, None);
+        for (age, expected) in [
+            (MAX_RESULT_GRACE_PERIOD / 2, None),
+            (MAX_RESULT_GRACE_PERIOD, Some(closing)),
+        ] {
+            context.now = ended_at + age;
+            assert_eq!(
+                retention.find_expired_closing(context, &directory.jobs[&id]),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn party_that_has_not_synced_never_scans() {
+        let mut outbox = Outbox::default();
+        let context = &mut create_context(&mut outbox);
+        let directory = create_resources(context).directory;
+        let mut retention = Retention::new(PERIOD, &StoredState::default());
+        for _ in 0..3 {
+            assert_eq!(retention.poll_scan(context, &directory), None);
+            context.now = context.now + PERIOD;
+        }
+    }
+}

@@ -112,3 +112,25 @@ impl EarlyMessages {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::Digest;
+
+    #[test]
+    fn messages_are_returned_once_unless_they_have_expired() {
+        let (mut messages, plan) = (EarlyMessages::default(), PlanDigest(Digest([1; 32])));
+        for sender in [1, 2] {
+            let message = Message::FaultReport(PartySet::default());
+            messages.add_message(Timestamp(sender.into()), plan, PartyId(sender), message);
+        }
+        messages.expire_messages(Timestamp(2) + MAX_AGE);
+        assert!(matches!(
+            messages.take_messages(plan)[..],
+            [(PartyId(2), _)]
+        ));
+        assert!(messages.take_messages(plan).is_empty());
+        assert_eq!(messages.size_bytes, 0);
+    }
+}

@@ -373,3 +373,70 @@ impl DealtInputs {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::{Action, Outbox};
+    use crate::directory::fixture::{create_context, create_resources};
+    use crate::identity::Identity;
+    use crate::message::{DirectoryMessage, Message};
+
+    const PART: PartId = PartId {
+        header: Digest([1; 32]),
+        index: 0,
+    };
+
+    fn run_test(test: impl FnOnce(&mut DealtInputs, &mut Context, &mut Content)) {
+        let mut outbox = Outbox::default();
+        let context = &mut create_context(&mut outbox);
+        let mut resources = create_resources(context);
+        while context.outbox.poll_action().is_some() {}
+        let identity = Identity::from_secret_bytes(&[1; 32]);
+        let keys = PairwiseKeys::new(resources.directory.get_roster(), &identity, context.party);
+        test(
+            &mut DealtInputs::new(keys.into()),
+            context,
+            &mut resources.content,
+        );
+    }
+
+    #[test]
+    fn part_without_a_header_is_reported_as_neither_stored_nor_lacking() {
+        run_test(|inputs, context, content| {
+            inputs.handle_message(
+                context,
+                content,
+                PartyId(1),
+                RepairMessage::Query(vec![PART]),
+            );
+            let Some(Action::Send {
+                message: Message::Directory(DirectoryMessage::Repair(answer)),
+                ..
+            }) = context.outbox.poll_action()
+            else {
+                panic!("no answer was sent");
+            };
+            let RepairMessage::Answer { stored, lacking } = answer else {
+                panic!("{answer:?}");
+            };
+            assert_eq!((stored, lacking), (vec![], vec![]));
+        });
+    }
+
+    #[test]
+    fn read_waits_until_its_plan_is_cancelled_or_its_header_is_released() {
+        run_test(|inputs, context, content| {
+            let plans = [1, 2].map(|byte| PlanDigest(Digest([byte; 32])));
+            let readers = plans.map(|plan| Reader::Engine(plan, InputId::from_bank(0, 0)));
+            for reader in readers {
+                inputs.read_share(context, content, PART, reader, Default::default());
+            }
+            assert!(context.outbox.poll_action().is_none());
+            inputs.cancel_requests(plans[0]);
+            assert!(inputs.readers[&PART].keys().eq(&readers[1..]));
+            inputs.handle_released(context, content, PART.header);
+            assert!(inputs.readers.is_empty());
+        });
+    }
+}

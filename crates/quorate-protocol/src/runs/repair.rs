@@ -224,3 +224,51 @@ fn list_carried_blobs(directory: &Directory, job: &Job) -> Vec<Digest> {
     }
     digests
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_api::plan::Closing;
+
+    use super::*;
+    use crate::action::Outbox;
+    use crate::directory::fixture::{create_context, create_resources, decide_plan, get_job_id};
+    use crate::ids::PartyId;
+
+    #[test]
+    fn job_is_scanned_once_until_it_ends() {
+        let (mut outbox, id) = (Outbox::default(), get_job_id());
+        let context = &mut create_context(&mut outbox);
+        let resources = &mut create_resources(context);
+        let mut order = RepairOrder::default();
+        let mut count_jobs = |resources: &mut Resources| {
+            order.update_job(resources, &id);
+            order.iter_scanned_jobs(&resources.directory).count()
+        };
+        assert_eq!(count_jobs(resources), 1);
+        decide_plan(context, resources, Closing::Run { key_epoch: 0 });
+        assert_eq!(count_jobs(resources), 1);
+        resources.directory.record_outcome(context.now, &id, None);
+        assert_eq!(count_jobs(resources), 0);
+    }
+
+    #[test]
+    fn loss_is_final_only_after_an_uninterrupted_announcement() {
+        let (mut outbox, id) = (Outbox::default(), get_job_id());
+        let context = &mut create_context(&mut outbox);
+        let resources = &mut create_resources(context);
+        let (mut order, lost) = (RepairOrder::default(), PartySet::from_iter([PartyId(1)]));
+        order.update_job(resources, &id);
+        let verdicts = [lost, PartySet::default(), lost, lost].map(|banks| {
+            context.now = context.now + ANNOUNCEMENT_DURATION;
+            order.update_loss(context.now, &id, banks)
+        });
+        assert_eq!(verdicts, [false, false, false, true]);
+        // Party 9 is not in the roster.
+        order.handle_message(LostInputs(
+            id.clone(),
+            PartySet::from_iter([2, 9].map(PartyId)),
+        ));
+        let cause = order.describe_lost_inputs(resources.directory.get_roster(), &id);
+        assert!(cause.unwrap().contains("of bank-02, bank-03 are lost"));
+    }
+}

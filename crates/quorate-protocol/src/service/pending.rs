@@ -126,3 +126,33 @@ impl PendingRequests {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::fixture::get_job_id;
+    use crate::ids::MemberId;
+
+    #[test]
+    fn limit_applies_per_connection_and_a_closed_connection_leaves_no_requests() {
+        let (mut requests, member) = (PendingRequests::default(), MemberId(3));
+        let [full, other] =
+            [0, 1].map(|connection| Requester::new(ClientId { member, connection }, 0));
+        for request_id in 0..MAX_PENDING_REQUEST_COUNT as u64 {
+            assert!(requests.has_capacity(full.origin));
+            let request = PendingRequest {
+                job: get_job_id(),
+                body: RequestBody::GetResult(get_job_id()),
+                is_started: false,
+                is_acknowledged: false,
+            };
+            requests.insert_request(Requester { request_id, ..full }, request);
+        }
+        assert!(!requests.has_capacity(full.origin) && requests.has_capacity(other.origin));
+        requests.remove_origin(full.origin);
+        assert_eq!(
+            requests.iter_job_names().count() + requests.iter_requests().count(),
+            0
+        );
+    }
+}

@@ -224,3 +224,68 @@ pub(crate) fn request_item(
         job.channel.send_control(context, source, body);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::Action;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+    use crate::{engine, message::Message};
+
+    fn take_bodies(context: &mut JobContext) -> Vec<(PartySet, Body)> {
+        let actions = std::iter::from_fn(|| context.outbox.poll_action());
+        Vec::from_iter(actions.filter_map(|action| match action {
+            Action::Send {
+                receivers,
+                message: Message::Engine(engine::Message::Job { body, .. }),
+                ..
+            } => Some((receivers, body)),
+            _ => None,
+        }))
+    }
+
+    #[test]
+    fn missed_value_is_requested_once_from_the_peer_that_has_it() {
+        run_test(Mode::Prss, |job, context| {
+            let progress = engine::progress::Progress {
+                layer: 1,
+                ..Default::default()
+            };
+            (job.state.reports).record_progress(context.now, PartyId(2), progress);
+            let (view, run, ..) = job.state.borrow_components(context);
+            let mut catch_up = CatchUp::default();
+            let stage = (&Layers::new(0), &run.unwrap().executor);
+            // Without a known loss, the pieces of the layer are still on their way.
+            catch_up.request_layers(context, &view, stage, 0);
+            assert!(take_bodies(context).is_empty());
+            catch_up.set_missed_layer_count(1);
+            for _ in 0..2 {
+                catch_up.request_layers(context, &view, stage, 0);
+            }
+            let bodies = take_bodies(context);
+            assert!(
+                matches!(bodies[..], [(_, Body::RequestValue(0))]),
+                "{bodies:?}"
+            );
+            assert!(bodies[0].0.iter().eq([PartyId(2)]));
+        });
+    }
+
+    #[test]
+    fn certificate_is_requested_only_while_one_layer_stays_pending() {
+        run_test(Mode::Prss, |job, context| {
+            let (view, ..) = job.state.borrow_components(context);
+            let mut catch_up = CatchUp::default();
+            let requests = [Some(4), Some(4), Some(8), None, None].map(|pending_layer| {
+                context.now = context.now + Duration::from_secs(60);
+                catch_up.request_certificate(context, &view, pending_layer);
+                take_bodies(context).pop().map(|(_, body)| body)
+            });
+            assert!(matches!(
+                requests,
+                [None, Some(Body::RequestCertificate(4)), None, None, None]
+            ));
+        });
+    }
+}

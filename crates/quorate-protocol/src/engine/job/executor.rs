@@ -341,3 +341,86 @@ impl Executor {
         channel.spawn_task(context, move || JobOutput::Evaluation(id, evaluate()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::Action;
+    use crate::engine::job::Job;
+    use crate::engine::task::Output;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+    use crate::message::TaskOutput;
+
+    type Evaluation = (ExecutionId, Result<Evaluated, AttemptError>);
+
+    /// Advances `executor` twice, and returns the outputs of the tasks that it has started.
+    fn advance_executor(
+        executor: &mut Executor,
+        job: &mut Job,
+        context: &mut JobContext,
+    ) -> Vec<Evaluation> {
+        let (view, ..) = job.state.borrow_components(context);
+        let source = AttemptSource::new(view.assignment, executor.get_base());
+        for _ in 0..2 {
+            assert!(
+                executor
+                    .advance_state(context, &view, &source, &Layers::new(0), 0)
+                    .is_none()
+            );
+        }
+        let mut evaluations = Vec::new();
+        while let Some(action) = context.outbox.poll_action() {
+            if let Action::Compute(task) = action
+                && let TaskOutput::Engine(output) = (task.run)()
+                && let Output::Job(.., JobOutput::Evaluation(id, output)) = *output.0
+            {
+                evaluations.push((id, output));
+            }
+        }
+        evaluations
+    }
+
+    fn create_executor(context: &mut JobContext) -> Executor {
+        Executor::new(context, Snapshot::with_no_layers(Default::default()).into())
+    }
+
+    #[test]
+    fn stage_is_compiled_once_and_loads_its_inputs_only_while_admitted() {
+        run_test(Mode::Prss, |job, context| {
+            let mut executor = create_executor(context);
+            let mut evaluations = advance_executor(&mut executor, job, context);
+            assert_eq!(evaluations.len(), 1);
+            let (id, output) = evaluations.remove(0);
+            assert!(matches!(
+                executor.handle_output(context, id, output),
+                Ok(None)
+            ));
+            assert!(executor.get_memory_bytes() > Some(0));
+            for is_admitted in [false, true] {
+                job.state.is_admitted = is_admitted;
+                assert!(advance_executor(&mut executor, job, context).is_empty());
+                assert_eq!(executor.is_loading(), is_admitted);
+            }
+            executor.preempt_stage(context);
+            assert!(!executor.is_loading() && executor.get_stage().is_some());
+        });
+    }
+
+    #[test]
+    fn error_of_a_task_is_ignored_after_a_preemption() {
+        run_test(Mode::Prss, |job, context| {
+            let mut executor = create_executor(context);
+            let (id, output) = advance_executor(&mut executor, job, context).remove(0);
+            assert!(executor.handle_output(context, id, output).is_ok());
+            let build_failure = || Err(AttemptError::WrongMasks);
+            assert!(
+                executor
+                    .handle_output(context, id, build_failure())
+                    .is_err()
+            );
+            executor.preempt_stage(context);
+            assert!(executor.handle_output(context, id, build_failure()).is_ok());
+        });
+    }
+}

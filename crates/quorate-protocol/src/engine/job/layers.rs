@@ -139,3 +139,35 @@ impl Layers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::Field;
+
+    use super::*;
+    use crate::engine::PieceKind;
+    use crate::ids::Digest;
+
+    #[test]
+    fn own_transcript_is_contradicted_only_by_t_plus_one_senders() {
+        let parameters = SharingParameters::new(4, 1).unwrap();
+        let (mut layers, party) = (Layers::new(0), PartyId(0));
+        let contradictions = [(1, 7), (0, 0), (1, 7), (2, 8)].map(|(sender, transcript)| {
+            let header = LayerHeader {
+                layer: 0,
+                transcript: Digest([transcript; 32]),
+                field: Field::Binary,
+                size_bytes: 8,
+            };
+            let (now, shares) = (Default::default(), Bytes::from(vec![0; 8]));
+            let mut opening = layers.take_opening(header, parameters);
+            opening
+                .add_piece(now, PartyId(sender), &header, PieceKind::Shares, shares)
+                .unwrap();
+            layers.insert_opening(opening, party, parameters);
+            layers.is_contradicted(0, party, 1)
+        });
+        assert_eq!(contradictions, [false, false, false, true]);
+        assert_eq!(layers.get_opening(0).unwrap().header.transcript.0, [0; 32]);
+    }
+}

@@ -33,7 +33,7 @@ const POSITION: Position = Position {
 };
 
 /// Runs `test` on a decided job that has been due for a minute.
-fn run_test(mode: Mode, test: impl FnOnce(&mut Job, &mut JobContext)) {
+pub(crate) fn run_test(mode: Mode, test: impl FnOnce(&mut Job, &mut JobContext)) {
     let (random, party) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), PartyId(0));
     let mut parameters = SharingParameters::new(4, 1).unwrap();
     if mode == Mode::Dealt {

@@ -1,4 +1,4 @@
 //! Tests of the engine and its components.
 
-mod components;
-mod tentative_plan;
+pub(super) mod components;
+pub(super) mod tentative_plan;

@@ -41,7 +41,7 @@ const PREPARATION: PlanDigest = PlanDigest(Digest([3; 32]));
 const TICK_COUNT: usize = 200;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Mode {
+pub(crate) enum Mode {
     Prss,
     Dealt,
 }
