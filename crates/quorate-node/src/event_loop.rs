@@ -14,7 +14,6 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::clock::{Clock, read_wall_time};
 use crate::event::{Event, EventSender};
-use crate::memory_reserve::MemoryReserve;
 use crate::metrics::Snapshot;
 use crate::pool::PriorityPool;
 use crate::storage::{Storage, StorageEvent};
@@ -31,7 +30,6 @@ pub(crate) struct EventLoop {
     pub endpoint: PartyEndpoint,
     pub storage: Storage,
     pub compute_pool: PriorityPool,
-    pub memory_reserve: MemoryReserve,
     pub sender: EventSender,
     pub receiver: UnboundedReceiver<Event>,
     pub busy_time: Duration,
@@ -96,8 +94,6 @@ impl EventLoop {
         (self.endpoint).set_link_reserved(self.party.is_link_reserved(now), |peers| {
             self.party.has_unreserved_quorum(now, peers)
         });
-        self.memory_reserve
-            .set_size(self.party.estimate_upcoming_bytes());
         self.perform_actions();
         self.busy_time += started_at.elapsed();
     }

@@ -8,7 +8,6 @@ mod config;
 mod error;
 mod event;
 mod event_loop;
-mod memory_reserve;
 mod metrics;
 mod monitoring;
 mod pool;

@@ -22,7 +22,6 @@ use tokio::sync::mpsc;
 use crate::clock::Clock;
 use crate::event::{Event, EventSender};
 use crate::event_loop::EventLoop;
-use crate::memory_reserve::MemoryReserve;
 use crate::pool::PriorityPool;
 use crate::storage::{IntactReason, Storage};
 use crate::{NodeConfig, NodeError, monitoring, process};
@@ -91,7 +90,6 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
 
     let clock = Clock::new();
     // The buffers of uploads touch the rest of the budget, at the same time.
-    let memory_reserve = MemoryReserve::new()?;
     let party_config = PartyConfig {
         party,
         roster,
@@ -105,7 +103,6 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         clock,
         endpoint,
         storage,
-        memory_reserve,
         compute_pool: PriorityPool::new(
             "compute",
             config

@@ -267,14 +267,6 @@ impl Party {
         }
     }
 
-    /// Returns the further memory that the jobs that are collecting inputs will take once they are
-    /// due. A job needs about as much memory to run as its inputs have on disk.
-    pub fn estimate_upcoming_bytes(&self) -> usize {
-        let resources = &self.components.resources;
-        let free_bytes = resources.engine.get_free_budget_bytes();
-        (resources.directory.get_collected_bytes()).min(free_bytes / 4 * 3)
-    }
-
     /// Returns the current attempt of `plan`, and the dealt segment that it has consumed last.
     pub fn get_consumed_segment(&self, plan: PlanDigest) -> Option<(u32, SegmentId)> {
         (self.components.resources.engine).get_consumed_segment(plan)

@@ -56,7 +56,6 @@ pub(crate) struct Job {
     /// An invalid program sets it before the job ends.
     failure: Option<JobFailure>,
     referenced_blobs: BTreeSet<Digest>,
-    referenced_bytes: u64,
 }
 
 impl Job {
@@ -79,7 +78,6 @@ impl Job {
             program: None,
             failure: None,
             referenced_blobs: BTreeSet::new(),
-            referenced_bytes: 0,
         };
         job.reference_blobs(now, content, blobs.into_iter());
         job
@@ -125,7 +123,6 @@ impl Job {
             ..Self::new(now, content, self.instance.clone(), 0)
         };
         job.reference_blobs(now, content, std::iter::once(get_table_id(report)));
-        job.referenced_bytes = 0;
         Some(job)
     }
 
@@ -232,10 +229,6 @@ impl Job {
 
     pub(crate) fn get_failure(&self) -> Option<&JobFailure> {
         self.failure.as_ref()
-    }
-
-    pub(super) fn get_referenced_bytes(&self) -> usize {
-        self.referenced_bytes as usize
     }
 
     /// Returns the probable or decided closing.
@@ -394,7 +387,6 @@ impl Job {
         blobs: impl Iterator<Item = ContentId>,
     ) {
         for id in blobs.filter(|id| self.referenced_blobs.insert(id.digest)) {
-            self.referenced_bytes += id.size_bytes;
             content.add_reference(id, now + REPAIR_DELAY);
         }
     }

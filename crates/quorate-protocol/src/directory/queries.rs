@@ -87,12 +87,6 @@ impl Directory {
         self.open_jobs.iter().map(|id| (id, &self.jobs[id]))
     }
 
-    /// Returns the size of the blobs of the jobs that are still collecting inputs.
-    pub(crate) fn get_collected_bytes(&self) -> usize {
-        let jobs = self.iter_open_jobs().filter(|(_, job)| job.is_collecting());
-        jobs.map(|(_, job)| job.get_referenced_bytes()).sum()
-    }
-
     pub(crate) fn is_synced(&self) -> bool {
         self.registers.is_synced()
     }

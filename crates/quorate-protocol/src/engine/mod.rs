@@ -297,11 +297,6 @@ impl Engine {
         Some((job.state.attempt.0, job.mode.get_consumed_segment()?))
     }
 
-    /// Returns the part of the memory budget that is unused.
-    pub(crate) fn get_free_budget_bytes(&self) -> usize {
-        (self.get_memory_budget_bytes()).saturating_sub(self.resources.memory.get_used_bytes())
-    }
-
     /// Returns the next event for the directory.
     pub(crate) fn poll_event(&mut self) -> Option<EngineEvent> {
         self.resources.events.pop_front()
