@@ -115,7 +115,23 @@ impl Bundle {
         values: &[impl AsRef<[u8]>],
         random: &mut impl CryptoRng,
     ) -> Result<Self, BundleError> {
-        check_part_sizes(layout, values)?;
+        Self::mask_derived_values(roster, identity, bank, binding, layout, random, |_, _| {
+            Vec::from_iter(values.iter().map(AsRef::as_ref))
+        })
+    }
+
+    /// Like [`Self::mask_values`], for the values that `derive_values` returns. It gets the keys of the
+    /// parts that are the bank's own randomness. Where part `i` equals their secrets of stream `i`, its
+    /// masked form is zero.
+    pub fn mask_derived_values<Generator: CryptoRng, Value: AsRef<[u8]>>(
+        roster: &Roster,
+        identity: &Identity,
+        bank: PartyId,
+        binding: Digest,
+        layout: &[InputPart],
+        random: &mut Generator,
+        derive_values: impl FnOnce(&PrssDealer, &mut Generator) -> Vec<Value>,
+    ) -> Result<Self, BundleError> {
         let parameters = roster.get_parameters();
         if parameters.is_dealt {
             return Err(PrssError::TooManyParties(parameters.party_count).into());
@@ -124,10 +140,13 @@ impl Bundle {
         let (sealed, seeds) =
             SealedSeeds::generate_seeds(roster, &list_subsets(parameters), context, random)?;
         let dealer = PrssDealer::new(parameters, &seeds)?;
+        let bank_dealer = dealer.select_bank_keys(bank.to_index());
+        let values = &derive_values(&bank_dealer, random);
+        check_part_sizes(layout, values)?;
         let parts: Vec<Bytes> = (layout.iter().zip(values).zip(0..))
             .map(|((part, values), stream)| {
                 let dealer = match part.is_bank_randomness {
-                    true => &dealer.select_bank_keys(bank.to_index()),
+                    true => &bank_dealer,
                     false => &dealer,
                 };
                 mask_input(part.kind, values.as_ref(), dealer, stream).into()

@@ -335,6 +335,19 @@ impl Program {
         })
     }
 
+    /// Like [`Self::draw_dealer_parts`], but `fill_integers` writes the uniform elements of the prime
+    /// field with which the first part starts. Its output is zero before the call.
+    pub fn build_dealer_parts<Generator: CryptoRng>(
+        &self,
+        cluster: SharingParameters,
+        rng: &mut Generator,
+        fill_integers: impl FnOnce(&mut Generator, &mut [u8]),
+    ) -> Vec<Zeroizing<Vec<u8>>> {
+        (self.get_bundle_parameters()).map_or(Vec::new(), |parameters| {
+            parameters.build_dealer_parts(cluster.threshold, rng, fill_integers)
+        })
+    }
+
     /// Returns whether a stage after those with the outputs `revealed` may read a dealer's part.
     pub fn needs_dealers(&self, context: &ProgramContext, revealed: &[Bytes]) -> bool {
         if let Some(plan) = self.get_filtered_plan() {

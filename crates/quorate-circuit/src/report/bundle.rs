@@ -37,10 +37,24 @@ impl ReportParameters {
         threshold: usize,
         rng: &mut impl CryptoRng,
     ) -> Vec<Zeroizing<Vec<u8>>> {
+        self.build_dealer_parts(threshold, rng, |rng, integers| {
+            for integer in integers.as_chunks_mut().0 {
+                *integer = rng.random_range(0..PRIME_MODULUS).to_le_bytes();
+            }
+        })
+    }
+
+    /// See [`crate::Program::build_dealer_parts`].
+    pub(crate) fn build_dealer_parts<Generator: CryptoRng>(
+        &self,
+        threshold: usize,
+        rng: &mut Generator,
+        fill_integers: impl FnOnce(&mut Generator, &mut [u8]),
+    ) -> Vec<Zeroizing<Vec<u8>>> {
         let Some(layout) = self.find_bundle_layout(threshold) else {
             return Vec::new();
         };
-        let mut parts = Vec::from(draw_mask(&layout, rng));
+        let mut parts = Vec::from(draw_mask(&layout, |integers| fill_integers(rng, integers)));
         if let Some(shuffle) = &layout.shuffle {
             parts.push(draw_shuffle(shuffle, rng));
             parts.extend((shuffle.sample.as_ref()).map(|sample| draw_sample(sample, rng)));
@@ -53,16 +67,14 @@ impl ReportParameters {
 ///
 /// The checksum of each form is computed from the other form. So if either is corrupted at any time
 /// after the transposition has read it, it contradicts its checksum.
-fn draw_mask(layout: &Layout, rng: &mut impl CryptoRng) -> [Zeroizing<Vec<u8>>; 2] {
+fn draw_mask(layout: &Layout, fill_integers: impl FnOnce(&mut [u8])) -> [Zeroizing<Vec<u8>>; 2] {
     let (row_count, stride_bytes) = (layout.counterparty_count, layout.plane_stride_bits / 8);
     let parts = layout.get_dealer_parts();
     let [mut integer_part, mut bit_part] = [MASK_INTEGER_PART, MASK_BIT_PART]
         .map(|part| Zeroizing::new(vec![0; parts[part].get_size_bytes()]));
     let (integers, integer_checksum) = integer_part.split_at_mut(INTEGER_SIZE_BYTES * row_count);
     let (planes, bit_checksum) = bit_part.split_at_mut(layout.get_bit_checksum_offset() / 8);
-    for integer in integers.as_chunks_mut().0 {
-        *integer = rng.random_range(0..PRIME_MODULUS).to_le_bytes();
-    }
+    fill_integers(integers);
     split_bit_planes(planes, stride_bytes, integers);
 
     let mut converted = Buffer::new(integers.len());

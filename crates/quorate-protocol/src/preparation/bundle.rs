@@ -1,12 +1,13 @@
 //! Deals and opens a dealer's bundle, inside a compute task.
 //!
 //! A dealer shares its random parts like a bank's input. The header and the parts travel as one blob.
+//! With PRSS, its integers are the secrets of its seeds. Their masked form is zero, and is omitted.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use quorate_circuit::{InputPart, Program};
-use quorate_math::SharingParameters;
+use quorate_math::{Field, PrssDealer, SharingParameters};
 use rand::CryptoRng;
 
 use super::claim::Offer;
@@ -54,12 +55,12 @@ impl BundleCodec {
             (&self.roster, &self.identity, self.party, self.binding);
         let parameters = roster.get_parameters();
         let layout = &self.program.get_dealer_layout(parameters);
-        let values = &self.program.draw_dealer_parts(parameters, random);
         let build_offer = |content| Offer {
             dealer: party,
             content,
         };
         if parameters.is_dealt {
+            let values = &self.program.draw_dealer_parts(parameters, random);
             let bundle = DealtBundle::share_values(
                 roster, identity, party, binding, layout, values, random,
             )?;
@@ -70,7 +71,24 @@ impl BundleCodec {
                 blobs.collect(),
             ));
         }
-        let bundle = Bundle::mask_values(roster, identity, party, binding, layout, values, random)?;
+        let mut omitted_bytes = 0;
+        let derive_values = |keys: &PrssDealer, random: &mut _| {
+            self.program
+                .build_dealer_parts(parameters, random, |_, integers| {
+                    keys.add_secret_elements(Field::Prime, 0, 0, integers);
+                    omitted_bytes = integers.len();
+                })
+        };
+        let mut bundle = Bundle::mask_derived_values(
+            roster,
+            identity,
+            party,
+            binding,
+            layout,
+            random,
+            derive_values,
+        )?;
+        bundle.parts[0].advance(omitted_bytes);
         let (id, blob) = join_blob(&bundle.encode_header(), &bundle.parts);
         Ok((build_offer(id), vec![(id, blob)]))
     }
@@ -83,6 +101,7 @@ impl BundleCodec {
     ) -> Result<Vec<Arc<InputShares>>, BundleError> {
         let length = blob.first_chunk().ok_or(BundleError::Malformed)?;
         let header_bytes = u32::from_le_bytes(*length) as usize;
+        let sent_bytes = blob.len().saturating_sub(LENGTH_BYTES + header_bytes);
         let mut take_bytes = |size_bytes: usize| {
             (size_bytes <= blob.len())
                 .then(|| blob.split_to(size_bytes))
@@ -110,8 +129,17 @@ impl BundleCodec {
             &layout,
         )?
         .open_seeds(&self.roster, &self.identity, self.party)?;
+        let size_bytes: usize = layout.iter().map(InputPart::get_size_bytes).sum();
         Result::from_iter(layout.iter().enumerate().map(|(index, part)| {
-            let masked = take_bytes(part.get_size_bytes())?;
+            let masked = match index {
+                0 => {
+                    let zeros =
+                        vec![0; (size_bytes.saturating_sub(sent_bytes)).min(part.get_size_bytes())];
+                    let rest = take_bytes(part.get_size_bytes() - zeros.len())?;
+                    [&zeros[..], &rest].concat().into()
+                }
+                _ => take_bytes(part.get_size_bytes())?,
+            };
             Ok(Arc::new(bundle.open_part(index, masked)?.expand_integers()))
         }))
     }
@@ -122,4 +150,64 @@ fn join_blob(header: &[u8], parts: &[Bytes]) -> (ContentId, Bytes) {
     let pieces = [&length, header].into_iter();
     let blob = Vec::from_iter(pieces.chain(parts.iter().map(|part| &part[..]))).concat();
     (ContentId::from_bytes(&blob), blob.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::report::ReportParameters;
+    use quorate_math::reconstruct_vector;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    const ROW_COUNT: usize = 1024;
+
+    #[test]
+    fn integers_are_not_sent_and_are_the_uniform_ones_that_the_bit_planes_hold() {
+        let parameters = SharingParameters::new(3, 1).unwrap();
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (roster, identities) = Roster::generate_local(parameters, random);
+        let roster = Arc::new(roster);
+        let program = Arc::new(Program::Report(ReportParameters::new(ROW_COUNT, 10)));
+        let create_codec = |(party, identity)| BundleCodec {
+            keys: Arc::new(PairwiseKeys::new(&roster, &identity, party)),
+            roster: roster.clone(),
+            identity: Arc::new(identity),
+            party,
+            program: program.clone(),
+            binding: Digest([1; 32]),
+        };
+        let codecs = Vec::from_iter(
+            roster
+                .get_parties()
+                .iter()
+                .zip(identities)
+                .map(create_codec),
+        );
+        let (offer, blobs) = codecs[0].deal_bundle(random).unwrap();
+        let (blob, layout) = (&blobs[0].1, program.get_dealer_layout(parameters));
+        let header_bytes = u32::from_le_bytes(*blob.first_chunk().unwrap()) as usize;
+        assert_eq!(
+            blob.len() - LENGTH_BYTES - header_bytes,
+            layout.iter().map(InputPart::get_size_bytes).sum::<usize>() - 8 * ROW_COUNT
+        );
+
+        let open_part = |index: usize, field, size_bytes| {
+            let shares = [1, 2].map(|party| {
+                let parts = codecs[party].open_bundle(&offer, blob.clone()).unwrap();
+                let mut shares = vec![0; size_bytes];
+                parts[index].write_shares(0, &mut shares);
+                shares
+            });
+            reconstruct_vector(field, 1, &[(1, &shares[0][..]), (2, &shares[1][..])]).unwrap()
+        };
+        let integers = Field::Prime.decode_elements(&open_part(0, Field::Prime, 8 * ROW_COUNT));
+        let planes = open_part(1, Field::Binary, 61 * ROW_COUNT);
+        for (bit, plane) in planes.chunks(ROW_COUNT).enumerate() {
+            let expected = integers.iter().map(|integer| (integer >> bit & 1) as u8);
+            assert_eq!(plane, Vec::from_iter(expected), "bit {bit}");
+            let one_count = plane.iter().filter(|&&value| value == 1).count();
+            assert!((430..600).contains(&one_count), "bit {bit}: {one_count}");
+        }
+    }
 }
