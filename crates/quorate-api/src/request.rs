@@ -98,6 +98,12 @@ pub enum RequestBody {
     /// Proposes an amendment whose content 2t+1 parties have stored. Answered with the `Definition` that
     /// its first occurrence then has, or with `Superseded` if that can no longer be amended.
     AmendSeries(Box<AmendmentProposal>),
+    /// Like `StoreContent`, with only the digest of the counterparty list. Answered with `ListNeeded`
+    /// unless the party has stored that list recently, or with `Busy` while another client uploads it.
+    OfferList(
+        Digest,
+        #[serde(deserialize_with = "deserialize_blobs")] Vec<Bytes>,
+    ),
 }
 
 impl RequestBody {
@@ -105,14 +111,19 @@ impl RequestBody {
     pub fn is_upload(&self) -> bool {
         match self {
             Self::Transfer(range) => range.get_end() > 0,
-            _ => matches!(self, Self::StoreContent(_) | Self::Relay(..)),
+            _ => matches!(
+                self,
+                Self::StoreContent(_) | Self::OfferList(..) | Self::Relay(..)
+            ),
         }
     }
 
     /// Returns the total size of the blobs that the request carries.
     pub fn get_upload_size_bytes(&self) -> usize {
         match self {
-            Self::StoreContent(blobs) => blobs.iter().map(Bytes::len).sum(),
+            Self::StoreContent(blobs) | Self::OfferList(_, blobs) => {
+                blobs.iter().map(Bytes::len).sum()
+            }
             Self::Transfer(range) => range.data.len(),
             _ => 0,
         }
@@ -161,6 +172,8 @@ pub enum ResponseBody {
     },
     /// Another submission or the closing of the job won the register.
     Superseded,
+    /// The client must send `StoreContent` with the list that it has offered.
+    ListNeeded,
 }
 
 /// An amendment of a series, as its register decides it.

@@ -31,6 +31,12 @@ use quorate_api::policy::Policy;
 pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
 const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
 const DEFAULT_INPUT_AGE_PERIOD_COUNT: u32 = 3;
+/// A smaller list is sent at once, because an offer can cost a round trip.
+const MIN_OFFERED_LIST_BYTES: u64 = 256 << 10;
+/// The limit of the other blobs, which every repetition of an offer carries.
+const MAX_OFFER_BYTES: u64 = 16 << 10;
+/// The index of the list among the blobs of [`JobParameters::build_specification`].
+const LIST_BLOB_INDEX: usize = 1;
 
 /// The parameters of a new job.
 #[derive(Clone, Debug)]
@@ -216,12 +222,7 @@ impl<E: Environment> Client<E> {
         let policy = self.policy.clone();
         let build = move || owned.build_specification(&roster, creator, &policy);
         let (specification, program, blobs) = self.environment.run_blocking(build).await?;
-        self.await_completion(
-            "storing the job's content",
-            RequestBody::StoreContent(blobs),
-            deadline,
-        )
-        .await?;
+        (self.store_content(&specification, blobs, deadline)).await?;
 
         let decided = self
             .propose_definition(specification.clone(), deadline)
@@ -248,6 +249,29 @@ impl<E: Environment> Client<E> {
             approved_program: None,
             has_restatement_consent: false,
         })
+    }
+
+    /// Stores the `blobs` of `specification` at a quorum. A large list goes only to the parties that
+    /// ask for it.
+    async fn store_content(
+        &self,
+        specification: &Specification,
+        mut blobs: Vec<Bytes>,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        let request = RequestBody::StoreContent(blobs.clone());
+        let size_bytes = request.get_upload_size_bytes() as u64;
+        let mut exchange = Exchange::new(self, "storing the job's content", request, deadline);
+        if let Some(list) = specification.counterparties
+            && list.size_bytes >= MIN_OFFERED_LIST_BYTES
+            && size_bytes - list.size_bytes <= MAX_OFFER_BYTES
+        {
+            blobs.remove(LIST_BLOB_INDEX);
+            exchange.set_offer(RequestBody::OfferList(list.digest, blobs));
+        }
+        exchange.send_request(self.roster.get_parties());
+        let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
+        exchange.collect_quorum(accept).await.map(drop)
     }
 
     /// Proposes a new job. Returns the decided definition of its ID, unless another member created it.

@@ -27,6 +27,8 @@ pub(crate) struct Exchange<'a, E: Environment> {
     client: &'a Client<E>,
     channel: E::Channel,
     body: RequestBody,
+    /// A smaller request, and the parties that get it because they have not asked for `body`.
+    offer: Option<(RequestBody, PartySet)>,
     activity: &'static str,
     deadline: Timestamp,
     /// The parties that owe a final answer, with the time at which the request is repeated.
@@ -51,6 +53,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             client,
             channel: client.environment.open_channel(),
             body,
+            offer: None,
             activity,
             deadline: client.progress.extend_deadline(deadline),
             resend_times: BTreeMap::new(),
@@ -73,6 +76,11 @@ impl<'a, E: Environment> Exchange<'a, E> {
         let mut exchange = Self::new(client, activity, body, deadline);
         exchange.send_request(client.roster.get_parties());
         exchange
+    }
+
+    /// Sends `offer` in place of the request, until a party answers with `ListNeeded`.
+    pub(crate) fn set_offer(&mut self, offer: RequestBody) {
+        self.offer = Some((offer, self.client.roster.get_parties()));
     }
 
     /// Lets the bank's own party pass the request on at once, if the others have not been dialed.
@@ -98,7 +106,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
         self.deadline
     }
 
-    pub(crate) fn send_request(&mut self, parties: PartySet) {
+    pub(crate) fn send_request(&mut self, mut parties: PartySet) {
         let upload_bytes =
             self.body.get_upload_size_bytes() * self.client.roster.get_parties().len();
         let resend_at = self
@@ -106,6 +114,10 @@ impl<'a, E: Environment> Exchange<'a, E> {
             .compute_deadline(RESEND_INTERVAL + estimate_transfer_time(upload_bytes as u64));
         self.resend_times
             .extend(parties.iter().map(|party| (party, resend_at)));
+        if let Some((offer, receivers)) = &self.offer {
+            self.channel.send_request(parties & *receivers, offer);
+            parties = parties - *receivers;
+        }
         self.channel.send_request(parties, &self.body);
     }
 
@@ -234,6 +246,14 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 let delay = BUSY_RETRY_DELAY
                     + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
                 self.repeat_request(party, delay);
+            }
+            ChannelEvent::Response(party, ResponseBody::ListNeeded) => {
+                if let Some((_, receivers)) = &mut self.offer
+                    && receivers.contains(party)
+                {
+                    *receivers = receivers.without_party(party);
+                    self.send_request(PartySet::from_iter([party]));
+                }
             }
             // A tombstone is final. The parties that answered before it reached them never refuse.
             ChannelEvent::Response(_, ResponseBody::Refused(refusal @ Refusal::DeletedJob(_))) => {

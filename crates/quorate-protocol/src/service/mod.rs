@@ -147,7 +147,9 @@ impl Service {
             RequestBody::Relay(targets, request) => {
                 return forward_request(context, requester, *targets, request.clone());
             }
-            RequestBody::StoreContent(_) | RequestBody::Transfer(_) => {
+            RequestBody::StoreContent(_)
+            | RequestBody::OfferList(..)
+            | RequestBody::Transfer(_) => {
                 let outcome = (self.uploads).accept_upload(context, resources, requester, body);
                 send_outcome(context, requester, outcome);
                 return;

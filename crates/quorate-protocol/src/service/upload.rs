@@ -2,6 +2,7 @@
 
 mod link_reservation;
 mod list_prefetch;
+mod list_uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use quorate_circuit::report::MAX_REPORT_COUNT;
 
 use self::link_reservation::LinkReservation;
 use self::list_prefetch::ListPrefetch;
+use self::list_uploads::{ListUploads, OfferOutcome};
 use super::reads::{Outcome, get_bank};
 use super::upload_quota::UploadQuota;
 use super::{Requester, ServiceOutput};
@@ -77,6 +79,7 @@ pub(crate) struct Uploads {
     unverified_count: usize,
     unwritten: Vec<UnwrittenUpload>,
     list_prefetch: ListPrefetch,
+    list_uploads: ListUploads,
     link_reservation: LinkReservation,
 }
 
@@ -91,6 +94,7 @@ impl Uploads {
             unverified_count: 0,
             unwritten: Vec::new(),
             list_prefetch: ListPrefetch::default(),
+            list_uploads: ListUploads::default(),
             link_reservation: LinkReservation::default(),
         }
     }
@@ -131,15 +135,37 @@ impl Uploads {
     pub(super) fn accept_upload(
         &mut self,
         context: &mut Context,
-        resources: &Resources,
+        resources: &mut Resources,
         requester: Requester,
         body: RequestBody,
     ) -> Outcome {
         match body {
-            RequestBody::StoreContent(_) if self.is_buffer_full(&resources.content) => {
+            RequestBody::StoreContent(_) | RequestBody::OfferList(..)
+                if self
+                    .roster
+                    .get_party(requester.origin.client.member)
+                    .is_some() =>
+            {
+                Err(Refusal::BankAsCreator)
+            }
+            RequestBody::StoreContent(_) | RequestBody::OfferList(..)
+                if self.is_buffer_full(&resources.content) =>
+            {
                 Ok(Some(ResponseBody::Busy))
             }
             RequestBody::StoreContent(blobs) => self.verify_content(context, requester, blobs),
+            RequestBody::OfferList(list, blobs) => {
+                let content = &mut resources.content;
+                match (self.list_uploads).handle_offer(context.now, list, content.is_durable(list))
+                {
+                    OfferOutcome::Upload => Ok(Some(ResponseBody::ListNeeded)),
+                    OfferOutcome::Wait => Ok(Some(ResponseBody::Busy)),
+                    OfferOutcome::Skip => {
+                        content.pin_blob(list, context.get_wall_time() + CREATION_PIN_DURATION);
+                        self.verify_content(context, requester, blobs)
+                    }
+                }
+            }
             RequestBody::Transfer(range) => {
                 let client = requester.origin.client;
                 if get_bank(&self.roster, client.member)? != range.id.bank
@@ -235,6 +261,7 @@ impl Uploads {
         digest: Digest,
         result: &Result<(), WriteError>,
     ) {
+        self.list_uploads.handle_written(digest, result.is_ok());
         let ended = self.unwritten.extract_if(.., |upload| {
             upload.remaining_blobs.remove(&digest)
                 && (result.is_err() || upload.remaining_blobs.is_empty())
@@ -285,13 +312,6 @@ impl Uploads {
         requester: Requester,
         blobs: Vec<Bytes>,
     ) -> Outcome {
-        if self
-            .roster
-            .get_party(requester.origin.client.member)
-            .is_some()
-        {
-            return Err(Refusal::BankAsCreator);
-        }
         check_size(
             &blobs,
             2 + MAX_REPORT_COUNT,

@@ -78,3 +78,23 @@ fn concurrent_commands_download_a_list_once_and_replace_a_corrupted_copy() {
     assert_eq!((sent_bytes / list.len() as f64).round(), 1.0);
     assert!(std::fs::read(&path).unwrap() == list);
 }
+
+#[test]
+fn further_jobs_do_not_upload_their_list_again() {
+    let cluster = TestCluster::start_cluster("--parties 3 --threshold 1");
+    // A party writes every copy that it receives. Its traffic also includes the preparations.
+    let count_bytes = || cluster.get_metric(1, "disk_written_bytes_total");
+    let rows = (0..2000).map(|row| format!("C{row},{}\n", "n".repeat(200)));
+    let list = format!("counterparty_id,name\n{}", String::from_iter(rows));
+    std::fs::write(cluster.get_working_directory().join("list.csv"), &list).unwrap();
+    let create_job = |index: usize| {
+        let arguments = format!("job create job-{index} --counterparties list.csv --top 2000");
+        cluster.run_as("risk-desk", &arguments).expect_success();
+    };
+    create_job(0);
+    let initial_bytes = count_bytes();
+    assert!(initial_bytes > list.len() as f64 / 2.0);
+    run_concurrently(1..4, create_job);
+    let written_bytes = count_bytes() - initial_bytes;
+    assert!(written_bytes < list.len() as f64 / 2.0, "{written_bytes}");
+}
