@@ -60,7 +60,7 @@ Let T be a coalition of t parties. One contributor is hidden from it: a dealer o
 
 - **The published sum** is `c = x + r + (terms independent of r)` modulo p, where r is the hidden contributor's integer. A dealer's is uniform
   modulo p, and the key's is uniform on 61 bits, which is within 2^-61 of that. So c is uniform for any x. Its shares carry a fresh sharing of zero.
-- **One value per mask.** Two plans would publish the difference of their totals. `Stage::has_prepared_mask` covers this round, so only
+- **One value per mask.** Two plans would publish the difference of their totals. This round is layer 0, and only
   a decided plan sends it. The key's summand is derived under the preparation's digest, so it changes with the dealers.
 - **The bits of R** appear only in openings under masks of their own: the adder, the monomials and the borrows. The bits of the totals are
   published under prepared masks, as before.
@@ -106,5 +106,4 @@ Likewise the matrices are tested for odd lines and orthogonality, which a crafte
 | idea | gain | why not |
 | --- | --- | --- |
 | a dealer names the earlier dealers that its mask relies on | 119 keys again, about 20 ms per job | Its bundle is useless if one of them is absent. |
-| a dealer's integers are the secrets of its PRSS seeds, and are not sent | 0.9 MB per party | The cleartext parts would depend on the seeds of the bundle. |
 | a tentative plan opens c under a mask of its own, whose seeds follow the decision | one hop | The old sum ran beside the decision, and now no round does. It needs a new kind of opening. |
