@@ -64,18 +64,23 @@ fn brief_clock_errors_delete_no_result_and_close_no_occurrence() -> TestResult {
 
 #[test]
 fn keys_rotate_during_one_clock_error_and_after_an_error_of_all_clocks() -> TestResult {
-    for (kind, party_count) in [
-        (FaultKind::FastClock, 1),
-        (FaultKind::SlowClock, 1),
-        (FaultKind::FastClock, 4),
+    for (kind, party_count, is_corrected) in [
+        (FaultKind::FastClock, 1, false),
+        (FaultKind::SlowClock, 1, false),
+        (FaultKind::FastClock, 1, true),
+        (FaultKind::FastClock, 4, true),
     ] {
         let mut config = build_config();
         config.directory.key_rotation_period = Some(10 * SECOND);
         let mut simulation = start_cluster(config, 1)?;
         let fault = simulation.start_fault(kind, select_parties(0..party_count));
         simulation.run_for(3 * SECOND);
-        if party_count > 1 {
+        if is_corrected {
             simulation.end_fault(fault);
+        }
+        if is_corrected && party_count == 1 {
+            let restart = simulation.start_fault(FaultKind::Kill, select_parties([0]));
+            simulation.end_fault(restart);
         }
         let epochs = Rc::new(RefCell::new(BTreeSet::new()));
         let requested_epochs = Rc::clone(&epochs);

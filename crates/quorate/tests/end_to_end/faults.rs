@@ -90,6 +90,21 @@ fn a_standby_replaces_a_dead_or_frozen_committee_member() {
 }
 
 #[test]
+fn a_running_standby_joins_a_committee_that_has_lost_its_quorum() {
+    let cluster = TestCluster::start_cluster(&format!("--committee-size 7 {EMULATED_LINKS}"));
+    let job = cluster.create_generated_job("report", 2000, "");
+    let is_running =
+        |status: &JobStatus| has_opened_two_layers(status) && status.committee.len() >= 7;
+    job.submit_and_interrupt(is_running, |_gate, status| {
+        // Standbys have joined already if the machine's load made a member late.
+        let committee = get_committee(&status);
+        cluster.freeze_party(to_party(committee[5])).unwrap();
+        cluster.kill_banks(committee.into_iter().skip(6).take(3));
+    });
+    job.verify_complete_result();
+}
+
+#[test]
 fn a_job_pauses_below_quorum_and_resumes_with_another_quorum_after_all_parties_died() {
     let cluster = TestCluster::start_cluster(EMULATED_LINKS);
     cluster.kill_banks(8..=11);
