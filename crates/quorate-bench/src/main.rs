@@ -13,6 +13,7 @@ mod measurement;
 mod options;
 mod programs;
 mod resume;
+mod retention;
 mod rolling_restart;
 mod round;
 mod scenarios;
@@ -46,6 +47,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::SlowBank
         | Scenario::Overload
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
+        Scenario::Retention => retention::run_retention(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,
     };

@@ -39,6 +39,9 @@ pub struct Options {
     /// The rounds of `hundred`
     #[arg(long, value_delimiter = ',', default_value = "healthy,down,stalls")]
     pub variants: Vec<crate::hundred::Variant>,
+    /// The numbers of jobs at which `retention` measures, in ascending order
+    #[arg(long, value_name = "N", value_delimiter = ',', default_value = "5000")]
+    pub retained_jobs: Vec<usize>,
     /// Number of counterparties
     #[arg(long, value_name = "N", default_value_t = 40_000)]
     pub counterparties: usize,
@@ -116,6 +119,8 @@ pub enum Scenario {
     Hundred,
     /// The burst at 31 parties, while every party in turn is killed and restarted
     RollingRestart,
+    /// Memory, disk, start-up and repair with many archived jobs, at 4 parties on loopback
+    Retention,
     /// Random faults under load, with the history checked against the promises
     Chaos,
 }
@@ -126,6 +131,7 @@ impl Scenario {
             Self::Hundred => Some(100),
             Self::Overload => Some(16),
             Self::RollingRestart => Some(31),
+            Self::Retention => Some(4),
             _ => None,
         }
     }

@@ -60,13 +60,15 @@ fn build_job_id(number: usize) -> anyhow::Result<JobId> {
 async fn run_job(testbed: &Testbed, number: usize) -> anyhow::Result<()> {
     let text = Dataset::from_fn(1, 2, |_, _| 0).format_counterparties();
     let list = CounterpartyList::parse_bytes("counterparties", text.as_bytes())?;
-    let parameters = JobParameters::new_report(build_job_id(number)?, list, &ReportOptions::default())?;
+    let parameters =
+        JobParameters::new_report(build_job_id(number)?, list, &ReportOptions::default())?;
     let deadline = testbed.desk.compute_deadline(CALL_TIMEOUT);
     let job = testbed.desk.create_job(&parameters, deadline).await?;
     let submit_input = async |index| {
         let (bank, job) = (testbed.get_bank(index)?.clone(), job.clone());
         let values = vec![number as i64, -1];
-        let task = tokio::spawn(async move { bank.submit_input(&job, values, false, deadline).await });
+        let task =
+            tokio::spawn(async move { bank.submit_input(&job, values, false, deadline).await });
         anyhow::Ok(task.await??)
     };
     try_join_all((0..testbed.get_bank_count()).map(submit_input)).await?;
@@ -86,11 +88,15 @@ async fn measure_party(testbed: &Testbed) -> anyhow::Result<Vec<(&'static str, f
     sleep(IDLE_DURATION).await;
     let busy_seconds = get_metric(EVENT_LOOP_SECONDS)? - busy_seconds;
     figures.extend([
-        ("idle_event_loop_percent", 100.0 * busy_seconds / IDLE_DURATION.as_secs_f64()),
+        (
+            "idle_event_loop_percent",
+            100.0 * busy_seconds / IDLE_DURATION.as_secs_f64(),
+        ),
         ("memory_megabytes", get_metric(MEMORY_BYTES)? / MEGA),
     ]);
     let (started_at, deadline) = (Instant::now(), desk.compute_deadline(CALL_TIMEOUT));
-    desk.list_job_page(&ListOptions::default(), deadline).await?;
+    desk.list_job_page(&ListOptions::default(), deadline)
+        .await?;
     figures.push(("page_seconds", started_at.elapsed().as_secs_f64()));
 
     block_in_place(|| cluster.kill_party(MEASURED_PARTY))?;
@@ -98,9 +104,11 @@ async fn measure_party(testbed: &Testbed) -> anyhow::Result<Vec<(&'static str, f
     let started_at = start_party(testbed).await?;
     figures.push(("wiped_ready_seconds", started_at.elapsed().as_secs_f64()));
     loop {
-        let status = desk.get_cluster_status(desk.compute_deadline(CALL_TIMEOUT)).await?;
+        let status = desk
+            .get_cluster_status(desk.compute_deadline(CALL_TIMEOUT))
+            .await?;
         let party = &status.parties[MEASURED_PARTY.to_index()];
-        if party.is_ready && party.missing_blob_count == 0 {
+        if party.is_ready && party.missing_blob_count == Some(0) {
             break;
         }
         ensure!(started_at.elapsed() < WAIT_TIMEOUT, "the repair timed out");
@@ -109,7 +117,10 @@ async fn measure_party(testbed: &Testbed) -> anyhow::Result<Vec<(&'static str, f
     figures.push(("repair_seconds", started_at.elapsed().as_secs_f64()));
     let disk_bytes = measure_directory(&cluster.get_data_directory(MEASURED_PARTY))?;
     figures.extend([
-        ("repair_peak_megabytes", get_metric(PEAK_MEMORY_BYTES)? / MEGA),
+        (
+            "repair_peak_megabytes",
+            get_metric(PEAK_MEMORY_BYTES)? / MEGA,
+        ),
         ("disk_megabytes", disk_bytes as f64 / MEGA),
     ]);
     Ok(figures)
@@ -135,7 +146,10 @@ async fn verify_results(testbed: &Testbed, job_count: usize) -> anyhow::Result<V
         seconds.push(started_at.elapsed().as_secs_f64());
         let total = result.to_report()?.rows[0].total_exposure;
         let expected = (number * testbed.get_bank_count()) as i128;
-        ensure!(total == Some(expected), "job-{number} has the total {total:?}; expected {expected}");
+        ensure!(
+            total == Some(expected),
+            "job-{number} has the total {total:?}; expected {expected}"
+        );
     }
     block_in_place(|| cluster.start_cluster(WAIT_TIMEOUT))?;
     Ok(seconds)
@@ -149,7 +163,10 @@ fn read_metric(testbed: &Testbed, name: &str) -> Option<f64> {
 async fn wait_for_metric(testbed: &Testbed, name: &str, expected: f64) -> anyhow::Result<()> {
     let started_at = Instant::now();
     while read_metric(testbed, name) < Some(expected) {
-        ensure!(started_at.elapsed() < WAIT_TIMEOUT, "{name} did not reach {expected}");
+        ensure!(
+            started_at.elapsed() < WAIT_TIMEOUT,
+            "{name} did not reach {expected}"
+        );
         sleep(POLL_INTERVAL).await;
     }
     Ok(())

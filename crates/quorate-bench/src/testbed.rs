@@ -6,11 +6,12 @@ use anyhow::{Context, ensure};
 use quorate::cluster::{
     ClusterOptions, DEFAULT_START_TIMEOUT, LatencyRange, LocalCluster, TemporaryCluster,
 };
+use quorate_client::ClientConfig;
 use quorate_node::NodeConfig;
 use tokio::task::block_in_place;
 
 use crate::clients::Clients;
-use crate::options::Options;
+use crate::options::{Options, Scenario};
 
 /// A running cluster and its clients.
 #[derive(derive_more::Deref)]
@@ -27,24 +28,50 @@ impl Testbed {
         bandwidth_mbit: Option<f64>,
         seed: u64,
     ) -> anyhow::Result<Self> {
+        Self::start_on_links(options, Some(LatencyRange::WIDE_AREA), bandwidth_mbit, seed)
+    }
+
+    pub fn start_on_loopback(options: &Options) -> anyhow::Result<Self> {
+        Self::start_on_links(options, None, None, options.seed)
+    }
+
+    fn start_on_links(
+        options: &Options,
+        latency_ms: Option<LatencyRange>,
+        bandwidth_mbit: Option<f64>,
+        seed: u64,
+    ) -> anyhow::Result<Self> {
         let cluster_options = ClusterOptions {
             party_count: options.parties,
             threshold: options.threshold,
             is_dealt: options.dealt,
             committee_size: options.committee_size,
-            latency_ms: Some(LatencyRange::WIDE_AREA),
+            latency_ms,
             bandwidth_mbit,
             seed: Some(seed),
         };
         let cluster =
             TemporaryCluster::create_cluster(&cluster_options, &find_executable(options)?)?;
         apply_settings(&cluster, &options.settings)?;
+        if options.scenario == Scenario::Chaos {
+            allow_restatements(&cluster)?;
+        }
         block_in_place(|| cluster.start_cluster(DEFAULT_START_TIMEOUT))?;
         Ok(Self {
             clients: Clients::connect_clients(cluster.get_directory())?,
             cluster,
         })
     }
+}
+
+fn allow_restatements(cluster: &LocalCluster) -> anyhow::Result<()> {
+    for bank in cluster.get_parties().iter() {
+        let path = cluster.get_client_config_path(bank);
+        let mut config: ClientConfig = toml::from_str(&std::fs::read_to_string(&path)?)?;
+        config.policy.restatement_window_seconds = 24 * 3600;
+        std::fs::write(path, toml::to_string(&config)?)?;
+    }
+    Ok(())
 }
 
 /// Copies the parties' logs to `output_directory`.

@@ -15,6 +15,7 @@ pub const MEGA: f64 = 1e6;
 pub const SENT_BYTES: &str = "quorate_sent_bytes_total";
 pub const RECEIVED_BYTES: &str = "quorate_received_bytes_total";
 pub const CPU_SECONDS: &str = "cpu_seconds";
+pub const MEMORY_BYTES: &str = "memory_bytes";
 pub const PEAK_MEMORY_BYTES: &str = "peak_memory_bytes";
 pub const FILE_DESCRIPTOR_COUNT: &str = "file_descriptor_count";
 
@@ -104,7 +105,7 @@ fn parse_field(text: &str, label: &str) -> Option<f64> {
 }
 
 /// Returns `None` on systems without `/proc`.
-fn read_process_metrics(process_id: u32) -> Option<[(String, f64); 3]> {
+fn read_process_metrics(process_id: u32) -> Option<[(String, f64); 4]> {
     let read_file = |name| std::fs::read_to_string(format!("/proc/{process_id}/{name}")).ok();
     let (stat, status) = (read_file("stat")?, read_file("status")?);
     let peak_kib = parse_field(&status, "VmHWM:")?;
@@ -118,6 +119,10 @@ fn read_process_metrics(process_id: u32) -> Option<[(String, f64); 3]> {
         (
             CPU_SECONDS.to_owned(),
             parse_cpu_seconds(&stat, OWN_TIMES_INDEX)?,
+        ),
+        (
+            MEMORY_BYTES.to_owned(),
+            parse_field(&status, "VmRSS:")? * 1024.0,
         ),
         (PEAK_MEMORY_BYTES.to_owned(), peak_kib * 1024.0),
         (FILE_DESCRIPTOR_COUNT.to_owned(), descriptor_count as f64),

@@ -11,6 +11,7 @@ use crate::script::{JobScript, SubmissionScript};
 
 /// The stream of the generator, which leaves the other draws of a seed unchanged.
 const RANDOM_STREAM: u64 = 0xC0EC;
+const SERIES_RANDOM_STREAM: u64 = 0xA3E2;
 
 /// Adds reverted replacements to some of `jobs`, and cancels some occurrences that have inputs.
 pub(crate) fn add_corrections(jobs: &mut [JobScript], seed: u64) {
@@ -33,6 +34,34 @@ pub(crate) fn add_corrections(jobs: &mut [JobScript], seed: u64) {
             (cancelled.submissions).retain(|other| other.bank != absent_bank);
             (next.submissions).retain(|other| other.bank != submission.bank);
         }
+    }
+}
+
+/// Amends and restates most series of reports.
+pub(crate) fn add_series_corrections(jobs: &mut [JobScript], seed: u64) {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    random.set_stream(SERIES_RANDOM_STREAM);
+    if !jobs[0].id.contains('@') || jobs[0].program.is_some() || random.random_bool(0.25) {
+        return;
+    }
+    let amendment_count = random.random_range(0..=4);
+    jobs[0].amendment_delays = (0..amendment_count)
+        .map(|index| index * draw_delay(random))
+        .collect();
+    for job in jobs {
+        job.allows_corrections = true;
+        let Some(submission) = job.submissions.choose(random).cloned() else {
+            continue;
+        };
+        // A silent bank has its input carried to the amended list.
+        if !job.id.ends_with("@1") && random.random_bool(0.5) {
+            job.submissions
+                .retain(|other| other.bank != submission.bank);
+        }
+        job.restatement = random.random_bool(0.5).then(|| SubmissionScript {
+            input: InputSeed(submission.input.0 + 1),
+            ..submission
+        });
     }
 }
 

@@ -4,9 +4,12 @@
 
 use std::time::Duration;
 
+use quorate_api::plan::{InputRecord, Plan};
 use quorate_math::SharingParameters;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use serde::{Deserialize, Serialize};
+
+use crate::list_variant::ListVariant;
 
 /// Everything that the checkers know about one run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,8 +170,47 @@ pub enum EventKind {
         /// Whether the party is known to have had no due job.
         is_before_due: bool,
     },
+    /// A client read the final counterparty list of a job.
+    ListReceived {
+        /// The job ID.
+        job: String,
+        /// The list.
+        list: ListVariant,
+    },
+    /// An amendment succeeded. Later amendments have greater variants.
+    SeriesAmended {
+        /// The occurrence from which it applies.
+        first_job: String,
+        /// The new list.
+        list: ListVariant,
+    },
+    /// A job was created as a restatement.
+    OccurrenceRestated {
+        /// The new job.
+        job: String,
+        /// The occurrence.
+        source_job: String,
+        /// The bank that corrects its input.
+        bank: PartyId,
+    },
     /// Recording stopped.
     RunEnded,
+}
+
+/// Returns an [`EventKind::InputCarried`] for each input of `plan` that was submitted to another job.
+pub fn list_carried_inputs(plan: &Plan) -> Vec<EventKind> {
+    let id = plan.job.get_id();
+    let series = (plan.job.get_specification().get_restatement())
+        .map_or(&id, |restatement| &restatement.source);
+    let build_event = |(bank, input): (u8, &Option<InputRecord>)| {
+        let occurrence = input.as_ref()?.occurrence;
+        (occurrence != id.get_occurrence()).then(|| EventKind::InputCarried {
+            job: id.to_string(),
+            bank: PartyId(bank),
+            source_job: series.with_occurrence(occurrence).to_string(),
+        })
+    };
+    (0..).zip(&plan.inputs).filter_map(build_event).collect()
 }
 
 /// The cases of dealt randomness that fault tests must reach.

@@ -5,6 +5,7 @@
 //! do not depend on the simulator, and also serve tests with real processes.
 
 mod action_digest;
+mod archive_phase;
 pub mod checker;
 mod client_runtime;
 mod config;
@@ -15,6 +16,7 @@ mod event;
 mod fault;
 pub mod history;
 mod link;
+pub mod list_variant;
 mod network;
 mod observer;
 pub mod oracle;

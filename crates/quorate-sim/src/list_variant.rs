@@ -34,7 +34,7 @@ impl ListVariant {
     /// Returns, for each row, its index in the first list, which has `row_count` rows.
     pub fn list_rows(self, row_count: usize) -> Vec<usize> {
         let mut rows = Vec::from_iter(0..row_count);
-        rows.rotate_left(self.0 % row_count);
+        rows.rotate_left(self.0 % row_count.max(1));
         if self.0 % 2 == 1 {
             rows.reverse();
         }
@@ -44,12 +44,20 @@ impl ListVariant {
 
     /// A subset needs the first row, and the last one keeps the inputs of different seeds distinct.
     fn find_removed_row(self, row_count: usize) -> Option<usize> {
-        Some(1 + self.0.checked_sub(1)?.checked_rem(row_count.checked_sub(2)?)?)
+        Some(
+            1 + self
+                .0
+                .checked_sub(1)?
+                .checked_rem(row_count.checked_sub(2)?)?,
+        )
     }
 
     /// Returns the CSV text of this variant. `first_list` has the IDs and the names in its first columns.
     pub fn format_list(self, first_list: &str) -> String {
-        let (lines, name) = (Vec::from_iter(first_list.lines()), format!("{NAME_PREFIX}{}", self.0));
+        let (lines, name) = (
+            Vec::from_iter(first_list.lines()),
+            format!("{NAME_PREFIX}{}", self.0),
+        );
         let mut text = format!("{}\n", lines[0]);
         for row in self.list_rows(lines.len() - 1) {
             let mut cells = Vec::from_iter(lines[row + 1].split(','));
@@ -61,7 +69,9 @@ impl ListVariant {
 
     /// Returns what a bank with these `amounts` for the first list submits for this one.
     pub fn select_amounts(self, amounts: &[i64]) -> Vec<i64> {
-        (self.list_rows(amounts.len()).into_iter()).map(|row| amounts[row]).collect()
+        (self.list_rows(amounts.len()).into_iter())
+            .map(|row| amounts[row])
+            .collect()
     }
 }
 
@@ -75,11 +85,18 @@ impl JobLists {
     ) -> Vec<(usize, i64)> {
         let mut totals = vec![0; row_count];
         for (bank, amounts) in inputs {
-            for row in self.carried.get(&bank).unwrap_or(&self.job).list_rows(row_count) {
+            for row in self
+                .carried
+                .get(&bank)
+                .unwrap_or(&self.job)
+                .list_rows(row_count)
+            {
                 totals[row] += amounts[row];
             }
         }
-        (self.job.list_rows(row_count).into_iter()).map(|row| (row, totals[row])).collect()
+        (self.job.list_rows(row_count).into_iter())
+            .map(|row| (row, totals[row]))
+            .collect()
     }
 }
 
@@ -93,7 +110,13 @@ mod tests {
             job: ListVariant(2),
             carried: [(PartyId(1), ListVariant(1))].into(),
         };
-        let inputs = [(PartyId(0), vec![1, 2, 3, 4]), (PartyId(1), vec![10, 20, 30, 40])];
-        assert_eq!(lists.compute_totals(4, inputs.into_iter()), [(3, 44), (0, 11), (1, 2)]);
+        let inputs = [
+            (PartyId(0), vec![1, 2, 3, 4]),
+            (PartyId(1), vec![10, 20, 30, 40]),
+        ];
+        assert_eq!(
+            lists.compute_totals(4, inputs.into_iter()),
+            [(3, 44), (0, 11), (1, 2)]
+        );
     }
 }

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checker::Oracle;
 use crate::history::InputSeed;
+use crate::list_variant::JobLists;
 use crate::planted::generate_planted_amounts;
 use crate::script::JobScript;
 
@@ -27,29 +28,24 @@ pub struct ReportShape {
 pub struct JobOracle(pub BTreeMap<String, JobScript>);
 
 impl Oracle for JobOracle {
-    fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
+    fn compute_output(
+        &self,
+        job: &str,
+        inputs: &BTreeMap<PartyId, InputSeed>,
+        lists: &JobLists,
+    ) -> Digest {
         let JobScript { shape, program, .. } = self.0[job];
-        if let Some(set) = self.0[job].get_set() {
-            let amounts = inputs
-                .values()
-                .map(|&input| generate_amounts(input, set.counterparty_count));
-            return set.compute_output(&Vec::from_iter(amounts));
-        }
         if let Some(program) = program {
             return program.compute_output(inputs);
         }
-        let mut rows: Vec<(usize, i64)> = (0..shape.counterparty_count)
-            .map(|index| (index, 0))
-            .collect();
-        for &input in inputs.values() {
-            for ((_, total), amount) in rows
-                .iter_mut()
-                .zip(generate_amounts(input, shape.counterparty_count))
-            {
-                *total += amount;
-            }
+        let row_count = shape.counterparty_count;
+        let amounts =
+            (inputs.iter()).map(|(&bank, &input)| (bank, generate_amounts(input, row_count)));
+        let mut rows = lists.compute_totals(row_count, amounts);
+        if let Some(set) = self.0[job].get_set() {
+            return set.compute_output(&rows);
         }
-        rows.sort_by_key(|&(index, total)| (Reverse(total), index));
+        rows.sort_by_key(|&(_, total)| Reverse(total));
         rows.truncate(shape.top_count);
         compute_report_digest(&rows)
     }

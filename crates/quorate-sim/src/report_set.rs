@@ -89,21 +89,26 @@ impl GeneratedSet {
 
     /// Returns the rows of each report, for the `amounts` of each included bank.
     pub fn compute_reports(self, amounts: &[Vec<i64>]) -> Vec<Rows> {
-        let sum_row = |row: usize| amounts.iter().map(|bank| i128::from(bank[row])).sum();
-        let totals: Vec<i128> = (0..self.counterparty_count).map(sum_row).collect();
+        let sum_row = |row: usize| (row, amounts.iter().map(|bank| bank[row]).sum());
+        self.rank_totals(&Vec::from_iter((0..self.counterparty_count).map(sum_row)))
+    }
+
+    /// Returns the digest that [`fetch_reports`] gives for correct reports. `totals` has each row of
+    /// the job's list, with its index in [`Self::format_list`].
+    pub fn compute_output(self, totals: &[(usize, i64)]) -> Digest {
+        compute_digest(&self.rank_totals(totals))
+    }
+
+    fn rank_totals(self, totals: &[(usize, i64)]) -> Vec<Rows> {
         (0..self.report_count)
-            .map(|report| self.compute_rows(report, &totals))
+            .map(|report| self.compute_rows(report, totals))
             .collect()
     }
 
-    /// Returns the digest that [`fetch_reports`] gives for correct reports of `amounts`.
-    pub fn compute_output(self, amounts: &[Vec<i64>]) -> Digest {
-        compute_digest(&self.compute_reports(amounts))
-    }
-
-    fn compute_rows(self, report: usize, totals: &[i128]) -> Rows {
+    fn compute_rows(self, report: usize, totals: &[(usize, i64)]) -> Rows {
         let (mut rows, mut groups) = (Vec::new(), BTreeMap::new());
-        for (row, &total) in totals.iter().enumerate() {
+        for &(row, total) in totals {
+            let total = i128::from(total);
             match self.get_cell(report, row) {
                 Cell::Limit(limit) if total > limit => rows.push((format_id(row), total, limit)),
                 Cell::IsSelected(true) => rows.push((format_id(row), total, 0)),

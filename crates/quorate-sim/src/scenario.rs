@@ -9,9 +9,10 @@ use quorate_types::ids::PartySet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::archive_phase::draw_archive_delay;
 use crate::checker::measure_job_times;
 use crate::config::ClusterConfig;
-use crate::corrections::add_corrections;
+use crate::corrections::{add_corrections, add_series_corrections};
 use crate::history::{History, InputSeed};
 use crate::oracle::ReportShape;
 use crate::random_program::RandomProgram;
@@ -65,6 +66,8 @@ pub struct Scenario {
     pub faults: Vec<ScheduledFault>,
     /// Whether a first run without faults measures the job times, so that P3 is checked.
     pub is_timed: bool,
+    /// Whether the faults repeat after the repair, while the recipient reads the archived results.
+    pub repeats_faults: bool,
     /// If not empty, another run has these rollbacks in place of `faults`.
     pub rollbacks: Vec<Rollback>,
 }
@@ -158,6 +161,9 @@ impl Scenario {
         if focus == Focus::Mixed {
             add_corrections(&mut jobs, seed);
         }
+        add_series_corrections(&mut jobs, seed);
+        let archive_delay = draw_archive_delay(seed).filter(|_| !is_timed);
+        config.directory.archive_delay = archive_delay.unwrap_or(config.directory.archive_delay);
         let (start_seconds, end_seconds) = match focus {
             Focus::Timing | Focus::Corruption => (3, 9),
             Focus::Contention => (1, 5),
@@ -191,6 +197,7 @@ impl Scenario {
             backup_time,
             faults,
             is_timed,
+            repeats_faults: archive_delay.is_some(),
             rollbacks,
         }
     }
@@ -231,7 +238,24 @@ impl Scenario {
                 job.no_fault_time = job_times.get(&job.id).copied();
             }
         }
-        let mut steps = vec![(self.backup_time, Step::TakeBackup)];
+        let mut simulation = Simulation::new(self.config.clone(), self.seed);
+        (self.jobs.iter()).for_each(|job| simulation.start_job(job.clone()));
+        let history = self.run_faults(&mut simulation, Some(self.backup_time))?;
+        if !self.repeats_faults {
+            return Ok(history);
+        }
+        simulation.schedule_archive_fetches();
+        self.run_faults(&mut simulation, None)
+    }
+
+    /// Applies the faults from now on, lets the clients finish, and waits for the repair.
+    fn run_faults(
+        &self,
+        simulation: &mut Simulation,
+        backup_time: Option<Duration>,
+    ) -> Result<History, RunError> {
+        let start_time = simulation.get_time();
+        let mut steps = Vec::from_iter(backup_time.map(|time| (time, Step::TakeBackup)));
         for (index, fault) in self.faults.iter().enumerate() {
             steps.push((fault.start, Step::StartFault(index)));
             steps.extend(fault.end.map(|end| (end, Step::EndFault(index))));
@@ -239,13 +263,10 @@ impl Scenario {
         steps.sort_by_key(|&(time, _)| time);
 
         let parties = PartySet::with_all(self.config.parameters.party_count);
-        let mut simulation = Simulation::new(self.config, self.seed);
-        self.jobs
-            .into_iter()
-            .for_each(|job| simulation.start_job(job));
+
         let mut active_faults = BTreeMap::new();
         for (time, step) in steps {
-            simulation.run_for(time - simulation.get_time());
+            simulation.run_for(start_time + time - simulation.get_time());
             match step {
                 Step::TakeBackup => simulation.take_backup(parties),
                 Step::StartFault(index) => {

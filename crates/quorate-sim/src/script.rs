@@ -32,6 +32,12 @@ pub struct JobScript {
     pub creator_lifetime: Option<Duration>,
     /// If set, the risk desk tries to cancel the job this long after it has opened.
     pub cancel_delay: Option<Duration>,
+    /// The delay before each amendment of the list, from the opening or from the previous amendment.
+    pub amendment_delays: Vec<Duration>,
+    /// The correction with which the occurrence is restated once it has a result.
+    pub restatement: Option<SubmissionScript>,
+    /// Whether the banks' policies accept any amendment and restatement.
+    pub allows_corrections: bool,
     /// The job time without faults, if P3 is to be checked.
     pub no_fault_time: Option<Duration>,
     /// The submissions, which may overlap.
@@ -61,6 +67,11 @@ impl JobScript {
     /// Returns the index of each report of a set, or one `None` for any other job.
     pub fn list_reports(&self) -> Vec<Option<u8>> {
         (self.report_count).map_or(vec![None], |count| (0..count as u8).map(Some).collect())
+    }
+
+    /// Returns the ID of the restatement of this occurrence.
+    pub(crate) fn get_restatement_id(&self) -> String {
+        self.id.replace('@', "-fix-")
     }
 
     /// Returns the report set, if the job is one.
@@ -93,6 +104,9 @@ impl JobScript {
             deadline: Duration::from_secs(60),
             creator_lifetime: None,
             cancel_delay: None,
+            amendment_delays: Vec::new(),
+            restatement: None,
+            allows_corrections: false,
             no_fault_time: None,
             submissions: banks.map(build_submission).collect(),
         }

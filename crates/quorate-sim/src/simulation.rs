@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_client::Policy;
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyStatistics;
 use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
@@ -134,6 +135,9 @@ impl Simulation {
     /// Starts the clients of a job.
     pub fn start_job(&mut self, script: JobScript) {
         self.oracle.0.insert(script.id.clone(), script.clone());
+        if script.restatement.is_some() {
+            (self.oracle.0).insert(script.get_restatement_id(), script.clone());
+        }
         self.clients.spawn_task(self.get_workload().run_job(script));
     }
 
@@ -190,15 +194,28 @@ impl Simulation {
         let completion = self
             .run_until("the clients finish", COMPLETION_TIMEOUT, is_idle)
             .and_then(|()| {
-                for job in self.oracle.0.keys() {
-                    self.clients
-                        .spawn_task(self.get_workload().fetch_result(job.clone()));
-                }
+                self.fetch_results(Duration::ZERO);
                 self.run_until("the results are fetched again", RESUME_TIMEOUT, is_idle)
             });
         match self.end_history() {
             (history, violations) if violations.is_empty() => completion.map(|()| history),
             (_, violations) => Err(RunError::Violations(violations)),
+        }
+    }
+
+    /// Fetches the result of every created job after `delay`.
+    pub(crate) fn fetch_results(&self, delay: Duration) {
+        for name in self.oracle.0.keys().cloned() {
+            if self.count_events(
+                |kind| matches!(kind, EventKind::JobCreated { job, .. } if *job == name),
+            ) > 0
+            {
+                let workload = self.get_workload();
+                self.clients.spawn_task(async move {
+                    workload.runtime.sleep_for(delay).await;
+                    workload.fetch_result(name).await;
+                });
+            }
         }
     }
 
@@ -218,6 +235,7 @@ impl Simulation {
             runtime: self.clients.clone(),
             roster: Arc::clone(&self.roster),
             identities: self.identities.clone(),
+            policy: Policy::new_for_local_cluster(),
         }
     }
 

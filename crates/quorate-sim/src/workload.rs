@@ -9,8 +9,8 @@ use quorate_api::request::RequestBody;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_client::{
-    Channel, Client, ClientError, Environment, JobId, JobParameters, JobResult, JobState,
-    JobStatus, Policy, Series,
+    AmendmentOptions, Channel, Client, ClientError, Environment, Job, JobId, JobParameters,
+    JobResult, JobState, JobStatus, ListSource, Policy, RestatementOptions, Series,
 };
 use quorate_files::{Counterparty, CounterpartyList};
 use quorate_types::identity::Identity;
@@ -20,7 +20,8 @@ use quorate_types::time::Timestamp;
 
 use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
 use crate::event::START_TIMESTAMP;
-use crate::history::{EventKind, Submission, SubmitOutcome};
+use crate::history::{EventKind, Submission, SubmitOutcome, list_carried_inputs};
+use crate::list_variant::ListVariant;
 use crate::oracle::{ReportShape, compute_report_digest, generate_amounts};
 use crate::random_program::{RandomProgram, compute_outputs_digest};
 use crate::report_set::fetch_reports;
@@ -39,10 +40,15 @@ pub(crate) struct Workload {
     pub runtime: ClientRuntime,
     pub roster: Arc<Roster>,
     pub identities: Vec<Arc<Identity>>,
+    pub policy: Policy,
 }
 
 impl Workload {
-    pub async fn run_job(self, script: JobScript) {
+    pub async fn run_job(mut self, script: JobScript) {
+        if script.allows_corrections {
+            self.policy.max_removed_percent = 100;
+            self.policy.restatement_window_seconds = 3600;
+        }
         self.runtime.sleep_for(script.delay).await;
         let parameters = build_parameters(&script, self.roster.get_parameters().is_dealt);
         if let Some(lifetime) = script.creator_lifetime {
@@ -76,10 +82,10 @@ impl Workload {
             no_fault_time: script.no_fault_time,
         });
         let reports = script.list_reports();
-        for submission in script.submissions {
+        for submission in script.submissions.clone() {
             self.runtime.spawn_task(self.clone().submit_input(
                 job.get_id(),
-                script.program,
+                (script.shape, script.program),
                 submission,
             ));
         }
@@ -89,11 +95,94 @@ impl Workload {
             self.runtime
                 .spawn_task(self.clone().cancel_job(job.get_id(), delay));
         }
-        self.fetch_result(script.id).await;
+        if !script.amendment_delays.is_empty() {
+            (self.runtime).spawn_task(self.clone().amend_series(script.clone()));
+        }
+        if self.fetch_result(script.id.clone()).await
+            && let Some(correction) = script.restatement.clone()
+        {
+            self.restate_occurrence(&script, correction).await;
+        }
+    }
+
+    async fn amend_series(self, script: JobScript) {
+        let id = parse_id(&script.id).with_occurrence(None);
+        let rows = (0..script.shape.counterparty_count).map(|index| format!("C{index},\n"));
+        let first_list = match script.get_set() {
+            Some(set) => set.format_list(),
+            None => "counterparty_id,name\n".to_owned() + &String::from_iter(rows),
+        };
+        for (list, &delay) in (1..).map(ListVariant).zip(&script.amendment_delays) {
+            self.runtime.sleep_for(delay).await;
+            let first_job = loop {
+                let client = self.start_risk_desk();
+                let source =
+                    ListSource::File("list".to_owned(), list.format_list(&first_list).into());
+                let deadline = client.compute_deadline(COMMAND_TIMEOUT);
+                match client
+                    .amend_series(&id, AmendmentOptions::default(), Some(source), deadline)
+                    .await
+                {
+                    Ok(job) => break job.get_id().to_string(),
+                    Err(error) => self.wait_for_retry(&error).await,
+                }
+            };
+            (self.runtime).record_event(EventKind::SeriesAmended { first_job, list });
+        }
+    }
+
+    async fn restate_occurrence(&self, script: &JobScript, correction: SubmissionScript) {
+        let name = script.get_restatement_id();
+        let options = RestatementOptions {
+            new_id: parse_id(&name),
+            bank: correction.bank.to_string(),
+            deadline: Some(script.deadline),
+        };
+        let job = loop {
+            let client = self.start_risk_desk();
+            let deadline = client.compute_deadline(COMMAND_TIMEOUT);
+            match client
+                .restate_occurrence(&parse_id(&script.id), options.clone(), deadline)
+                .await
+            {
+                Ok(job) => break job,
+                Err(error) => self.wait_for_retry(&error).await,
+            }
+        };
+        self.runtime.record_event(EventKind::JobCreated {
+            job: name.clone(),
+            deadline: job.instance.get_deadline() - START_TIMESTAMP,
+            no_fault_time: None,
+        });
+        self.runtime.record_event(EventKind::OccurrenceRestated {
+            job: name.clone(),
+            source_job: script.id.clone(),
+            bank: correction.bank,
+        });
+        (self.runtime).spawn_task(self.clone().submit_input(
+            job.get_id(),
+            (script.shape, None),
+            correction,
+        ));
+        (self.runtime).spawn_task(
+            self.clone()
+                .poll_status(job.get_id(), script.list_reports()),
+        );
+        self.fetch_result(name).await;
+    }
+
+    fn record_list(&self, job: &Job) -> ListVariant {
+        let (list, job) = (
+            ListVariant::from_job(job),
+            job.get_id().with_report(None).to_string(),
+        );
+        (self.runtime).record_event(EventKind::ListReceived { job, list });
+        list
     }
 
     /// Waits for the result as the risk desk, while a bank, which is no recipient, asks for it too.
-    pub async fn fetch_result(self, name: String) {
+    /// Returns whether the job has one.
+    pub async fn fetch_result(&self, name: String) -> bool {
         let id = parse_id(&name);
         let bank = self.runtime.connect_client(MemberId(0));
         let client = self.start_risk_desk();
@@ -116,23 +205,12 @@ impl Workload {
                 (result, output)
             }),
         };
+        let has_result = outcome.is_ok();
         let event = match outcome {
             Ok((result, output)) => {
-                let inputs = self
-                    .roster
-                    .get_parties()
-                    .iter()
-                    .zip(&result.certificate.plan.inputs);
-                for (bank, input) in inputs {
-                    let occurrence = input.as_ref().and_then(|input| input.occurrence);
-                    if occurrence.is_some() && occurrence != id.get_occurrence() {
-                        let source_job = id.with_occurrence(occurrence).to_string();
-                        self.runtime.record_event(EventKind::InputCarried {
-                            job: name.clone(),
-                            bank,
-                            source_job,
-                        });
-                    }
+                self.record_list(&result.job);
+                for event in list_carried_inputs(&result.certificate.plan) {
+                    self.runtime.record_event(event);
                 }
                 let find_party =
                     |name: &String| self.roster.get_party(self.roster.find_by_name(name)?);
@@ -153,12 +231,13 @@ impl Workload {
             },
         };
         self.runtime.record_event(event);
+        has_result
     }
 
     async fn submit_input(
         self,
         id: JobId,
-        program: Option<RandomProgram>,
+        (shape, program): (ReportShape, Option<RandomProgram>),
         script: SubmissionScript,
     ) {
         self.runtime.sleep_for(script.delay).await;
@@ -186,13 +265,15 @@ impl Workload {
             };
             self.runtime
                 .record_event(EventKind::SubmitStarted(submission.clone()));
-            let row_count = job.counterparties.as_ref().map_or(0, |list| list.len());
+            let list = self.record_list(&job);
             let values = match program {
                 Some(program) => program.generate_values(script.bank, script.input),
-                None => generate_amounts(script.input, row_count),
+                None => {
+                    list.select_amounts(&generate_amounts(script.input, shape.counterparty_count))
+                }
             };
             let digest = job.instance.get_specification().program.digest;
-            let job = job.with_approval(digest);
+            let job = job.with_approval(digest).with_restatement_consent(true);
             if let Some(delay) = script.commit_delay {
                 let input =
                     (client.store_input(&job, values, script.is_replacement, deadline)).await;
@@ -303,7 +384,7 @@ impl Workload {
             environment,
             Arc::clone(&self.roster),
             identity,
-            Policy::new_for_local_cluster(),
+            self.policy.clone(),
         )
         .expect("the identity is in the roster")
     }
@@ -360,9 +441,15 @@ fn compute_result_digest(result: &JobResult) -> Digest {
     };
     let rows = parameters.decode_output(ReportView::Totals, &result.output);
     let rows = rows.unwrap_or_default().into_iter();
+    let list = result
+        .job
+        .counterparties
+        .iter()
+        .flat_map(|list| list.iter_counterparties());
+    let first_indices = Vec::from_iter(list.flat_map(|row| row.id[1..].parse::<usize>()));
     let rows = rows.map(|row| {
         (
-            row.counterparty_index,
+            first_indices[row.counterparty_index],
             row.total_hundredths.unwrap_or_default(),
         )
     });

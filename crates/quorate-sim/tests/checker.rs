@@ -8,6 +8,7 @@ use quorate_sim::checker::{Oracle, Property, check_history};
 use quorate_sim::history::{
     Event, EventKind, FaultKind, History, InputSeed, Submission, SubmitOutcome,
 };
+use quorate_sim::list_variant::{JobLists, ListVariant};
 use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 
 const JOB: &str = "job";
@@ -16,7 +17,12 @@ const JOB: &str = "job";
 struct SumOracle;
 
 impl Oracle for SumOracle {
-    fn compute_output(&self, _: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
+    fn compute_output(
+        &self,
+        _: &str,
+        inputs: &BTreeMap<PartyId, InputSeed>,
+        _: &JobLists,
+    ) -> Digest {
         Digest([inputs.values().map(|input| input.0 as u8).sum(); 32])
     }
 }
@@ -247,5 +253,28 @@ fn a_replacement_with_an_unknown_outcome_is_inadmissible_after_a_later_saved_one
             .chain(build_submission(3, 0, 3, SubmitOutcome::Saved))
             .chain([build_result(4, 4, sum)]);
         assert_eq!(check_events(events), expected);
+    }
+}
+
+#[test]
+fn an_occurrence_has_one_list_and_every_amendment_before_it() {
+    let receive_list = |job: &str, variant| {
+        let (job, list) = (job.to_owned(), ListVariant(variant));
+        (3, EventKind::ListReceived { job, list })
+    };
+    let (first_job, list) = ("series@2".to_owned(), ListVariant(1));
+    let amendment = (3, EventKind::SeriesAmended { first_job, list });
+    for (events, is_violation) in [
+        ([amendment.clone(), receive_list("series@1", 0)], false),
+        ([amendment, receive_list("series@10", 0)], true),
+        (
+            [receive_list("series@1", 0), receive_list("series@1", 1)],
+            true,
+        ),
+    ] {
+        assert_eq!(
+            check_events(events).contains(&Property::CorrectOutput),
+            is_violation
+        );
     }
 }

@@ -226,7 +226,11 @@ mod tests {
             job: job.to_owned(),
             is_recipient: true,
             included_banks: BANKS.to_vec(),
-            output: ShapeOracle(&recording.shapes).compute_output(job, &inputs),
+            output: ShapeOracle(&recording.shapes).compute_output(
+                job,
+                &inputs,
+                &Default::default(),
+            ),
         };
         add_event(recording, seconds.end, result);
     }

@@ -10,7 +10,8 @@ use quorate_api::refusal::Refusal;
 use quorate_circuit::Program;
 use quorate_client::{ClientError, Job, JobId, JobParameters, JobState, NetworkClient};
 use quorate_sim::checker::DueCause;
-use quorate_sim::history::EventKind;
+use quorate_sim::history::{EventKind, list_carried_inputs};
+use quorate_sim::list_variant::ListVariant;
 use quorate_sim::report_set::fetch_reports;
 use quorate_types::ids::{MemberId, PartyId};
 use rand::Rng;
@@ -143,7 +144,7 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
     }
     let fetch = fetch_result(run, &run.testbed.desk, &job);
     tokio::select! {
-        outcome = fetch => outcome.context("fetching the result")?,
+        outcome = fetch => outcome.map(drop).context("fetching the result")?,
         Err(error) = watch_status(run, &job) => return Err(error.context("reading the status")),
     }
     if random.random_bool(IRREGULAR_PROBABILITY) {
@@ -176,13 +177,7 @@ async fn create_job(
         }
     }
     let job = (desk.create_job(parameters, deadline).await).context("creating the job")?;
-    let remaining = job.instance.get_deadline() - desk.compute_deadline(Duration::ZERO);
-    run.recorder.record_shape(parameters.id.to_string(), shape);
-    run.recorder.record_event(EventKind::JobCreated {
-        job: parameters.id.to_string(),
-        deadline: run.recorder.get_time() + remaining,
-        no_fault_time: None,
-    });
+    record_creation(run, &job, shape);
     Ok(CreatedJob {
         job,
         shape,
@@ -190,7 +185,34 @@ async fn create_job(
     })
 }
 
-async fn fetch_result(run: &Run, client: &NetworkClient, job: &CreatedJob) -> anyhow::Result<()> {
+pub fn record_creation(run: &Run, job: &Job, shape: JobShape) {
+    let now = run.testbed.desk.compute_deadline(Duration::ZERO);
+    let deadline = job.instance.get_deadline() + run.recorder.get_time() - now;
+    run.recorder.record_shape(job.get_id().to_string(), shape);
+    run.recorder.record_event(EventKind::JobCreated {
+        job: job.get_id().to_string(),
+        deadline,
+        no_fault_time: None,
+    });
+}
+
+/// Records the list of `job`, and returns it.
+pub fn record_list(run: &Run, job: &Job) -> ListVariant {
+    let (list, job) = (
+        ListVariant::from_job(job),
+        job.get_id().with_report(None).to_string(),
+    );
+    run.recorder
+        .record_event(EventKind::ListReceived { job, list });
+    list
+}
+
+/// Records the outcome of the job, and returns whether that is a result.
+pub async fn fetch_result(
+    run: &Run,
+    client: &NetworkClient,
+    job: &CreatedJob,
+) -> anyhow::Result<bool> {
     let id = job.job.get_id().to_string();
     let is_recipient = client.get_member() == run.testbed.desk.get_member();
     let deadline = client.compute_deadline(CALL_TIMEOUT);
@@ -204,9 +226,14 @@ async fn fetch_result(run: &Run, client: &NetworkClient, job: &CreatedJob) -> an
             Err(error) => Err(error),
         },
     };
+    let has_result = outcome.is_ok();
     let event = match outcome {
         Ok((result, output)) => {
             result.certificate.verify(client.get_roster())?;
+            record_list(run, &result.job);
+            for event in list_carried_inputs(&result.certificate.plan) {
+                run.recorder.record_event(event);
+            }
             let banks = result.certificate.plan.get_included_banks().into_iter();
             EventKind::ResultReceived {
                 job: id,
@@ -219,13 +246,13 @@ async fn fetch_result(run: &Run, client: &NetworkClient, job: &CreatedJob) -> an
             job: id,
             reason: failure.to_string(),
         },
-        Err(ClientError::Refused(Refusal::NotRecipient(_))) if !is_recipient => return Ok(()),
+        Err(ClientError::Refused(Refusal::NotRecipient(_))) if !is_recipient => return Ok(false),
         // The checker reports a job that expires before its first result has arrived.
-        Err(error) if job.is_expiry(run, &error) => return Ok(()),
+        Err(error) if job.is_expiry(run, &error) => return Ok(false),
         Err(error) => return Err(error.into()),
     };
     run.recorder.record_event(event);
-    Ok(())
+    Ok(has_result)
 }
 
 /// Records the progress of the job for as long as the caller polls it.
@@ -269,7 +296,7 @@ async fn repeat_requests(
         Err(error) => return Err(error).context("creating the job"),
     }
     fetch_result(run, run.testbed.get_bank(bank.to_index())?, job).await?;
-    fetch_result(run, &client, job).await
+    fetch_result(run, &client, job).await.map(drop)
 }
 
 /// Tries to create another job under the ID of one that has ended, and may have been deleted.

@@ -11,6 +11,7 @@ mod no_fault_times;
 mod options;
 mod programs;
 mod recording;
+mod series;
 mod submissions;
 
 use std::fs::File;
@@ -39,6 +40,7 @@ use recording::{Recorder, Recording};
 const DEFAULT_JOB_COUNT: u16 = 30;
 /// Short, so that deletion runs under faults and the disks stay small.
 const RETENTION: Duration = Duration::from_secs(15);
+const ARCHIVE_DELAY: Duration = Duration::from_secs(2);
 const KEY_ROTATION_PERIOD: Duration = Duration::from_secs(45);
 
 /// What the clients, the fault injector and the disk search share.
@@ -83,6 +85,7 @@ pub async fn run_chaos(options: &Options) -> anyhow::Result<Summary> {
 async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
     let default_settings = [
         ("retention", RETENTION),
+        ("archive_delay", ARCHIVE_DELAY),
         ("key_rotation_period", KEY_ROTATION_PERIOD),
     ]
     .map(|(key, duration)| format!("directory.{key}=\"{}s\"", duration.as_secs()));
@@ -102,6 +105,7 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
     for _ in 0..run.options.jobs.unwrap_or(DEFAULT_JOB_COUNT) {
         run.tasks.spawn(load::run_jobs(run.clone()));
     }
+    run.tasks.spawn(series::run_series(run.clone()));
     let search = spawn_blocking({
         let run = run.clone();
         move || disks::search_disks(&run)

@@ -9,6 +9,7 @@ use quorate_client::{JobParameters, JobResult, ReportOptions};
 use quorate_files::CounterpartyList;
 use quorate_sim::checker::{DueCause, Oracle};
 use quorate_sim::history::InputSeed;
+use quorate_sim::list_variant::JobLists;
 use quorate_sim::oracle::generate_amounts;
 use quorate_sim::planted::{PLANTED_AMOUNT, PLANTED_BITS};
 use quorate_sim::random_program::{RandomProgram, compute_outputs_digest};
@@ -53,6 +54,15 @@ pub fn get_required_due_cause(number: u64) -> Option<DueCause> {
 fn get_report_size(number: u64) -> Option<usize> {
     let size = COUNTERPARTY_COUNTS[number as usize % COUNTERPARTY_COUNTS.len()];
     (!(number + 1).is_multiple_of(PROGRAM_INTERVAL)).then_some(size)
+}
+
+/// Returns the set of the series. The default policy lets an amendment remove one of 100 rows.
+pub fn build_series_set(scale: f64) -> GeneratedSet {
+    GeneratedSet {
+        report_count: 3,
+        counterparty_count: ((SET_COUNTERPARTY_COUNT as f64 * scale).ceil() as usize).max(101),
+        top_count: 20,
+    }
 }
 
 impl JobShape {
@@ -156,7 +166,12 @@ impl JobShape {
 pub struct ShapeOracle<'a>(pub &'a BTreeMap<String, JobShape>);
 
 impl Oracle for ShapeOracle<'_> {
-    fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest {
+    fn compute_output(
+        &self,
+        job: &str,
+        inputs: &BTreeMap<PartyId, InputSeed>,
+        lists: &JobLists,
+    ) -> Digest {
         let Some(&shape) = self.0.get(job) else {
             return Digest::default();
         };
@@ -165,8 +180,8 @@ impl Oracle for ShapeOracle<'_> {
             JobShape::Set(set) => {
                 let amounts = inputs
                     .iter()
-                    .map(|(&bank, &input)| shape.generate_values(bank, input));
-                return set.compute_output(&Vec::from_iter(amounts));
+                    .map(|(&bank, &input)| (bank, shape.generate_values(bank, input)));
+                return set.compute_output(&lists.compute_totals(set.counterparty_count, amounts));
             }
             JobShape::Custom(program) => return program.compute_output(inputs),
         };

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quorate_api::refusal::Refusal;
-use quorate_client::{AmendmentOptions, ClientError, Job, JobParameters, ListSource, RestatementOptions, Series};
+use quorate_client::{
+    AmendmentOptions, ClientError, Job, JobParameters, ListSource, RestatementOptions, Series,
+};
 use quorate_sim::history::EventKind;
 use quorate_sim::list_variant::ListVariant;
 use quorate_sim::report_set::GeneratedSet;
@@ -35,10 +37,14 @@ pub async fn run_series(run: Arc<Run>) {
         let parameters = JobParameters {
             series: Some(Series::new(PERIOD, MAX_INPUT_AGE).with_start_at_creation()),
             deadline: DEADLINE,
+            min_bank_count: Some(0),
             ..set.build_parameters("series".parse()?)?
         };
         let series = (desk.create_job(&parameters, desk.compute_deadline(CALL_TIMEOUT))).await?;
-        tokio::try_join!(start_occurrences(&run, &series, set), amend_lists(&run, &series, set))
+        tokio::try_join!(
+            start_occurrences(&run, &series, set),
+            amend_lists(&run, &series, set)
+        )
     };
     if let Err(error) = outcome.await {
         run.recorder.report_anomaly(format!("series: {error:#}"));
@@ -47,7 +53,8 @@ pub async fn run_series(run: Arc<Run>) {
 
 async fn start_occurrences(run: &Arc<Run>, series: &Job, set: GeneratedSet) -> anyhow::Result<()> {
     for job in (1..).map_while(|number| series.with_occurrence(number)) {
-        sleep(job.instance.get_opening_time() - run.testbed.desk.compute_deadline(Duration::ZERO)).await;
+        sleep(job.instance.get_opening_time() - run.testbed.desk.compute_deadline(Duration::ZERO))
+            .await;
         if run.is_stopping() {
             break;
         }
@@ -69,12 +76,24 @@ async fn start_occurrences(run: &Arc<Run>, series: &Job, set: GeneratedSet) -> a
 }
 
 async fn amend_lists(run: &Run, series: &Job, set: GeneratedSet) -> anyhow::Result<()> {
-    let (desk, random) = (&run.testbed.desk, &mut run.create_random(FIRST_RANDOM_STREAM));
+    let (desk, random) = (
+        &run.testbed.desk,
+        &mut run.create_random(FIRST_RANDOM_STREAM),
+    );
     let id = series.get_id().with_occurrence(None);
     for list in (1..).map(ListVariant).take_while(|_| !run.is_stopping()) {
-        let source = ListSource::File("list".to_owned(), list.format_list(&set.format_list()).into());
-        let (options, deadline) = (AmendmentOptions::default(), desk.compute_deadline(CALL_TIMEOUT));
-        let job = (desk.amend_series(&id, options, Some(source), deadline).await).context("amending")?;
+        let source = ListSource::File(
+            "list".to_owned(),
+            list.format_list(&set.format_list()).into(),
+        );
+        let (options, deadline) = (
+            AmendmentOptions::default(),
+            desk.compute_deadline(CALL_TIMEOUT),
+        );
+        let job = (desk
+            .amend_series(&id, options, Some(source), deadline)
+            .await)
+            .context("amending")?;
         let first_job = job.get_id().to_string();
         (run.recorder).record_event(EventKind::SeriesAmended { first_job, list });
         sleep(draw_duration(PERIOD * 3 / 2, random)).await;
@@ -87,12 +106,14 @@ async fn run_occurrence(run: &Arc<Run>, mut job: CreatedJob) -> anyhow::Result<(
     let (desk, id) = (&run.testbed.desk, job.job.get_id());
     let number = id.get_occurrence().context("no occurrence")?;
     let random = &mut run.create_random(FIRST_RANDOM_STREAM + u64::from(number));
-    job.job = desk.get_job(&id, desk.compute_deadline(CALL_TIMEOUT)).await?;
+    job.job = desk
+        .get_job(&id, desk.compute_deadline(CALL_TIMEOUT))
+        .await?;
     record_creation(run, &job.job, job.shape);
     let banks = run.testbed.cluster.get_parties();
     for bank in banks.iter().choose_multiple(random, banks.len() - 1) {
         let submitter = Submitter::new(run.clone(), job.clone(), bank, random.random());
-        run.tasks.spawn(submitter.submit_inputs());
+        run.tasks.spawn(submitter.submit_inputs(false));
     }
     if fetch_result(run, desk, &job).await? && random.random_bool(RESTATEMENT_PROBABILITY) {
         let bank = banks.iter().choose(random).context("no bank")?;
@@ -101,9 +122,17 @@ async fn run_occurrence(run: &Arc<Run>, mut job: CreatedJob) -> anyhow::Result<(
     Ok(())
 }
 
-async fn restate_occurrence(run: &Arc<Run>, source: &CreatedJob, bank: PartyId, seed: u64) -> anyhow::Result<()> {
+async fn restate_occurrence(
+    run: &Arc<Run>,
+    source: &CreatedJob,
+    bank: PartyId,
+    seed: u64,
+) -> anyhow::Result<()> {
     let (desk, source_id) = (&run.testbed.desk, source.job.get_id());
-    let (name, started_at) = (source_id.to_string().replace('@', "-fix-"), run.recorder.get_time());
+    let (name, started_at) = (
+        source_id.to_string().replace('@', "-fix-"),
+        run.recorder.get_time(),
+    );
     let options = RestatementOptions {
         new_id: name.parse()?,
         bank: bank.to_string(),
@@ -111,13 +140,17 @@ async fn restate_occurrence(run: &Arc<Run>, source: &CreatedJob, bank: PartyId, 
     };
     let deadline = desk.compute_deadline(CALL_TIMEOUT);
     let job = CreatedJob {
-        job: desk.restate_occurrence(&source_id, options, deadline).await?,
+        job: desk
+            .restate_occurrence(&source_id, options, deadline)
+            .await?,
         shape: source.shape,
         started_at,
     };
     sleep(CORRECTION_DELAY).await;
     // A source that expired while the restatement was created makes that fail.
-    if let Err(ClientError::Refused(Refusal::DeletedJob(_))) = desk.get_status(&source_id, deadline).await {
+    if let Err(ClientError::Refused(Refusal::DeletedJob(_))) =
+        desk.get_status(&source_id, deadline).await
+    {
         return Ok(());
     }
     record_creation(run, &job.job, job.shape);
@@ -127,6 +160,6 @@ async fn restate_occurrence(run: &Arc<Run>, source: &CreatedJob, bank: PartyId, 
         bank,
     });
     let submitter = Submitter::new(run.clone(), job.clone(), bank, seed);
-    run.tasks.spawn(submitter.submit_inputs());
+    run.tasks.spawn(submitter.submit_inputs(false));
     fetch_result(run, desk, &job).await.map(drop)
 }

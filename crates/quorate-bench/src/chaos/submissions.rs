@@ -13,7 +13,9 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
 use super::Run;
-use super::load::{CALL_TIMEOUT, CreatedJob, MAX_CLIENT_LIFETIME, connect_client, draw_duration};
+use super::load::{
+    CALL_TIMEOUT, CreatedJob, MAX_CLIENT_LIFETIME, connect_client, draw_duration, record_list,
+};
 
 const MAX_SUBMISSION_DELAY: Duration = Duration::from_millis(1500);
 /// A late bank starts this long before the deadline at most, so that it competes with the closing.
@@ -123,7 +125,9 @@ impl Submitter {
         let submission = async {
             let job = client.get_job(&self.job.job.get_id(), deadline).await?;
             let job = job.with_approval(self.job.job.instance.get_specification().program.digest);
+            let job = job.with_restatement_consent(true);
             let values = self.job.shape.generate_values(self.bank, input);
+            let values = record_list(&self.run, &job).select_amounts(&values);
             (client.submit_input(&job, values, is_replacement, deadline)).await
         };
         let outcome = match submission.await {

@@ -7,6 +7,7 @@ use quorate_types::ids::PartyId;
 use super::Oracle;
 use super::job_record::{JobRecord, Jobs, SubmissionRecord};
 use crate::history::{InputSeed, SubmitOutcome};
+use crate::list_variant::JobLists;
 
 pub(super) fn check_jobs(jobs: &Jobs, oracle: &impl Oracle) -> Vec<String> {
     let mut violations = Vec::new();
@@ -18,8 +19,15 @@ pub(super) fn check_jobs(jobs: &Jobs, oracle: &impl Oracle) -> Vec<String> {
                 ));
             }
         }
+        let find_list = |id: &str| jobs.get(id)?.lists.first().copied();
+        let lists = JobLists {
+            job: find_list(id).unwrap_or_default(),
+            carried: (job.input_sources.iter())
+                .map(|(&bank, source)| (bank, find_list(source).unwrap_or_default()))
+                .collect(),
+        };
         for &(banks, output) in &job.results {
-            let is_correct = |inputs: &_| oracle.compute_output(id, inputs) == output;
+            let is_correct = |inputs: &_| oracle.compute_output(id, inputs, &lists) == output;
             if job.is_cancelled {
                 violations.push(format!("job {id} was cancelled, and has a result"));
             } else if !has_matching_inputs(jobs, job, banks, &mut BTreeMap::new(), &is_correct) {

@@ -7,10 +7,15 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let mut violations = Vec::new();
     for (id, job) in jobs {
         if job.lists.len() > 1 {
-            violations.push(format!("clients saw job {id} with the lists {:?}", job.lists));
+            violations.push(format!(
+                "clients saw job {id} with the lists {:?}",
+                job.lists
+            ));
         }
         if !job.results.is_empty() && has_source_inputs(jobs, job) == Some(false) {
-            violations.push(format!("job {id} differs from its source in more than the corrected input"));
+            violations.push(format!(
+                "job {id} differs from its source in more than the corrected input"
+            ));
         }
     }
     for event in &history.events {
@@ -22,7 +27,9 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
             let is_affected = (first.zip(parse_occurrence(id)))
                 .is_some_and(|(first, own)| first.0 == own.0 && first <= own);
             if let Some(old) = job.lists.first().filter(|&old| is_affected && old < list) {
-                violations.push(format!("job {id} has {old:?}, although {list:?} applies from {first_job}"));
+                violations.push(format!(
+                    "job {id} has {old:?}, although {list:?} applies from {first_job}"
+                ));
             }
         }
     }

@@ -36,7 +36,10 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
             .iter()
             .any(|period| Some(period.start) <= job.ended_at && job.created_at <= Some(period.end));
         if let Some(reason) = job.failure
-            && saved_times.len() >= history.parameters.threshold + 2
+            && saved_times.len()
+                >= job
+                    .restatement
+                    .map_or(history.parameters.threshold + 2, |_| 1)
             && !may_exhaust_attempts
             && !job.may_be_cancelled
         {

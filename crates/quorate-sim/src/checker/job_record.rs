@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 
 use crate::history::{EventKind, History, Submission, SubmitOutcome};
+use crate::list_variant::ListVariant;
 
 pub(super) type Jobs<'a> = BTreeMap<&'a str, JobRecord<'a>>;
 
@@ -21,6 +22,9 @@ pub(super) struct JobRecord<'a> {
     /// The job that each stale bank's input was submitted to.
     pub input_sources: BTreeMap<PartyId, &'a str>,
     pub plans: BTreeSet<PlanDigest>,
+    pub lists: BTreeSet<ListVariant>,
+    /// The source and the correcting bank of a restatement.
+    pub restatement: Option<(&'a str, PartyId)>,
     pub may_be_cancelled: bool,
     pub is_cancelled: bool,
     pub failure: Option<&'a str>,
@@ -61,6 +65,7 @@ impl JobRecord<'_> {
     /// Returns when the last of `bank_count` inputs was saved, if that was before the deadline.
     fn get_completion_time(&self, bank_count: usize) -> Option<Duration> {
         let saved_times = self.get_saved_times();
+        let bank_count = self.restatement.map_or(bank_count, |_| 1);
         let last = saved_times.values().copied().max();
         last.filter(|&last| saved_times.len() == bank_count && last < self.deadline)
     }
@@ -120,6 +125,14 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
             EventKind::PlanReported { job, plan } => {
                 jobs.entry(job).or_default().plans.insert(*plan);
             }
+            EventKind::ListReceived { job, list } => {
+                jobs.entry(job).or_default().lists.insert(*list);
+            }
+            EventKind::OccurrenceRestated {
+                job,
+                source_job,
+                bank,
+            } => jobs.entry(job).or_default().restatement = Some((source_job, *bank)),
             EventKind::CancelStarted { job } => {
                 jobs.entry(job).or_default().may_be_cancelled = true
             }

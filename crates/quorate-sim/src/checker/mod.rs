@@ -2,6 +2,7 @@
 
 mod availability;
 mod correct_output;
+mod corrections;
 mod durable_input;
 mod job_record;
 mod privacy;
@@ -16,13 +17,19 @@ use quorate_types::ids::{Digest, PartyId};
 use serde::Serialize;
 
 use crate::history::{History, InputSeed};
+use crate::list_variant::JobLists;
 pub use job_record::{DueCause, find_due_causes, measure_job_times};
 pub use resumption::RESUME_TIMEOUT;
 
 /// Computes results in cleartext, independently of the product.
 pub trait Oracle {
     /// Returns the digest of the correct output of `job` on exactly these `inputs`.
-    fn compute_output(&self, job: &str, inputs: &BTreeMap<PartyId, InputSeed>) -> Digest;
+    fn compute_output(
+        &self,
+        job: &str,
+        inputs: &BTreeMap<PartyId, InputSeed>,
+        lists: &JobLists,
+    ) -> Digest;
 }
 
 /// A promise or invariant.
@@ -61,6 +68,10 @@ pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> 
         (
             Property::CorrectOutput,
             correct_output::check_jobs(&jobs, oracle),
+        ),
+        (
+            Property::CorrectOutput,
+            corrections::check_jobs(history, &jobs),
         ),
         (Property::SingleResult, single_result::check_jobs(&jobs)),
         (

@@ -1,0 +1,30 @@
+//! Amendments, restatements and archived jobs under the faults of random scenarios.
+
+use quorate_sim::history::EventKind;
+use quorate_sim::{FIRST_DEALT_SEED, Scenario};
+use rayon::prelude::*;
+
+#[test]
+fn amended_and_restated_series_keep_the_promises_in_both_modes() {
+    for first_seed in [1000, FIRST_DEALT_SEED + 1000] {
+        let has_amendments = |&seed: &u64| {
+            !Scenario::from_seed(seed).jobs[0]
+                .amendment_delays
+                .is_empty()
+        };
+        let seeds = Vec::from_iter((first_seed..).filter(has_amendments).take(8));
+        let run_seed = |&seed: &u64| match Scenario::from_seed(seed).run_simulation() {
+            Ok(history) => history.events.into_iter().map(|event| event.kind),
+            Err(error) => panic!("seed {seed}: {error}"),
+        };
+        let events: Vec<_> = seeds.par_iter().flat_map_iter(run_seed).collect();
+        assert!(
+            events
+                .iter()
+                .any(|kind| matches!(kind, EventKind::ListReceived { list, .. } if list.0 > 0))
+        );
+        assert!(events.iter().any(
+            |kind| matches!(kind, EventKind::ResultReceived { job, .. } if job.contains("-fix-"))
+        ));
+    }
+}
