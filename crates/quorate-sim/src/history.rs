@@ -53,6 +53,14 @@ pub enum EventKind {
         /// The time from due to result under the same load without faults. P3 needs it.
         no_fault_time: Option<Duration>,
     },
+    /// The job's no-fault time counts from the acknowledgement of its last input, which follows the
+    /// agreement on that input.
+    ClosingTimeExcluded {
+        /// The job.
+        job: String,
+        /// The time of the same agreement after a deadline: two hops.
+        closing_time: Duration,
+    },
     /// A client began a submission. One that never ends has an unknown outcome.
     SubmitStarted(Submission),
     /// A submission returned.

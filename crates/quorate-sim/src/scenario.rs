@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::archive_phase::draw_archive_delay;
-use crate::checker::measure_job_times;
+use crate::checker::{DueCause, find_due_causes, measure_job_times};
 use crate::config::ClusterConfig;
 use crate::corrections::{add_corrections, add_series_corrections};
 use crate::history::{History, InputSeed};
@@ -233,9 +233,13 @@ impl Scenario {
                 is_timed: false,
                 ..self.clone()
             };
-            let job_times = measure_job_times(&baseline.run_simulation()?);
+            let history = baseline.run_simulation()?;
+            let (job_times, causes) = (measure_job_times(&history), find_due_causes(&history));
+            let closing_time = 2 * *self.config.latency.end();
             for job in &mut self.jobs {
                 job.no_fault_time = job_times.get(&job.id).copied();
+                job.excluded_closing_time =
+                    (causes.get(&job.id) == Some(&DueCause::LastInput)).then_some(closing_time);
             }
         }
         let mut simulation = Simulation::new(self.config.clone(), self.seed);

@@ -40,6 +40,8 @@ pub struct JobScript {
     pub allows_corrections: bool,
     /// The job time without faults, if P3 is to be checked.
     pub no_fault_time: Option<Duration>,
+    /// See [`crate::history::EventKind::ClosingTimeExcluded`].
+    pub excluded_closing_time: Option<Duration>,
     /// The submissions, which may overlap.
     pub submissions: Vec<SubmissionScript>,
 }
@@ -108,6 +110,7 @@ impl JobScript {
             restatement: None,
             allows_corrections: false,
             no_fault_time: None,
+            excluded_closing_time: None,
             submissions: banks.map(build_submission).collect(),
         }
     }

@@ -81,6 +81,10 @@ impl Workload {
             deadline: job.instance.get_deadline() - START_TIMESTAMP,
             no_fault_time: script.no_fault_time,
         });
+        if let Some(closing_time) = script.excluded_closing_time {
+            let job = script.id.clone();
+            (self.runtime).record_event(EventKind::ClosingTimeExcluded { job, closing_time });
+        }
         let reports = script.list_reports();
         for submission in script.submissions.clone() {
             self.runtime.spawn_task(self.clone().submit_input(

@@ -29,12 +29,21 @@ impl Oracle for SumOracle {
 
 /// Checks a job of four banks, each with input 1, that is due at second 1 and normally takes 2 s.
 fn check_events(events: impl IntoIterator<Item = (u64, EventKind)>) -> Vec<Property> {
+    check_submissions(4, events)
+}
+
+/// Like [`check_events`], but only `bank_count` banks submit before the deadline at second 600.
+fn check_submissions(
+    bank_count: u8,
+    events: impl IntoIterator<Item = (u64, EventKind)>,
+) -> Vec<Property> {
     let creation = EventKind::JobCreated {
         job: JOB.into(),
         deadline: Duration::from_secs(600),
         no_fault_time: Some(Duration::from_secs(2)),
     };
-    let submissions = (0..4).flat_map(|bank| build_submission(1, bank, 1, SubmitOutcome::Saved));
+    let submissions =
+        (0..bank_count).flat_map(|bank| build_submission(1, bank, 1, SubmitOutcome::Saved));
     let mut events: Vec<_> = ([(0, creation), (1000, EventKind::RunEnded)]
         .into_iter()
         .chain(submissions)
@@ -150,6 +159,30 @@ fn the_time_limit_depends_on_whether_a_quorum_remained() {
     assert_eq!(check_outage(2, 136), []);
     assert_eq!(check_outage(2, 137), [Property::Resumption]);
     assert_eq!(check_events(build_outage(2, 100)), [Property::Resumption]);
+}
+
+#[test]
+fn the_closing_time_is_excluded_only_if_the_job_and_its_reference_became_due_differently() {
+    // The no-fault time is 2 s. Each row has the last second at which the result is in time.
+    for (bank_count, is_excluded, limit_seconds) in [(4, true, 7), (3, false, 606), (3, true, 610)]
+    {
+        let check_result = |seconds| {
+            let exclusion = EventKind::ClosingTimeExcluded {
+                job: JOB.into(),
+                closing_time: Duration::from_secs(4),
+            };
+            let result = build_result(seconds, bank_count as usize, bank_count);
+            check_submissions(
+                bank_count,
+                is_excluded
+                    .then_some((0, exclusion))
+                    .into_iter()
+                    .chain([result]),
+            )
+        };
+        assert_eq!(check_result(limit_seconds), []);
+        assert_eq!(check_result(limit_seconds + 1), [Property::Timeliness]);
+    }
 }
 
 #[test]

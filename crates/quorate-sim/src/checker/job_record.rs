@@ -15,6 +15,7 @@ pub(super) struct JobRecord<'a> {
     pub created_at: Option<Duration>,
     pub deadline: Duration,
     pub no_fault_time: Option<Duration>,
+    pub excluded_closing_time: Duration,
     /// By submission ID.
     pub submissions: BTreeMap<u64, SubmissionRecord<'a>>,
     /// The distinct pairs of included banks and output.
@@ -62,12 +63,24 @@ impl JobRecord<'_> {
         Some(due_at.max(self.created_at?))
     }
 
+    /// Returns the event from which the no-fault time counts. If that excludes the agreement on the
+    /// last input, so does the time of a job that a fault has left open until its deadline.
+    pub fn get_start_time(&self, bank_count: usize) -> Option<Duration> {
+        let closed_at = self.deadline + self.excluded_closing_time;
+        let saved_at = self.get_last_saved_time(bank_count).unwrap_or(closed_at);
+        Some(saved_at.min(closed_at).max(self.created_at?))
+    }
+
     /// Returns when the last of `bank_count` inputs was saved, if that was before the deadline.
     fn get_completion_time(&self, bank_count: usize) -> Option<Duration> {
+        (self.get_last_saved_time(bank_count)).filter(|&last| last < self.deadline)
+    }
+
+    fn get_last_saved_time(&self, bank_count: usize) -> Option<Duration> {
         let saved_times = self.get_saved_times();
         let bank_count = self.restatement.map_or(bank_count, |_| 1);
         let last = saved_times.values().copied().max();
-        last.filter(|&last| saved_times.len() == bank_count && last < self.deadline)
+        last.filter(|_| saved_times.len() == bank_count)
     }
 }
 
@@ -84,6 +97,9 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
                 record.created_at.get_or_insert(event.time);
                 record.deadline = *deadline;
                 record.no_fault_time = *no_fault_time;
+            }
+            EventKind::ClosingTimeExcluded { job, closing_time } => {
+                jobs.entry(job).or_default().excluded_closing_time = *closing_time;
             }
             EventKind::SubmitStarted(submission) => {
                 let record = SubmissionRecord {

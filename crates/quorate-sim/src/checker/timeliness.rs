@@ -14,7 +14,8 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
         let Some((due_at, no_fault_time)) = due_at.zip(job.no_fault_time) else {
             continue;
         };
-        let limit = due_at + no_fault_time * MAX_SLOWDOWN;
+        let start_time = job.get_start_time(history.parameters.party_count);
+        let limit = start_time.unwrap_or(due_at) + no_fault_time * MAX_SLOWDOWN;
         let is_promised = periods
             .iter()
             .any(|period| period.start <= due_at && limit <= period.end);
