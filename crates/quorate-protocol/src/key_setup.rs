@@ -22,6 +22,7 @@ use zeroize::{Zeroize, Zeroizing};
 use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{Digest, PartyId, PartySet, encode_value};
+use crate::peers::timeouts::KEY_SETUP_RETRY_INTERVAL;
 use crate::retry::ProposerDelay;
 use crate::roster::{Roster, SignatureError};
 use crate::sealed_seeds::{SealedSeeds, SeedError, Seeds};
@@ -31,7 +32,6 @@ use crate::time::Timestamp;
 /// A party collects after this delay per responsive party with a lower index, which keeps
 /// proposals from competing.
 const PROPOSER_DELAY: ProposerDelay = ProposerDelay(Duration::from_secs(2));
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One party's seeds for one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,7 +171,7 @@ impl KeySetup {
         {
             return;
         }
-        collection.next_request_at = now + RETRY_INTERVAL;
+        collection.next_request_at = now + KEY_SETUP_RETRY_INTERVAL;
         let epoch = collection.epoch;
         let contributors = collection.contributions.keys().copied().collect();
         self.outputs.push_back(Output::Send {

@@ -1,14 +1,12 @@
 //! Repeats the blob reads that failed, with exponential backoff.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::action::{Action, Outbox};
-use crate::retry::{Backoff, DelayRange};
+use crate::peers::timeouts::READ_RETRY_DELAYS;
+use crate::retry::Backoff;
 use crate::storage::{BlobName, ReadError, ReadResult};
 use crate::time::Timestamp;
-
-const DELAYS: DelayRange = Duration::from_millis(50)..=Duration::from_secs(2);
 
 #[derive(Default)]
 struct Retry {
@@ -26,7 +24,7 @@ impl ReadRetries {
     pub(crate) fn record_result(&mut self, now: Timestamp, name: BlobName, result: &ReadResult) {
         if let Err(ReadError::Failed(_)) = result {
             let retry = self.0.entry(name).or_default();
-            retry.due_at = Some(now + retry.backoff.record_failure(DELAYS));
+            retry.due_at = Some(now + retry.backoff.record_failure(READ_RETRY_DELAYS));
         } else {
             self.0.remove(&name);
         }
@@ -64,7 +62,7 @@ mod tests {
             retries.start_due_reads(now, &mut outbox);
             assert!(outbox.poll_action().is_none());
             for _ in 0..2 {
-                now = now + *DELAYS.end();
+                now = now + *READ_RETRY_DELAYS.end();
                 retries.start_due_reads(now, &mut outbox);
             }
             let read_count = std::iter::from_fn(|| outbox.poll_action()).count();

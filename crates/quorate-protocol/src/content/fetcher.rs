@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -14,14 +13,13 @@ use super::sources::Sources;
 use super::{ContentId, Message, PartialData, RequestStart, Urgency};
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::peers::timeouts::RESERVED_LINK_TIMEOUT;
 use crate::time::Timestamp;
 
 const MAX_JOB_BYTES: u64 = 64 << 20;
 const INITIAL_JOB_WINDOW_BYTES: u64 = 12 << 20;
 const MAX_REPAIR_BYTES: u64 = 16 << 20;
 const INITIAL_REPAIR_WINDOW_BYTES: u64 = 1 << 20;
-/// While the link is reserved, a request lasts until no chunk has arrived for this long.
-const RESERVED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most chunks of one request. Larger blobs come from several peers at once.
 pub(super) const MAX_REQUEST_CHUNK_COUNT: u32 = 32;
 /// The most blobs that one pass over a queue skips because their sources are busy.

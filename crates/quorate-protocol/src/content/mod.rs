@@ -31,6 +31,7 @@ pub(crate) use self::sources::LOSS_ROUND_COUNT;
 use crate::action::Action;
 use crate::context::Context;
 use crate::ids::{Digest, PartyId};
+use crate::peers::timeouts::BLOB_WRITE_RETRY_DELAY;
 pub(crate) use crate::retry::{CHUNK_BYTES, PartialData, count_chunks, get_byte_range};
 pub(crate) use crate::retry::{RequestStart, RequestWindow};
 use crate::storage::{
@@ -40,8 +41,6 @@ use crate::time::Timestamp;
 
 /// One stored blob is read per interval, so that corruption is found before the blob is needed.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
-/// Repair pauses for this long after a failed write.
-const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// For this long after a start with a damaged disk, missing blobs were lost and are not in flight.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 
@@ -346,10 +345,10 @@ impl Content {
             }
         }
         if result.is_err() {
-            self.repair_paused_until = context.now + WRITE_RETRY_DELAY;
+            self.repair_paused_until = context.now + BLOB_WRITE_RETRY_DELAY;
         }
         if !self.is_durable(digest) {
-            self.fetch_blob(context, digest, WRITE_RETRY_DELAY);
+            self.fetch_blob(context, digest, BLOB_WRITE_RETRY_DELAY);
         }
         self.events.push_back(Event::Stored(digest, result.clone()));
     }

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
-use crate::retry::{Backoff, DelayRange};
+use crate::peers::timeouts::FETCH_RETRY_DELAYS;
+use crate::retry::Backoff;
 
-/// The delay after a round in which every peer was asked in vain. It doubles with each round.
-const RETRY_DELAYS: DelayRange = Duration::from_millis(250)..=Duration::from_secs(4);
 /// One round is no proof of a loss: a copy may move to a peer that has already answered.
 pub(crate) const LOSS_ROUND_COUNT: u8 = 3;
 
@@ -81,6 +80,6 @@ impl Sources {
             false => 0,
         };
         self.excluded = PartySet::default();
-        self.backoff.record_failure(RETRY_DELAYS)
+        self.backoff.record_failure(FETCH_RETRY_DELAYS)
     }
 }

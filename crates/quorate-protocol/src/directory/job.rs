@@ -16,11 +16,9 @@ use crate::content::{Content, ContentId};
 use crate::context::Context;
 use crate::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
 use crate::ids::{Digest, JobDigest, MemberId, PartyId};
+use crate::peers::timeouts::REPAIR_DELAY;
 use crate::preparation::{Claim, PreparedProgram};
 use crate::time::Timestamp;
-
-/// How long a client's upload may still be in flight before the party fetches the blob itself.
-pub(super) const REPAIR_DELAY: Duration = Duration::from_secs(5);
 
 /// The lifecycle of a job at one party. A job only moves to a later variant.
 #[derive(Clone)]

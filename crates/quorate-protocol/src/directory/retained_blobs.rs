@@ -8,9 +8,9 @@ use quorate_api::job_id::JobId;
 use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 
-use super::job::REPAIR_DELAY;
 use crate::content::Content;
 use crate::context::Context;
+use crate::peers::timeouts::REPAIR_DELAY;
 
 #[derive(Default)]
 pub(super) struct RetainedBlobs(BTreeMap<JobId, BTreeSet<Digest>>);

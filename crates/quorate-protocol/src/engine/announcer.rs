@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use super::progress::Progress;
 use crate::ids::PlanDigest;
+use crate::peers::timeouts::FULL_ANNOUNCEMENT_INTERVAL;
 use crate::time::Timestamp;
-
-/// Changes are announced on the next tick; everything is repeated at this interval.
-const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What this party has announced last.
 #[derive(Default)]

@@ -1,13 +1,12 @@
 //! Messages that arrive before this party has learned their job's plan.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use super::message::Message;
 use crate::ids::{PartyId, PartySet, PlanDigest};
+use crate::peers::timeouts::EARLY_MESSAGE_LIFETIME;
 use crate::time::Timestamp;
 
-const MAX_AGE: Duration = Duration::from_secs(3);
 const MAX_SIZE_BYTES: usize = 128 << 20;
 /// What a message counts as besides its payload.
 const OVERHEAD_BYTES: usize = 4096;
@@ -104,7 +103,8 @@ impl EarlyMessages {
 
     pub(crate) fn expire_messages(&mut self, now: Timestamp) {
         self.entries.retain(|_, entries| {
-            while let Some(entry) = entries.pop_front_if(|entry| now - entry.received_at > MAX_AGE)
+            while let Some(entry) =
+                entries.pop_front_if(|entry| now - entry.received_at > EARLY_MESSAGE_LIFETIME)
             {
                 self.size_bytes -= entry.size_bytes;
             }
@@ -125,7 +125,7 @@ mod tests {
             let message = Message::FaultReport(PartySet::default());
             messages.add_message(Timestamp(sender.into()), plan, PartyId(sender), message);
         }
-        messages.expire_messages(Timestamp(2) + MAX_AGE);
+        messages.expire_messages(Timestamp(2) + EARLY_MESSAGE_LIFETIME);
         assert!(matches!(
             messages.take_messages(plan)[..],
             [(PartyId(2), _)]

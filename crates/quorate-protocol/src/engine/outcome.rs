@@ -6,20 +6,17 @@
 //! result. A party that has abandoned the job and then obtains a result proposes that instead. A job
 //! that no party abandons never uses the register.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::action::Outbox;
 use crate::ids::{Digest, PlanDigest};
+use crate::peers::timeouts::OUTCOME_RETRY_INTERVAL;
 use crate::storage::{RecordKey, StoredState, WriteId};
 use crate::time::Timestamp;
 
 /// The module's prefix and the kind of record. The plan follows.
 const RECORD_PREFIX: [u8; 2] = [b'e', b'a'];
-/// The interval at which a failed write or an undecided proposal is repeated.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The value of a job's outcome register. The variant index is the format version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +90,7 @@ impl OutcomeAgreement {
     pub(crate) fn handle_written(&mut self, now: Timestamp, is_durable: bool) {
         (self.state, self.retry_at) = match is_durable {
             true => (State::Abandoned, now),
-            false => (State::Unrecorded, now + RETRY_INTERVAL),
+            false => (State::Unrecorded, now + OUTCOME_RETRY_INTERVAL),
         };
     }
 
@@ -101,7 +98,7 @@ impl OutcomeAgreement {
     pub(crate) fn poll_proposal(&mut self, now: Timestamp) -> bool {
         let is_due = matches!(self.state, State::Abandoned) && now >= self.retry_at;
         if is_due {
-            self.retry_at = now + RETRY_INTERVAL;
+            self.retry_at = now + OUTCOME_RETRY_INTERVAL;
         }
         is_due
     }
@@ -142,7 +139,10 @@ mod tests {
         let (mut agreement, mut outbox) = (OutcomeAgreement::default(), Outbox::default());
         let mut stored = StoredState::default();
         agreement.abandon_job();
-        for (now, is_durable) in [(Timestamp(0), false), (Timestamp(0) + RETRY_INTERVAL, true)] {
+        for (now, is_durable) in [
+            (Timestamp(0), false),
+            (Timestamp(0) + OUTCOME_RETRY_INTERVAL, true),
+        ] {
             agreement.write_record(now, &mut outbox, PLAN);
             assert!(!agreement.may_report_failure() && !agreement.may_release());
             let Some(Action::WriteRecords { id, mut records }) = outbox.poll_action() else {

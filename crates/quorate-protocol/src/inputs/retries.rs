@@ -1,14 +1,10 @@
 //! Repeats the loads of input parts that did not open.
 
-use std::time::Duration;
-
 use super::InputRequest;
 use crate::ids::PlanDigest;
-use crate::retry::DelayRange;
+use crate::peers::timeouts::INPUT_RETRY_DELAYS;
 use quorate_api::bundle::BundleError;
 use quorate_types::time::Timestamp;
-
-const RETRY_DELAYS: DelayRange = Duration::from_millis(20)..=Duration::from_secs(5);
 
 /// The failed requests, with the time of the next attempt.
 #[derive(Default)]
@@ -24,7 +20,7 @@ impl InputRetries {
     ) {
         let InputRequest { plan, input, .. } = request;
         tracing::warn!(%plan, ?input, %error, "an input part does not open, and is loaded again");
-        let delay = request.backoff.record_failure(RETRY_DELAYS);
+        let delay = request.backoff.record_failure(INPUT_RETRY_DELAYS);
         self.0.push((now + delay, request));
     }
 

@@ -1,7 +1,9 @@
-//! Every timeout that decides whether a peer is silent, late or slow.
+//! Every timeout after which a party suspects a peer, stops waiting or repeats a step.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
+
+// The failure detector
 
 pub(super) const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the heartbeat rate of a party constant in large clusters.
@@ -28,11 +30,6 @@ pub(crate) const FINDING_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 /// The round-trip time to a peer until it has been measured.
 pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
-/// After this long without a request, the measurements of a source are discarded.
-pub(crate) const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(30);
-/// The shortest timeout of a request. It doubles while no source delivers anything.
-pub(crate) const SILENT_LINK_TIMEOUTS: RangeInclusive<Duration> =
-    Duration::from_secs(1)..=Duration::from_secs(32);
 
 /// A member whose reported layer trails by more than this many does not keep up.
 pub(crate) const MAX_LAG_LAYER_COUNT: u32 = 3;
@@ -67,3 +64,114 @@ pub(crate) const PROPOSER_TIMEOUT: HopTimeout = HopTimeout(100, 2);
 pub(crate) const CORRECTION_TIMEOUT: HopTimeout = HopTimeout(800, 6);
 /// Until a job without an unblocked quorum starts the next epoch.
 pub(crate) const BLOCKED_EPOCH_TIMEOUT: HopTimeout = HopTimeout(150, 2);
+
+// Requests
+
+/// After this long without a request, the measurements of a source are discarded.
+pub(crate) const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(30);
+/// The shortest timeout of a request. It doubles while no source delivers anything.
+pub(crate) const SILENT_LINK_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(32);
+/// Until a register message is repeated.
+pub(crate) const RETRANSMISSION_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_millis(500)..=Duration::from_secs(4);
+/// The time that requested bytes may spend in queues, on top of the round trip.
+pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// The window grows while the queues take less than this.
+pub(crate) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// The rest of a longer response time counts as queueing.
+pub(crate) const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(1200);
+/// The delay after a round in which every peer was asked in vain. It doubles with each round.
+pub(crate) const FETCH_RETRY_DELAYS: RangeInclusive<Duration> =
+    Duration::from_millis(250)..=Duration::from_secs(4);
+/// While the link is reserved, a request lasts until no chunk has arrived for this long.
+pub(crate) const RESERVED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a client's upload may still be in flight before the party fetches the blob itself.
+pub(crate) const REPAIR_DELAY: Duration = Duration::from_secs(5);
+/// How long the bank's upload may still be in flight, if a job waits for it and if none does.
+pub(crate) const URGENT_REPAIR_DELAY: Duration = Duration::from_millis(400);
+pub(crate) const BACKGROUND_REPAIR_DELAY: Duration = Duration::from_secs(5);
+/// Between two queries for the holders of an input share.
+pub(crate) const HOLDER_QUERY_INTERVALS: RangeInclusive<Duration> =
+    Duration::from_millis(400)..=Duration::from_secs(3);
+/// A job starts without sufficient answers after this time.
+pub(crate) const BACKLOG_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A job whose result has not arrived after this time no longer occupies the window.
+pub(crate) const BACKLOG_FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// An ended job stays in memory for this long after its last request.
+pub(crate) const ARCHIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Any other job does for this long, in which a slow link can deliver its result.
+pub(crate) const ARCHIVE_FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+/// The time until a result that no reporting peer has is requested again.
+pub(crate) const LOSS_RETRY_DELAY: Duration = Duration::from_secs(3600);
+
+// Jobs
+
+/// A job that has been due for longer may have been run by the peers already.
+pub(crate) const STALE_JOB_AGE: Duration = Duration::from_secs(3);
+/// How long a party listens for the peers' progress in such a job before it computes.
+pub(crate) const LISTEN_DURATION: Duration = Duration::from_millis(400);
+/// After pieces are known to have been missed, values are pulled without delay for this long.
+pub(crate) const GAP_DURATION: Duration = Duration::from_secs(1);
+/// The longest backoff of a request for pieces, votes or corrections.
+pub(crate) const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(12);
+/// A peer drops a preparation without notice, so its progress in one is valid only for this long.
+pub(crate) const PREPARATION_PROGRESS_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a layer waits for further shares after the latest one.
+pub(crate) const AUDIT_SHARE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval at which a failed write or an undecided proposal is repeated.
+pub(crate) const OUTCOME_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a message waits for the plan of its job.
+pub(crate) const EARLY_MESSAGE_LIFETIME: Duration = Duration::from_secs(3);
+/// Changes are announced on the next tick; everything is repeated at this interval.
+pub(crate) const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The first job starts an epoch after standing still for this long with a quorum, whatever the
+/// parties report. The time doubles with each epoch.
+pub(crate) const STALLED_EPOCH_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_secs(15)..=Duration::from_secs(960);
+
+// Registers and keys
+
+/// A register without a new vote for one to two times this long starts a classic ballot.
+pub(crate) const BALLOT_TIMEOUT: Duration = Duration::from_secs(1);
+/// In a large cluster, timeouts are also extended by what `scale_timeout` adds to this time.
+pub(crate) const BALLOT_QUEUEING_TIME: Duration = Duration::from_millis(400);
+/// The period at which one random peer is asked for new entries.
+pub(crate) const PULL_INTERVAL: Duration = Duration::from_millis(500);
+/// After this time without a page from the streaming peer, another peer may replace it.
+pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A party that is in contact with a quorum renews the value after it has lacked n-2t holders, or
+/// has been unable to endorse a decided plan that is not bound, for this long.
+pub(crate) const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replaces [`RENEWAL_TIMEOUT`] while the answer of a responsive peer is missing.
+pub(crate) const RENEWAL_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Until a step of the key setup is repeated.
+pub(crate) const KEY_SETUP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+// Uploads
+
+/// A relayed request has no connection that could close, so it is dropped unless it is repeated.
+pub(crate) const RELAYED_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// Over a fast link, the creator's own upload arrives within this time.
+pub(crate) const LIST_FETCH_DELAY: Duration = Duration::from_millis(300);
+/// Without any fetched byte for this long, the link is not what delays a list.
+pub(crate) const STALLED_LIST_TIMEOUT: Duration = Duration::from_secs(8);
+/// An admitted transfer without progress for this long no longer delays the bank's others.
+pub(crate) const TRANSFER_TURN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A transfer without progress for this long gives up its memory when another needs it.
+pub(crate) const TRANSFER_EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
+
+// Disk failures
+
+/// Until a failed read is repeated.
+pub(crate) const READ_RETRY_DELAYS: RangeInclusive<Duration> =
+    Duration::from_millis(50)..=Duration::from_secs(2);
+/// Until an input that did not verify is read again.
+pub(crate) const INPUT_RETRY_DELAYS: RangeInclusive<Duration> =
+    Duration::from_millis(20)..=Duration::from_secs(5);
+/// Repair pauses for this long after a failed write.
+pub(crate) const BLOB_WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The pause after a failed write.
+pub(crate) const RECORD_WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The delay before a failed write or release is repeated.
+pub(crate) const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -1,7 +1,6 @@
 //! Pulling decisions and tombstones from peers, both in the background and during a sync.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
@@ -12,13 +11,8 @@ use super::records::RecordName;
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::{PULL_INTERVAL, STREAM_TIMEOUT};
 use crate::time::Timestamp;
-
-/// The period at which one random peer is asked for new entries.
-const PULL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// After this time without a page from the streaming peer, another peer may replace it.
-const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Full pages stay off the control connection, where they would delay votes.
 const FULL_PAGE_DELIVERY: Delivery = Delivery::Bulk {

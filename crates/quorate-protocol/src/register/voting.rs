@@ -16,6 +16,7 @@ use super::{RegisterEvent, Registers};
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::{BALLOT_QUEUEING_TIME, BALLOT_TIMEOUT};
 use crate::retry::RetryTimer;
 use crate::time::{Timestamp, scale_timeout};
 
@@ -25,17 +26,11 @@ pub(crate) const MAX_UNDECIDED_COUNT: usize = 1 << 16;
 /// Peers' votes have a higher limit, so that registers opened elsewhere can still be decided.
 const MAX_UNDECIDED_COUNT_FOR_PEERS: usize = 4 * MAX_UNDECIDED_COUNT;
 
-/// A register without a new vote for one to two times this long starts a classic ballot.
-const BALLOT_TIMEOUT: Duration = Duration::from_secs(1);
-
 /// The timeout grows linearly with the round, up to this factor.
 const MAX_BALLOT_TIMEOUT_FACTOR: u32 = 5;
 
 /// Timeouts are extended by the time to broadcast the value at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 2.5e6;
-
-/// In a large cluster, timeouts are also extended by what [`scale_timeout`] adds to this time.
-const QUEUEING_TIME: Duration = Duration::from_millis(400);
 
 /// A message with a longer value stays off the control connection.
 const MAX_CONTROL_VALUE_BYTES: usize = 16 << 10;
@@ -163,7 +158,8 @@ impl Registers {
             return;
         }
         let has_quorum = self.get_responsive_quorum(context).is_some();
-        let queueing_time = scale_timeout(QUEUEING_TIME, context.peers.len() + 1) - QUEUEING_TIME;
+        let queueing_time =
+            scale_timeout(BALLOT_QUEUEING_TIME, context.peers.len() + 1) - BALLOT_QUEUEING_TIME;
         let mut retries = Vec::new();
         for (
             key,

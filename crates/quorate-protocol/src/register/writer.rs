@@ -13,11 +13,10 @@ use super::vote::Vote;
 use crate::action::Action;
 use crate::context::Context;
 use crate::ids::PartyId;
+use crate::peers::timeouts::RECORD_WRITE_RETRY_DELAY;
 use crate::storage::{WriteError, WriteId};
 use crate::time::Timestamp;
 
-/// The pause after a failed write.
-const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Each write causes a message to every peer. Above [`MAX_UNPACED_PARTY_COUNT`], each further party
 /// adds this pause between writes, which bounds the rate of vote messages that a party receives.
 const BATCH_INTERVAL_PER_PARTY: Duration = Duration::from_micros(800);
@@ -101,7 +100,7 @@ impl Registers {
             tracing::warn!(%error, "this party cannot vote until a register write succeeds");
             self.writer.dirty_records.append(&mut write.names);
             self.writer.is_write_needed = true;
-            self.writer.retry_at = context.now + WRITE_RETRY_DELAY;
+            self.writer.retry_at = context.now + RECORD_WRITE_RETRY_DELAY;
             return true;
         }
         if let Some(vector) = write.vector {

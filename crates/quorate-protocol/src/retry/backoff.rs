@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::peers::timeouts::RETRANSMISSION_TIMEOUTS;
 use crate::time::Timestamp;
 
 /// The first and the longest delay of a [`Backoff`].
@@ -48,12 +49,10 @@ pub(crate) struct RetryTimer {
 }
 
 impl RetryTimer {
-    const TIMEOUTS: DelayRange = Duration::from_millis(500)..=Duration::from_secs(4);
-
     pub(crate) fn new(now: Timestamp) -> Self {
         let mut backoff = Backoff::default();
         Self {
-            expires_at: now + backoff.record_failure(Self::TIMEOUTS),
+            expires_at: now + backoff.record_failure(RETRANSMISSION_TIMEOUTS),
             backoff,
         }
     }
@@ -66,7 +65,7 @@ impl RetryTimer {
     pub(crate) fn poll_expiry(&mut self, now: Timestamp) -> bool {
         let is_expired = now >= self.expires_at;
         if is_expired {
-            self.expires_at = now + self.backoff.record_failure(Self::TIMEOUTS);
+            self.expires_at = now + self.backoff.record_failure(RETRANSMISSION_TIMEOUTS);
         }
         is_expired
     }
@@ -79,9 +78,10 @@ mod tests {
     #[test]
     fn delay_doubles_up_to_the_limit_and_one_success_lowers_it() {
         let mut backoff = Backoff::default();
-        let delays_ms = [(); 6].map(|()| backoff.record_failure(RetryTimer::TIMEOUTS).as_millis());
+        let delays_ms =
+            [(); 6].map(|()| backoff.record_failure(RETRANSMISSION_TIMEOUTS).as_millis());
         assert_eq!(delays_ms, [500, 1000, 2000, 4000, 4000, 4000]);
         backoff.record_success();
-        assert_eq!(backoff.get_delay(RetryTimer::TIMEOUTS).as_millis(), 2000);
+        assert_eq!(backoff.get_delay(RETRANSMISSION_TIMEOUTS).as_millis(), 2000);
     }
 }

@@ -3,14 +3,11 @@
 use std::time::Duration;
 
 use super::{Backoff, CHUNK_BYTES, DelayRange};
-use crate::peers::timeouts::MEASUREMENT_LIFETIME;
+use crate::peers::timeouts::{
+    MAX_QUEUE_DELAY, MAX_ROUND_TRIP_TIME, MEASUREMENT_LIFETIME, TARGET_QUEUE_DELAY,
+};
 use crate::time::Timestamp;
 
-/// The time that requested bytes may spend in queues, on top of the round trip.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// The window grows while the queues take less than this.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(300);
-const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(1200);
 const MAX_BACKOFF_FACTOR: u32 = 32;
 
 /// The state of a [`RequestWindow`] when a request was sent, or when its timeout was last extended.

@@ -10,13 +10,8 @@ use quorate_types::time::Timestamp;
 use super::Resources;
 use crate::context::Context;
 use crate::directory::Job;
+use crate::peers::timeouts::{ARCHIVE_FETCH_TIMEOUT, ARCHIVE_IDLE_TIMEOUT, LOSS_RETRY_DELAY};
 
-/// An ended job stays in memory for this long after its last request.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Any other job does for this long, in which a slow link can deliver its result.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
-/// The time until a result that no reporting peer has is requested again.
-const LOSS_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// Jobs are loaded for their repair while fewer results are being fetched.
 const WINDOW_RESULT_COUNT: usize = 384;
 
@@ -36,8 +31,8 @@ pub(super) fn update_loaded_jobs(context: &mut Context, resources: &mut Resource
             && (job.get_plan()).is_some_and(|plan| engine.is_job_idle(context, plan.digest))
     };
     let is_unused = |&(id, used_at): &(&JobId, Timestamp)| {
-        context.now - used_at >= FETCH_TIMEOUT
-            || (context.now - used_at >= IDLE_TIMEOUT
+        context.now - used_at >= ARCHIVE_FETCH_TIMEOUT
+            || (context.now - used_at >= ARCHIVE_IDLE_TIMEOUT
                 && directory.get_job(id).is_some_and(is_idle)
                 && directory.iter_reports(id).all(is_idle))
     };

@@ -5,20 +5,16 @@
 //! It then fetches the result, and loads no input.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use crate::engine::ReportedState;
 use crate::ids::PlanDigest;
+use crate::peers::timeouts::{BACKLOG_FETCH_TIMEOUT, BACKLOG_QUERY_TIMEOUT};
 use crate::time::Timestamp;
 use quorate_api::job_id::JobId;
 
 /// The window is this many peer reports, within [`WINDOW_SIZE_LIMITS`] jobs.
 const WINDOW_REPORT_COUNT: usize = 3072;
 const WINDOW_SIZE_LIMITS: (usize, usize) = (32, 256);
-/// A job starts without sufficient answers after this time.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A job whose result has not arrived after this time no longer occupies the window.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -135,14 +131,14 @@ impl Backlog {
         while let Some(&(is_urgent, _, plan)) = self.queue.last()
             && (is_urgent || (may_fill_window && self.window.len() < self.window_size))
         {
-            self.enter_window(plan, State::Queried, now + QUERY_TIMEOUT);
+            self.enter_window(plan, State::Queried, now + BACKLOG_QUERY_TIMEOUT);
             plans.push(plan);
         }
         plans
     }
 
     fn start_fetch(&mut self, now: Timestamp, plan: PlanDigest) -> Option<JobId> {
-        (self.enter_window(plan, State::Fetching, now + FETCH_TIMEOUT)).cloned()
+        (self.enter_window(plan, State::Fetching, now + BACKLOG_FETCH_TIMEOUT)).cloned()
     }
 
     fn enter_window(
@@ -208,10 +204,15 @@ mod tests {
     #[test]
     fn unanswered_jobs_start_and_later_leave_the_window() {
         let mut backlog = build_backlog();
-        let now = NOW + QUERY_TIMEOUT;
+        let now = NOW + BACKLOG_QUERY_TIMEOUT;
         assert_eq!(backlog.expire_jobs(now).len(), 32);
         assert_eq!(backlog.take_queries(now, true), []);
-        assert_eq!(backlog.expire_jobs(now + FETCH_TIMEOUT), []);
-        assert_eq!(backlog.take_queries(now + FETCH_TIMEOUT, true).len(), 32);
+        assert_eq!(backlog.expire_jobs(now + BACKLOG_FETCH_TIMEOUT), []);
+        assert_eq!(
+            backlog
+                .take_queries(now + BACKLOG_FETCH_TIMEOUT, true)
+                .len(),
+            32
+        );
     }
 }

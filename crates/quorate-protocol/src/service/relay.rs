@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::limits::MAX_PENDING_REQUEST_COUNT;
@@ -17,12 +16,11 @@ use super::{Requester, ServiceOutput};
 use crate::action::{CLIENT_PRIORITY, Delivery, TrafficClass};
 use crate::context::Context;
 use crate::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
+use crate::peers::timeouts::RELAYED_REQUEST_LIFETIME;
 use crate::roster::Roster;
 use crate::signed::Signed;
 use crate::time::Timestamp;
 
-/// A relayed request has no connection that could close, so it is dropped unless it is repeated.
-const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 /// Every bank's submissions are relayed by its own party, so the limit grows with the cluster.
 const ORIGIN_COUNT_PER_PARTY: usize = 256;
 /// A request or response of up to this size does not wait behind bulk data.
@@ -169,7 +167,8 @@ impl Relay {
     }
 
     pub(crate) fn renew_origin(&mut self, now: Timestamp, origin: Origin) {
-        self.relayed_origins.insert(origin, now + REQUEST_LIFETIME);
+        self.relayed_origins
+            .insert(origin, now + RELAYED_REQUEST_LIFETIME);
     }
 
     pub(crate) fn take_expired_origins(&mut self, now: Timestamp) -> impl Iterator<Item = Origin> {

@@ -9,6 +9,7 @@ use quorate_api::transfer::{RateSample, StorageOutcome, TransferRange, TransferS
 use super::assembly::Assembly;
 use super::receiver::Upstream;
 use crate::ids::{ClientId, PartyId, PartySet};
+use crate::peers::timeouts::{TRANSFER_EVICTION_TIMEOUT, TRANSFER_TURN_TIMEOUT};
 use crate::time::Timestamp;
 
 /// How long an interrupted transfer can be resumed.
@@ -17,10 +18,6 @@ const PARTIAL_LIFETIME: Duration = Duration::from_secs(600);
 const IDLE_LIFETIME: Duration = Duration::from_secs(60);
 /// A sender that is probing names the targets only after the data.
 const PAYLOAD_LIFETIME: Duration = Duration::from_secs(2);
-/// An admitted transfer without progress for this long no longer delays the bank's others.
-const TURN_TIMEOUT: Duration = Duration::from_secs(3);
-/// A transfer without progress for this long gives up its memory when another needs it.
-const EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_UPSTREAM_COUNT: usize = 32;
 
 enum State {
@@ -102,8 +99,9 @@ impl Incoming {
 
     /// Returns what a client is about to send.
     pub(super) fn get_expected_bytes(&self, now: Timestamp) -> u64 {
-        let is_active =
-            self.is_admitted() && self.has_client() && now - self.progressed_at < TURN_TIMEOUT;
+        let is_active = self.is_admitted()
+            && self.has_client()
+            && now - self.progressed_at < TRANSFER_TURN_TIMEOUT;
         u64::from(is_active) * (self.size_bytes - self.get_received_bytes())
     }
 
@@ -123,7 +121,8 @@ impl Incoming {
     }
 
     pub(super) fn is_evictable(&self, now: Timestamp) -> bool {
-        matches!(self.state, State::Receiving(_)) && now - self.progressed_at > EVICTION_TIMEOUT
+        matches!(self.state, State::Receiving(_))
+            && now - self.progressed_at > TRANSFER_EVICTION_TIMEOUT
     }
 
     pub(super) fn iter_upstreams(&self) -> impl Iterator<Item = Upstream> {

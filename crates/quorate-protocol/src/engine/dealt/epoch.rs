@@ -5,7 +5,6 @@
 //! computation.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::handoff::list_viable_positions;
 use super::pool::{Decision, SegmentPool};
@@ -17,14 +16,9 @@ use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
 use crate::ids::{Digest, PartySet};
-use crate::peers::timeouts::{BLOCKED_EPOCH_TIMEOUT, PROPOSER_TIMEOUT};
-use crate::retry::ProposerDelay;
+use crate::peers::timeouts::{BLOCKED_EPOCH_TIMEOUT, PROPOSER_TIMEOUT, STALLED_EPOCH_TIMEOUTS};
+use crate::retry::{Backoff, ProposerDelay};
 use crate::time::Timestamp;
-
-/// The first job starts an epoch after standing still for this long with a quorum, whatever the
-/// parties report. The time doubles with each epoch.
-const STALL_TIMEOUT: Duration = Duration::from_secs(15);
-const MAX_STALL_DOUBLING_COUNT: u32 = 6;
 
 /// The decided bases of a job's epochs, and the timers of the current one.
 #[derive(Default)]
@@ -199,11 +193,10 @@ impl Epochs {
         }
         let moved_at =
             (epoch.leading_layer).map_or(now, |(_, time)| time.max(pool.get_active_time()));
-        let doubling_count =
-            (job.numbering.count_epochs(job.attempt)).min(MAX_STALL_DOUBLING_COUNT);
+        let backoff = Backoff::from_failure_count(job.numbering.count_epochs(job.attempt));
         let mut attempt = job.reports.find_corroborated_attempt(context, own);
         if (self.is_quorum_blocked(context, job) && !is_waiting)
-            || now - moved_at > STALL_TIMEOUT * (1 << doubling_count)
+            || now - moved_at > backoff.get_delay(STALLED_EPOCH_TIMEOUTS)
         {
             attempt = attempt.get_next();
         }

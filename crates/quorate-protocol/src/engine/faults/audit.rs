@@ -2,17 +2,15 @@
 //! has stopped.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_math::locate_wrong_shares;
 
 use crate::engine::message::LayerHeader;
 use crate::ids::{PartyId, PartySet};
+use crate::peers::timeouts::AUDIT_SHARE_TIMEOUT;
 use crate::time::Timestamp;
 
-/// How long a layer waits for further shares after the latest one.
-const SHARE_TIMEOUT: Duration = Duration::from_secs(1);
 /// No further layer is audited while this many wait, or while those that wait have this size.
 const MAX_LAYER_COUNT: usize = 256;
 const MAX_SIZE_BYTES: usize = 32 << 20;
@@ -90,7 +88,7 @@ impl ShareAudit {
     /// the 2t+3 shares that locating a fault takes.
     pub(crate) fn take_layers(&mut self, now: Timestamp, sender_count: usize) -> Vec<LayerShares> {
         let is_complete = |layer: &mut LayerShares| {
-            layer.shares.len() >= sender_count || now - layer.updated_at > SHARE_TIMEOUT
+            layer.shares.len() >= sender_count || now - layer.updated_at > AUDIT_SHARE_TIMEOUT
         };
         (self.layers.extract_if(.., is_complete))
             .filter(|layer| layer.shares.len() >= layer.degree + 3)
@@ -123,7 +121,7 @@ mod tests {
             );
         }
         assert!(audit.take_layers(Timestamp(0), 11).is_empty());
-        let layers = audit.take_layers(Timestamp(0) + 2 * SHARE_TIMEOUT, 11);
+        let layers = audit.take_layers(Timestamp(0) + 2 * AUDIT_SHARE_TIMEOUT, 11);
         let faults = Vec::from_iter(layers.iter().map(LayerShares::locate_faults));
         assert_eq!(faults, [PartySet::from_iter([PartyId(1)])]);
         assert!(audit.layers.is_empty());

@@ -12,15 +12,12 @@ use crate::engine::progress::Position;
 use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{
-    BARE_QUORUM_LAG_TIMEOUT, CERTIFICATE_TIMEOUT, FREEZE_RECOVERY_TIME, LAG_TIMEOUT, PIECE_TIMEOUT,
-    VOTE_TIMEOUT,
+    BARE_QUORUM_LAG_TIMEOUT, CERTIFICATE_TIMEOUT, FREEZE_RECOVERY_TIME, GAP_DURATION, LAG_TIMEOUT,
+    MAX_RETRY_INTERVAL, PIECE_TIMEOUT, VOTE_TIMEOUT,
 };
 use crate::retry::Backoff;
 use crate::time::Timestamp;
 
-/// After pieces are known to have been missed, values are pulled without delay for this long.
-const GAP_DURATION: Duration = Duration::from_secs(1);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(12);
 /// The size that a request counts as when the program does not tell it yet.
 const ASSUMED_SIZE_BYTES: usize = 384 << 10;
 /// The most values of one job that are requested at a time.

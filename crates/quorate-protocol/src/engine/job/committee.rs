@@ -15,15 +15,10 @@ use crate::engine::progress::Progress;
 use crate::engine::resources::JobContext;
 use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{
-    ESCALATION_INTERVAL, HANDOFF_TIMEOUT, LATE_PIECE_TIMEOUT, STALLED_JOB_TIMEOUT,
-    SUSPICION_DURATION,
+    ESCALATION_INTERVAL, HANDOFF_TIMEOUT, LATE_PIECE_TIMEOUT, LISTEN_DURATION, STALE_JOB_AGE,
+    STALLED_JOB_TIMEOUT, SUSPICION_DURATION,
 };
 use crate::time::Timestamp;
-
-/// A job that has been due for longer may have been run by the peers already.
-const STALE_JOB_AGE: Duration = Duration::from_secs(3);
-/// How long a party listens for the peers' progress in such a job before it computes.
-const LISTEN_DURATION: Duration = Duration::from_millis(400);
 
 /// One party's view of a job's committee.
 pub(crate) struct Committee {

@@ -13,11 +13,8 @@ use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::{JobOutput, SnapshotSource};
 use crate::ids::{PartyId, PartySet};
-use crate::peers::timeouts::SUSPICION_DURATION;
+use crate::peers::timeouts::{PREPARATION_PROGRESS_LIFETIME, SUSPICION_DURATION};
 use crate::storage::{ReadResult, WriteError, WriteId};
-
-/// A peer drops a preparation without notice, so its progress in one is valid only for this long.
-const PREPARATION_PROGRESS_LIFETIME: std::time::Duration = std::time::Duration::from_secs(5);
 
 impl Job {
     /// Applies the progress of `peer`. Returns whether it needs this party's progress, which an idle

@@ -1,16 +1,13 @@
 //! Which peers hold their shares of one input part.
 
-use std::time::Duration;
-
 use quorate_math::SharingParameters;
 
 use crate::content::LOSS_ROUND_COUNT;
 use crate::context::Context;
 use crate::ids::{PartyId, PartySet};
-use crate::retry::{Backoff, DelayRange};
+use crate::peers::timeouts::HOLDER_QUERY_INTERVALS;
+use crate::retry::Backoff;
 use crate::time::Timestamp;
-
-const QUERY_INTERVALS: DelayRange = Duration::from_millis(400)..=Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Holders {
@@ -55,12 +52,12 @@ impl Holders {
             true => self.lacking_round_count.saturating_add(1),
             false => 0,
         };
-        let interval = self.backoff.record_failure(QUERY_INTERVALS);
+        let interval = self.backoff.record_failure(HOLDER_QUERY_INTERVALS);
         // Further holders then only serve as substitutes for slow or faulty ones.
         let has_helpers = (self.holders & context.responsive_peers).len() > parameters.threshold;
         self.next_query_at = context.now
             + if has_helpers {
-                *QUERY_INTERVALS.end()
+                *HOLDER_QUERY_INTERVALS.end()
             } else {
                 interval
             };

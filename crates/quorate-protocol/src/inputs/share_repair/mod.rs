@@ -6,7 +6,6 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_math::Field;
@@ -20,12 +19,10 @@ use crate::content::{PartialData, Urgency, get_byte_range};
 use crate::context::Context;
 use crate::dealing::{DealtPart, PairwiseKeys, ShareRecovery};
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::peers::timeouts::{BACKGROUND_REPAIR_DELAY, URGENT_REPAIR_DELAY};
 use crate::retry::RequestTable;
 use crate::time::{Timestamp, scale_timeout};
 
-/// How long the bank's upload may still be in flight, if a job waits for it and if none does.
-const URGENT_DELAY: Duration = Duration::from_millis(400);
-const BACKGROUND_DELAY: Duration = Duration::from_secs(5);
 /// The most parts in one query, if a job waits for them and if none does.
 const MAX_QUERIED_PART_COUNTS: [usize; 2] = [256, 32];
 
@@ -137,7 +134,8 @@ impl ShareRepair {
         }
         // A repair costs t+1 uploads, so a large cluster postpones it while late uploads arrive.
         let party_count = self.keys.parameters.party_count;
-        let max_postponement = scale_timeout(BACKGROUND_DELAY, party_count) - BACKGROUND_DELAY;
+        let max_postponement =
+            scale_timeout(BACKGROUND_REPAIR_DELAY, party_count) - BACKGROUND_REPAIR_DELAY;
         let mut overdue_parts = Vec::new();
         for (id, (part, urgency)) in parts {
             let missing = self.missing_parts.entry(id).or_insert_with(|| MissingPart {
@@ -149,7 +147,10 @@ impl ShareRepair {
                 contributors: PartySet::default(),
             });
             let lane_index = urgency.get_lane_index();
-            let delay = scale_timeout([URGENT_DELAY, BACKGROUND_DELAY][lane_index], party_count);
+            let delay = scale_timeout(
+                [URGENT_REPAIR_DELAY, BACKGROUND_REPAIR_DELAY][lane_index],
+                party_count,
+            );
             let waiting_since = (self.uploaded_at).clamp(
                 missing.missing_since,
                 missing.missing_since + max_postponement,

@@ -1,6 +1,7 @@
 //! One party's share repair, with the test acting as its peers and its link.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::SharingParameters;
@@ -146,7 +147,7 @@ fn the_pieces_cross_a_slow_link_about_once() {
                 repair_share(urgency, None, |_, busy_count| bytes_per_second / busy_count);
             let floor = Duration::from_secs_f64(PIECE_BYTES as f64 / bytes_per_second as f64);
             assert!(
-                size_bytes < PIECE_BYTES * 5 / 4 && time < BACKGROUND_DELAY + floor * 5 / 4,
+                size_bytes < PIECE_BYTES * 5 / 4 && time < BACKGROUND_REPAIR_DELAY + floor * 5 / 4,
                 "{size_bytes} bytes in {time:?} at {bytes_per_second} with {urgency:?}"
             );
         }

@@ -24,14 +24,10 @@ use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
 use crate::entropy::Entropy;
 use crate::ids::{Digest, PartyId, PartySet, PlanDigest};
+use crate::peers::timeouts::{RENEWAL_ANSWER_TIMEOUT, RENEWAL_TIMEOUT};
 use crate::retry::RetryTimer;
 use crate::time::Timestamp;
 
-/// A party that is in contact with a quorum renews the value after it has lacked n-2t holders, or
-/// has been unable to endorse a decided plan that is not bound, for this long.
-const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Replaces [`RENEWAL_TIMEOUT`] while the answer of a responsive peer is missing.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Only a renewal removes endorsements. It happens at this count once no job has become due for
 /// [`IDLE_DURATION`], and at [`MAX_ENDORSEMENT_COUNT`] in any case.
 const IDLE_ENDORSEMENT_COUNT: usize = 1 << 12;
@@ -369,7 +365,7 @@ impl Continuity {
             Some((responders, _)) if (context.responsive_peers - responders).is_empty() => {
                 Some(RENEWAL_TIMEOUT)
             }
-            Some(_) => Some(ANSWER_TIMEOUT),
+            Some(_) => Some(RENEWAL_ANSWER_TIMEOUT),
             None if !is_quorum(context.responsive_peers) => None,
             None if endorsement_count >= max_count => Some(Duration::ZERO),
             None => (self.pending_bindings.values())

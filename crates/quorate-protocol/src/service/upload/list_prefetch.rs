@@ -7,13 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::ids::Digest;
+use crate::peers::timeouts::{LIST_FETCH_DELAY, STALLED_LIST_TIMEOUT};
 use crate::time::Timestamp;
 
-/// Over a fast link, the creator's own upload arrives within this time.
-const FETCH_DELAY: Duration = Duration::from_millis(300);
-/// Without any fetched byte for this long, the link is not what delays a list.
-const STALL_TIMEOUT: Duration = Duration::from_secs(8);
-/// A link that delivers this much in one interval needs no reservation for [`STALL_TIMEOUT`].
+/// A link that delivers this much in one interval needs no reservation for [`STALLED_LIST_TIMEOUT`].
 const FAST_LINK_BYTES: u64 = 2 << 20;
 const RATE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -47,7 +44,7 @@ impl ListPrefetch {
                 .entry(*digest)
                 .or_insert(ListState::MissingSince(now));
             let is_due =
-                matches!(*state, ListState::MissingSince(time) if now - time >= FETCH_DELAY);
+                matches!(*state, ListState::MissingSince(time) if now - time >= LIST_FETCH_DELAY);
             if is_due {
                 *state = ListState::FetchedSince(now);
             }
@@ -64,7 +61,7 @@ impl ListPrefetch {
         if now - self.interval_start.0 > RATE_INTERVAL {
             self.interval_start = (now, fetched_bytes);
         } else if fetched_bytes - self.interval_start.1 >= FAST_LINK_BYTES {
-            self.fast_until = now + STALL_TIMEOUT;
+            self.fast_until = now + STALLED_LIST_TIMEOUT;
         }
     }
 
@@ -72,7 +69,7 @@ impl ListPrefetch {
     pub(super) fn needs_link(&self, now: Timestamp, is_fetching: impl Fn(Digest) -> bool) -> bool {
         let is_arriving = |(&list, state): (&Digest, &ListState)| match *state {
             ListState::FetchedSince(time) => {
-                now - time.max(self.fetched_at) < STALL_TIMEOUT && is_fetching(list)
+                now - time.max(self.fetched_at) < STALLED_LIST_TIMEOUT && is_fetching(list)
             }
             ListState::MissingSince(_) => false,
         };
@@ -89,11 +86,11 @@ mod tests {
         let (mut prefetch, list) = (ListPrefetch::default(), Digest([1; 32]));
         assert_eq!(prefetch.update_lists(Timestamp(0), [list].into()), []);
         assert!(!prefetch.needs_link(Timestamp(0), |_| true));
-        let now = Timestamp(0) + FETCH_DELAY;
+        let now = Timestamp(0) + LIST_FETCH_DELAY;
         assert_eq!(prefetch.update_lists(now, [list].into()), [list]);
         assert_eq!(prefetch.update_lists(now, [list].into()), []);
         assert!(prefetch.needs_link(now, |_| true) && !prefetch.needs_link(now, |_| false));
-        let now = now + STALL_TIMEOUT;
+        let now = now + STALLED_LIST_TIMEOUT;
         let needs = [0, 1, 1 + FAST_LINK_BYTES].map(|size_bytes| {
             prefetch.record_fetched_bytes(now, size_bytes);
             prefetch.needs_link(now, |_| true)

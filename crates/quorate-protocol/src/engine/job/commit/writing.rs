@@ -13,12 +13,10 @@ use crate::engine::round::compute_result_shares;
 use crate::engine::slots::KnownPositions;
 use crate::engine::task::JobOutput;
 use crate::ids::{PartyId, encode_value};
-use crate::peers::timeouts::SLOW_WRITE_DURATION;
+use crate::peers::timeouts::{COMMIT_RETRY_DELAY, SLOW_WRITE_DURATION};
 use crate::storage::{BlobName, WriteId};
 use crate::time::Timestamp;
 
-/// The delay before a failed write or release is repeated.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A committed result stays in memory for this long after its last use.
 const CACHE_DURATION: Duration = Duration::from_secs(3);
 
@@ -33,7 +31,7 @@ impl Commit {
         let result = self.stored.filter(|stored| stored.is_result);
         (self.cache).take_if(|cache| Some(cache.snapshot.position) == result);
         self.queue_release(view, token);
-        self.next_release_at = now + RETRY_DELAY;
+        self.next_release_at = now + COMMIT_RETRY_DELAY;
     }
 
     pub(crate) fn queue_peer(&mut self, peer: PartyId, has_preparation: bool) {
@@ -55,7 +53,7 @@ impl Commit {
     pub(crate) fn finish_write(&mut self, now: Timestamp, is_durable: bool) -> Option<Position> {
         let (_, position, _) = self.write.take()?;
         if !is_durable {
-            self.next_write_at = now + RETRY_DELAY;
+            self.next_write_at = now + COMMIT_RETRY_DELAY;
         } else {
             self.slots.finish_write(position);
         }
