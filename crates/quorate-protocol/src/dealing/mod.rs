@@ -2,12 +2,14 @@
 //! and the recovery of a missing share. `docs/dealing.md` describes the protocol.
 
 mod recovery;
+mod replacement;
 mod section;
 mod segment;
 
 pub(crate) use quorate_api::dealt_bundle::{DealtBundle, DealtHeader, DealtPart};
 pub(crate) use quorate_api::pairwise_keys::PairwiseKeys;
 pub use recovery::ShareRecovery;
+pub(crate) use replacement::ReplacementTimer;
 pub use section::Section;
 pub(crate) use section::ShareParts;
 pub use segment::{Demand, PartId, Segment, SegmentId};

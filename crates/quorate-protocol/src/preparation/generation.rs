@@ -46,6 +46,8 @@ pub(super) struct Generation {
     /// `None` once this party has dealt.
     entropy: Option<Entropy>,
     is_claimed: bool,
+    /// Whether the job can run with the bundles of an earlier generation.
+    pub is_optional: bool,
     /// By dealer.
     bundles: BTreeMap<PartyId, (Offer, BundleState)>,
     /// By dealer, the blobs that this party has dealt, or the one that it fetches.
@@ -65,6 +67,7 @@ impl Generation {
             priority,
             entropy: Some(entropy),
             is_claimed: false,
+            is_optional: false,
             bundles: BTreeMap::new(),
             blobs: BTreeMap::new(),
         }
@@ -190,6 +193,7 @@ impl Generation {
                 .filter(|(_, state)| matches!(state, BundleState::Held(_)))
                 .map(|(offer, _)| offer.get_fingerprint())
                 .collect(),
+            is_optional: self.is_optional && !self.is_claimed,
         }
     }
 

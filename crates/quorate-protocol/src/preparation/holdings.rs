@@ -28,6 +28,8 @@ pub(super) struct Holding {
     pub blobs: Vec<ContentId>,
     /// The fingerprints of the bundles that it has opened.
     pub fingerprints: Vec<u64>,
+    /// Whether it would do without the generation if the job became due.
+    pub is_optional: bool,
 }
 
 /// Announces the generations that the sender takes part in.
@@ -139,9 +141,12 @@ impl Holdings {
         self.parties[party.to_index()].as_ref()?.get(&generation)
     }
 
-    /// Returns those of `parties` that take part in `generation`.
+    /// Returns those of `parties` that cannot do without `generation`.
     pub(crate) fn find_members(&self, parties: PartySet, generation: Digest) -> PartySet {
-        let is_member = |&party: &PartyId| self.get_holding(party, generation).is_some();
+        let is_member = |&party: &PartyId| {
+            self.get_holding(party, generation)
+                .is_some_and(|holding| !holding.is_optional)
+        };
         parties.iter().filter(is_member).collect()
     }
 

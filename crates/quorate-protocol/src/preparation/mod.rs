@@ -26,7 +26,7 @@ use self::holdings::Holdings;
 pub(crate) use self::holdings::Message;
 use crate::content::Content;
 use crate::context::Context;
-use crate::dealing::PairwiseKeys;
+use crate::dealing::{PairwiseKeys, ReplacementTimer};
 use crate::entropy::Entropy;
 use crate::identity::Identity;
 use crate::ids::{Digest, JobDigest, PartyId, PartySet};
@@ -72,6 +72,7 @@ struct JobState {
     proposed: Option<GenerationId>,
     /// The preparations whose check has failed.
     rejected: Vec<PreparationId>,
+    replacement_timer: ReplacementTimer,
 }
 
 /// The preparations of one party.
@@ -233,7 +234,17 @@ impl Preparations {
             key_epoch: demand.key_epoch,
             continuity,
         };
-        let proposal = match usable.filter(|(claim, _)| !self.is_lost(pass.context, claim, next)) {
+        let usable = usable.filter(|(claim, _)| !self.is_lost(pass.context, claim, next));
+        let is_incomplete = is_dealt
+            && !demand.position.priority.is_due()
+            && usable.is_some_and(|(claim, _)| self.has_excluded_party(pass.context, claim));
+        let is_optional = job.replacement_timer.poll_expiry(
+            pass.context.now,
+            is_incomplete,
+            demand.state.attempt,
+            pass.context.peers.len() + 1,
+        );
+        let proposal = match usable.filter(|_| !is_optional) {
             Some((claim, id)) if demand.accepts_claim(claim, id) => None,
             Some((claim, _))
                 if claim.attempt >= demand.state.first_reusable_attempt
@@ -241,7 +252,9 @@ impl Preparations {
             {
                 (!demand.state.is_restoring).then(|| (claim.generation, claim.offers.clone()))
             }
-            _ => (self.collect_offers(pass, demand, next)).map(|offers| (next, offers)),
+            _ => {
+                (self.collect_offers(pass, demand, next, is_optional)).map(|offers| (next, offers))
+            }
         };
         if let Some((generation, offers)) = proposal
             && job.proposed.replace(next) != Some(next)
@@ -293,12 +306,14 @@ impl Preparations {
         pass: &mut Pass,
         demand: &Demand,
         id: GenerationId,
+        is_optional: bool,
     ) -> Option<Vec<claim::Offer>> {
         let binding = id.compute_digest();
         if demand.state.is_restoring && !pass.unused_generations.contains_key(&binding) {
             return None;
         }
         let mut generation = self.take_generation(pass, demand, binding);
+        generation.is_optional = is_optional;
         let (dealers, priority) = (pass.view.preferred_dealers, demand.position.priority);
         let offers = generation.collect_offers(
             pass.context,
@@ -332,12 +347,27 @@ impl Preparations {
 
     /// Returns whether a quorum responds, but cannot count on getting the bundles of `claim`.
     fn is_lost(&self, context: &Context, claim: &Claim, next: GenerationId) -> bool {
+        let quorum_size = self.roster.get_parameters().get_quorum_size();
+        let users = self.find_users(context, claim)
+            - (self.holdings).find_members(context.responsive_peers, next.compute_digest());
+        context.responsive_peers.len() + 1 >= quorum_size && users.len() < quorum_size
+    }
+
+    /// Returns whether a quorum responds, and one of its parties waits in vain for a bundle of `claim`.
+    fn has_excluded_party(&self, context: &Context, claim: &Claim) -> bool {
+        let responsive = context.responsive_peers | PartySet::from_iter([context.party]);
+        let members = (self.holdings).find_members(responsive, claim.generation.compute_digest());
+        responsive.len() >= self.roster.get_parameters().get_quorum_size()
+            && !(members - self.find_users(context, claim)).is_empty()
+    }
+
+    /// Returns the responsive parties that have the bundles of `claim`, or can get them.
+    fn find_users(&self, context: &Context, claim: &Claim) -> PartySet {
         let parameters = self.roster.get_parameters();
         let quorum_size = parameters.get_quorum_size();
         let responsive = context.responsive_peers | PartySet::from_iter([context.party]);
         let binding = claim.generation.compute_digest();
-        let mut users = responsive
-            - (self.holdings).find_members(context.responsive_peers, next.compute_digest());
+        let mut users = responsive;
         for offer in &claim.offers {
             let holders = self.holdings.find_holders(responsive, binding, offer)
                 | self.holdings.find_unknown(context.responsive_peers);
@@ -350,7 +380,7 @@ impl Preparations {
                 users = users & holders;
             }
         }
-        responsive.len() >= quorum_size && users.len() < quorum_size
+        users
     }
 
     fn publish_preparation(

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::dealing::PairwiseKeys;
 use crate::decided_plan::Certainty;
 use crate::directory::{Directory, FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, Job, JobRegisters};
-use crate::engine::{DealtSource, Engine, OpenJob, RandomnessSource};
+use crate::engine::{Attempt, DealtSource, Engine, OpenJob, RandomnessSource};
 use crate::ids::JobDigest;
 use crate::register::ContinuityValue;
 
@@ -90,6 +90,8 @@ impl Randomness {
             });
             pass_decisions(context, directory, engine, job);
         }
+        let attempt = Attempt(job.get_claim().map_or(0, |claim| claim.get_attempt()));
+        engine.update_open_job(job.digest, attempt, job.get_plan().is_some());
     }
 
     /// Discards what was dealt for a job that is deleted or cannot run, after its plan was removed.

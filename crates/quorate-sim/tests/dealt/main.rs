@@ -5,6 +5,7 @@ mod bundles;
 mod common;
 mod dealers;
 mod epochs;
+mod open_jobs;
 mod stalls;
 mod tournament;
 

@@ -202,6 +202,9 @@ impl RandomnessMode for DealtMode {
         context: &mut JobContext,
         job: &mut JobState,
     ) -> Option<Transition> {
+        if job.is_running() && job.attempt < self.pool.get_open_attempt() {
+            return Some(Transition::Follow(self.pool.get_open_attempt()));
+        }
         let certified = self.handoff.update_target(context, job, &mut self.epochs)?;
         (self.epochs).check_adoption(job, SnapshotSource::OwnExecution, certified)
     }
@@ -239,7 +242,7 @@ impl RandomnessMode for DealtMode {
             // A job without a base has no stage to be admitted for, and keeps its admission.
             is_admitted: job.is_admitted || (lacks_base && pool.is_admitted()),
             lacks_base,
-            may_claim: assignment.is_decided() || job.attempt == Default::default(),
+            may_claim: assignment.is_decided() || job.attempt == pool.get_open_attempt(),
             members: job.committee.get_receivers(),
             handoff_stages: self.handoff.list_needed_stages(),
             limit_bytes: None,

@@ -11,6 +11,7 @@ mod corrections;
 mod dealers;
 mod entry;
 mod forecast;
+mod open_epoch;
 mod open_jobs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ pub(crate) use self::claims::{Decision, MAX_STAGE_COUNT};
 use self::continuity::ContinuityGuard;
 use self::entry::Entry;
 pub(crate) use self::forecast::{Forecast, forecast_stages};
+use self::open_epoch::{OpenEpoch, OpenReport};
 pub(crate) use self::open_jobs::OpenJobs;
 use crate::action::Delivery;
 use crate::context::Context;
@@ -62,6 +64,8 @@ pub enum PoolBody {
     RequestCorrection(PartId),
     /// Asks for that correction only if the receiver dealt it too long ago for it to be in flight.
     RequestOldCorrection(PartId),
+    /// Where the sender stands in a job without a plan.
+    OpenReport(OpenReport),
 }
 
 /// The output of a task.
@@ -103,6 +107,7 @@ pub(crate) struct SegmentPool {
     consumer: Consumer,
     claims: Claims,
     continuity: ContinuityGuard,
+    open_epoch: OpenEpoch,
     forecasts: BTreeMap<u32, Forecast>,
     /// The number of forecast tasks that were started. Only the last one's output is used.
     forecast_count: u64,
@@ -130,6 +135,7 @@ impl SegmentPool {
             consumer: Consumer::default(),
             claims: Claims::default(),
             continuity: ContinuityGuard::default(),
+            open_epoch: OpenEpoch::default(),
             forecasts: BTreeMap::new(),
             forecast_count: 0,
             entries: BTreeMap::new(),
@@ -251,6 +257,9 @@ impl SegmentPool {
             }
             PoolBody::Correction(id, _) => self.add_correction(context, sender, id, payload),
             PoolBody::Holdings(holdings) => self.record_holdings(context.now, sender, holdings),
+            PoolBody::OpenReport(report) => {
+                self.open_epoch.record_report(context.now, sender, report)
+            }
             PoolBody::RequestCorrection(id) => self.queue_correction(sender, id),
             PoolBody::RequestOldCorrection(id) => self.queue_old_correction(context, sender, id),
         }

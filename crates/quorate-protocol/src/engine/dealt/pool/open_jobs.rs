@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Consumer, Decision, PoolBody, PoolOutput, SegmentPool, forecast_stages};
+use super::open_epoch::Observation;
+use super::{
+    Consumer, Decision, MAX_STAGE_COUNT, PoolBody, PoolOutput, SegmentPool, forecast_stages,
+};
 use crate::context::Context;
 use crate::engine::message::Message;
 use crate::engine::mode::ModeEvent;
 use crate::engine::resources::JobContext;
-use crate::engine::{Engine, OpenJob};
+use crate::engine::{Attempt, Engine, OpenJob};
 use crate::ids::{JobDigest, PartyId, PlanDigest};
 use crate::register::ContinuityValue;
 
@@ -49,7 +52,62 @@ impl OpenJobs {
     }
 }
 
+impl SegmentPool {
+    /// Returns the attempt that the job has reached while it was open.
+    pub(crate) fn get_open_attempt(&self) -> Attempt {
+        self.open_epoch.get_attempt()
+    }
+
+    /// Moves the open job to the next attempt if a party cannot obtain its claimed segments.
+    fn advance_open_epoch(&mut self, context: &mut JobContext) {
+        let Some(continuity) = self.get_continuity() else {
+            return;
+        };
+        let (attempt, parameters) = (self.open_epoch.get_attempt(), context.parameters);
+        let claimed_entries = (self.list_own_claims(0..MAX_STAGE_COUNT))
+            .filter(|_| self.consumer.attempt == attempt)
+            .filter_map(|id| self.entries.get(&id));
+        let observation = Observation {
+            now: context.now,
+            parameters,
+            party: context.party,
+            responsive_parties: context.get_responsive_parties(),
+            missing_dealers: claimed_entries
+                .flat_map(|entry| entry.get_missing_dealers().iter())
+                .collect(),
+            is_outdated: self.continuity.is_outdated(attempt),
+            is_admitted: self.consumer.is_admitted,
+        };
+        if let Some(report) = self.open_epoch.poll_report(observation) {
+            let peers = context.responsive_peers;
+            self.send_control(context, peers, PoolBody::OpenReport(report));
+        }
+        if let Some(attempt) = self.open_epoch.poll_proposal(parameters.get_quorum_size()) {
+            tracing::info!(job = ?self.job, attempt = attempt.0, "epoch started before due");
+            let position = None;
+            context
+                .push_event(Decision::Base { attempt, position }.to_proposal(self.job, continuity));
+        }
+    }
+}
+
 impl Engine {
+    /// Applies what the registers of `job` have decided: the attempt of its latest preparation, and
+    /// whether it `has_plan`.
+    pub(crate) fn update_open_job(&mut self, job: JobDigest, attempt: Attempt, has_plan: bool) {
+        match self.find_pool(job) {
+            Some(pool) if has_plan => pool.open_epoch.close_job(),
+            Some(pool) => pool.open_epoch.follow_attempt(attempt),
+            None => {}
+        }
+    }
+
+    /// Returns the attempt that `job`, which has no plan in the engine, will start in.
+    pub(crate) fn get_open_attempt(&self, job: JobDigest) -> Attempt {
+        let pool = self.open_jobs.pools.get(&job);
+        pool.map_or_else(Attempt::default, |(_, pool)| pool.get_open_attempt())
+    }
+
     /// Creates the pool of a job, which is filled before the job is due if memory allows. With
     /// dealt randomness, one call must precede [`Self::start_job`].
     pub(crate) fn open_stock(&mut self, open_job: OpenJob) {
@@ -74,6 +132,10 @@ impl Engine {
         };
         if let Some(pool) = self.find_pool(job) {
             pool.record_decision(context, &decision, continuity);
+            match decision {
+                Decision::Claim { claim, .. } => pool.open_epoch.follow_attempt(claim.attempt),
+                _ => pool.open_epoch.record_base(decision.get_attempt()),
+            }
         }
         if let Some(&(_, plan)) = self.open_jobs.plans.get(&job) {
             self.update_job(context, plan, |job, context| {
@@ -126,6 +188,7 @@ impl Engine {
     ) {
         let OpenJobs { pools, plans, .. } = &self.open_jobs;
         if plans.contains_key(&job)
+            || matches!(body, PoolBody::OpenReport(_))
             || (pools.get(&job)).is_some_and(|(_, pool)| !pool.window.is_empty())
         {
             return self.update_pool(context, job, |pool, context| {
@@ -159,11 +222,13 @@ impl Engine {
         for (open_job, pool) in pools {
             let was_empty = pool.window.is_empty();
             pool.handle_tick(&mut self.resources.extend_context(context));
+            pool.advance_open_epoch(&mut self.resources.extend_context(context));
             // A due job ranks by the time when it became due, which has passed.
             let consumer = Consumer {
                 rank: open_job.deadline.0,
                 is_admitted: !self.resources.memory.has_waiting_stage(),
-                may_claim: true,
+                attempt: pool.get_open_attempt(),
+                may_claim: pool.open_epoch.may_claim(),
                 members: context.peers,
                 limit_bytes: Some(limit_bytes),
                 ..Consumer::default()
