@@ -10,15 +10,12 @@ use crate::measurement::{Measurement, Summary};
 use crate::options::Options;
 use crate::scenarios::{MAX_SLOWDOWN, run_round};
 
-/// The time from due to the outages, about a third of the job.
-const OUTAGE_DELAY: Duration = Duration::from_secs(8);
-
 /// The faults of one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Variant {
     /// No faults
     Healthy,
-    /// n-(2t+1) parties are killed or frozen mid-job
+    /// n-(2t+1) parties are killed or frozen after a third of the healthy round's time
     Down,
     /// Each party is frozen for 2 s with probability 1% per 100 ms
     Stalls,
@@ -29,6 +26,7 @@ impl Variant {
         self,
         cluster: &LocalCluster,
         slack: usize,
+        outage_delay: Duration,
         random: &mut ChaCha8Rng,
     ) -> Faults {
         match self {
@@ -37,7 +35,7 @@ impl Variant {
                 let targets = draw_fault_targets(cluster, random);
                 let outages =
                     draw_outages(&targets[..slack], &[Outage::Kill, Outage::Freeze], random);
-                Faults::Outages(OUTAGE_DELAY, outages)
+                Faults::Outages(outage_delay, outages)
             }
             Self::Stalls => Faults::Stalls {
                 slow_and_killed: None,
@@ -64,6 +62,7 @@ pub async fn run_hundred(options: &Options) -> anyhow::Result<Summary> {
         for (position, &variant) in options.variants.iter().enumerate() {
             let options = Options {
                 variants: vec![variant],
+                outage_delay: Duration::from_secs_f64(healthy_seconds.unwrap_or(0.0) / 3.0),
                 ..options.clone()
             };
             let round = run_round(&options, seed, variant != Variant::Healthy).await?;

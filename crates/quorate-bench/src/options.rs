@@ -39,6 +39,9 @@ pub struct Options {
     /// The rounds of `hundred`
     #[arg(long, value_delimiter = ',', default_value = "healthy,down,stalls")]
     pub variants: Vec<crate::hundred::Variant>,
+    /// The time from due to the outages of `hundred`, which sets it for each round.
+    #[arg(skip)]
+    pub outage_delay: Duration,
     /// The numbers of jobs at which `retention` measures, in ascending order
     #[arg(long, value_name = "N", value_delimiter = ',', default_value = "5000")]
     pub retained_jobs: Vec<usize>,

@@ -186,9 +186,12 @@ impl Round<'_> {
                 HANDOFF_KILL_DELAY,
                 draw_outages(&targets[..slack.min(2)], &[Outage::Kill], &mut self.random),
             ),
-            Scenario::Hundred => {
-                self.options.variants[0].draw_faults(&self.testbed.cluster, slack, &mut self.random)
-            }
+            Scenario::Hundred => self.options.variants[0].draw_faults(
+                &self.testbed.cluster,
+                slack,
+                self.options.outage_delay,
+                &mut self.random,
+            ),
             Scenario::RollingRestart => Faults::RollingRestart,
             _ => Faults::None,
         }
