@@ -190,7 +190,7 @@ impl Scenario {
         let rollbacks = (0..rollback_count)
             .map(|_| Rollback::draw_rollback(party_count, random))
             .collect();
-        Self {
+        let scenario = Self {
             seed,
             config,
             jobs,
@@ -199,6 +199,10 @@ impl Scenario {
             is_timed,
             repeats_faults: archive_delay.is_some(),
             rollbacks,
+        };
+        match is_timed && parameters.is_dealt && random.random_bool(0.5) {
+            true => scenario.with_changing_outages(),
+            false => scenario,
         }
     }
 
