@@ -129,8 +129,7 @@ impl BenchJob {
 
     /// Waits for the result of a job that its deadline makes due.
     pub async fn finish_after_deadline(&self, clients: &Clients) -> anyhow::Result<FinishedJob> {
-        let remaining =
-            self.job.instance.get_deadline() - clients.desk.compute_deadline(Duration::ZERO);
+        let remaining = self.job.instance.get_deadline() - clients.desk.get_wall_time();
         anyhow::ensure!(
             !remaining.is_zero(),
             "the submissions took until after the deadline"

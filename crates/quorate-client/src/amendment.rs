@@ -212,7 +212,7 @@ impl<E: Environment> Client<E> {
             .filter(|_| id.get_occurrence().is_none()))
         .ok_or_else(|| Refusal::NotSeries(id.clone()))?;
         occurrence +=
-            u32::from(instance.get_amendment_deadline() <= Some(self.environment.get_time()));
+            u32::from(instance.get_amendment_deadline() <= Some(self.environment.get_wall_time()));
         let changes = Arc::new((options, list));
         loop {
             instance.occurrence = Some(occurrence);

@@ -60,7 +60,12 @@ impl<E: Environment> Client<E> {
         self
     }
 
-    /// Returns the deadline that is `timeout` from now. Several operations can share it.
+    /// Returns the time since the Unix epoch, which the schedules of jobs use.
+    pub fn get_wall_time(&self) -> Timestamp {
+        self.environment.get_wall_time()
+    }
+
+    /// Returns the monotonic time that is `timeout` from now. Several operations can share it.
     pub fn compute_deadline(&self, timeout: Duration) -> Timestamp {
         self.environment.get_time() + timeout
     }

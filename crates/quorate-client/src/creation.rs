@@ -230,7 +230,7 @@ impl<E: Environment> Client<E> {
         let created = decided.and_then(|decided| {
             let program =
                 find_repeated_program(&decided.value.specification, &specification, program)?;
-            let now = self.environment.get_time();
+            let now = self.environment.get_wall_time();
             Some((
                 JobInstance::resolve_id(decided, &parameters.id, now)?,
                 program,
@@ -283,7 +283,7 @@ impl<E: Environment> Client<E> {
         let creator = self.member;
         let definition = Definition {
             specification,
-            created_at: self.environment.get_time(),
+            created_at: self.environment.get_wall_time(),
         };
         definition.validate_fields(&self.roster)?;
         let request =

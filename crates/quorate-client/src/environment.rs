@@ -28,8 +28,13 @@ pub trait Environment: Send + Sync {
         0
     }
 
-    /// Returns the current time.
+    /// Returns the monotonic time, which all deadlines use.
     fn get_time(&self) -> Timestamp;
+
+    /// Returns the time since the Unix epoch, which can step.
+    fn get_wall_time(&self) -> Timestamp {
+        self.get_time()
+    }
 
     /// Returns a new secret seed for a random generator.
     fn generate_seed(&self) -> [u8; 32];

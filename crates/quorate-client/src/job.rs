@@ -193,7 +193,7 @@ impl<E: Environment> Client<E> {
         };
         let request = RequestBody::GetOccurrence {
             job: instance.get_id(),
-            requires_final: should_wait || self.environment.get_time() >= amendment_deadline,
+            requires_final: should_wait || self.environment.get_wall_time() >= amendment_deadline,
         };
         let mut exchange = Exchange::start_request(self, "reading the job", request, deadline);
         loop {
@@ -232,7 +232,7 @@ impl<E: Environment> Client<E> {
         allows_early_timer: bool,
         deadline: Timestamp,
     ) -> Result<(PartyId, JobInstance), ClientError> {
-        let mut time = self.environment.get_time();
+        let mut time = self.environment.get_wall_time();
         let request = RequestBody::GetDefinition(id.clone());
         let mut exchange = Exchange::start_request(self, "reading the job", request, deadline);
         loop {

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use quorate_api::request::{Request, RequestBody, Response};
@@ -179,6 +179,13 @@ impl Environment for NetworkEnvironment {
     }
 
     fn get_time(&self) -> Timestamp {
+        // All clients of a process share the origin, and so their deadlines.
+        static ORIGIN: OnceLock<(Instant, Timestamp)> = OnceLock::new();
+        let (instant, time) = *ORIGIN.get_or_init(|| (Instant::now(), self.get_wall_time()));
+        time + instant.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
         Timestamp::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 

@@ -227,7 +227,7 @@ impl<E: Environment> Client<E> {
         let record = InputRecord {
             bundle: input.bundle.clone(),
             amounts_tag: input.amounts_tag,
-            committed_at: self.environment.get_time(),
+            committed_at: self.environment.get_wall_time(),
             occurrence: input.job.occurrence,
             terms: input.terms.clone(),
         };

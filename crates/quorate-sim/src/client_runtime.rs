@@ -19,6 +19,9 @@ use crate::event::START_TIMESTAMP;
 use crate::history::{Event, EventKind};
 use crate::network::Signal;
 
+/// Far from the wall time, as after a step of the clock, so that a client that confuses them fails.
+const MONOTONIC_ORIGIN: Timestamp = Timestamp(START_TIMESTAMP.0 / 2);
+
 type BoxedTask = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// What the clients ask the simulation to do.
@@ -244,6 +247,10 @@ impl Environment for SimulatedEnvironment {
     }
 
     fn get_time(&self) -> Timestamp {
+        MONOTONIC_ORIGIN + self.runtime.get_time()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
         START_TIMESTAMP + self.runtime.get_time()
     }
 
@@ -303,7 +310,7 @@ impl Channel for SimulatedChannel {
             inbox.events.pop_front().map_or(Poll::Pending, Poll::Ready)
         });
         self.runtime
-            .run_until(deadline - START_TIMESTAMP, next_event)
+            .run_until(deadline - MONOTONIC_ORIGIN, next_event)
             .await
     }
 }

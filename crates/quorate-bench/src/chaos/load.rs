@@ -186,7 +186,7 @@ async fn create_job(
 }
 
 pub fn record_creation(run: &Run, job: &Job, shape: JobShape) {
-    let now = run.testbed.desk.compute_deadline(Duration::ZERO);
+    let now = run.testbed.desk.get_wall_time();
     let deadline = job.instance.get_deadline() + run.recorder.get_time() - now;
     run.recorder.record_shape(job.get_id().to_string(), shape);
     run.recorder.record_event(EventKind::JobCreated {

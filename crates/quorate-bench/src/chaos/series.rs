@@ -53,8 +53,7 @@ pub async fn run_series(run: Arc<Run>) {
 
 async fn start_occurrences(run: &Arc<Run>, series: &Job, set: GeneratedSet) -> anyhow::Result<()> {
     for job in (1..).map_while(|number| series.with_occurrence(number)) {
-        sleep(job.instance.get_opening_time() - run.testbed.desk.compute_deadline(Duration::ZERO))
-            .await;
+        sleep(job.instance.get_opening_time() - run.testbed.desk.get_wall_time()).await;
         if run.is_stopping() {
             break;
         }

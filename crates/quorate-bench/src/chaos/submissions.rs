@@ -79,7 +79,7 @@ impl Submitter {
                 outcomes.0.and(outcomes.1)
             }
             15 => {
-                let now = client.compute_deadline(draw_duration(MAX_LATE_MARGIN, random));
+                let now = client.get_wall_time() + draw_duration(MAX_LATE_MARGIN, random);
                 sleep(self.job.job.instance.get_deadline() - now).await;
                 submit(first, false).await
             }
