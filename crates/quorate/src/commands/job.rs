@@ -5,6 +5,7 @@ use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_client::{
     JobDescription, JobStatus, JobSummary, ListOptions, ReportSummary, format_time,
 };
+use quorate_files::escape_terminal_text;
 use serde::Serialize;
 
 use super::connection::ConnectionOptions;
@@ -187,6 +188,6 @@ fn format_job(status: &JobStatus) -> [String; 6] {
         format_time(status.opened_at),
         status.submitted_banks.len().to_string(),
         format_list(&status.stale_banks),
-        failure.escape_debug().to_string(),
+        escape_terminal_text(&failure),
     ]
 }

@@ -1,5 +1,6 @@
 //! Aligned text for terminals.
 
+use quorate_files::escape_terminal_text;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -46,8 +47,25 @@ pub fn format_list(names: &[String]) -> String {
 fn format_value(value: &Value) -> String {
     match value {
         Value::Null => "-".to_owned(),
-        Value::String(text) => text.escape_debug().to_string(),
+        Value::String(text) => escape_terminal_text(text),
         Value::Array(items) => format_list(&Vec::from_iter(items.iter().map(format_value))),
+        Value::Object(fields) => {
+            let fields = fields
+                .iter()
+                .map(|(name, value)| format!("{name}={}", format_value(value)));
+            Vec::from_iter(fields).join(" ")
+        }
         _ => value.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_has_no_json_syntax_and_only_control_characters_are_escaped() {
+        let value = serde_json::json!([{"bank": "the input's \u{1b}", "seconds": 3}]);
+        assert_eq!(format_value(&value), r"bank=the input's \u{1b} seconds=3");
     }
 }
