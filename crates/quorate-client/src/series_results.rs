@@ -59,17 +59,32 @@ pub struct FailedJob {
 impl<E: Environment> Client<E> {
     /// Returns the report in `result` with that of the latest earlier occurrence that has not failed.
     /// It waits for that occurrence, so the comparison does not depend on the time of the call.
+    /// A restatement is compared with its source.
     pub async fn compare_with_previous(
         &self,
         result: JobResult,
         deadline: Timestamp,
     ) -> Result<ReportComparison, ClientError> {
         let id = result.job.get_id();
-        if id.get_occurrence().is_none() || result.job.get_custom_program().is_some() {
+        let restatement = result.job.instance.get_specification().get_restatement();
+        if (id.get_occurrence().is_none() && restatement.is_none())
+            || result.job.get_custom_program().is_some()
+        {
             let cause = format!("job {id} is not a report of a series");
             return Err(ClientError::InvalidOption("changes", cause));
         }
-        let previous = self.get_previous_result(&result, deadline).await?;
+        let previous = match restatement {
+            Some(restatement) => Some(
+                self.get_named_result(
+                    &restatement.source,
+                    result.get_report_name(),
+                    true,
+                    deadline,
+                )
+                .await?,
+            ),
+            None => self.get_previous_result(&result, deadline).await?,
+        };
         let decode_reports = move || {
             Ok(ReportComparison {
                 current: result.to_report()?,

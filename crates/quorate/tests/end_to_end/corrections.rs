@@ -118,6 +118,13 @@ fn a_bank_skips_unlisted_ids_and_restates_its_input() {
         )
         .expect_success();
     assert_eq!(get_total("first"), "13.00");
+    let changes = cluster.run_as(RISK_DESK, "job result first --changes --format csv");
+    assert!(
+        changes
+            .expect_success()
+            .stdout
+            .contains(",13.00,move,1,4.00,9.00")
+    );
     let roster = cluster.get_directory().join("roster.toml");
     let audit = cluster.run_quorate(&format!(
         "audit verify certificate receipt --roster {}",
