@@ -4,21 +4,22 @@
 //! occurrence has the last amendment, or else the definition of its predecessor. No party proposes an
 //! input or a closing before the chain has ended, so all of them belong to one definition.
 
+use std::collections::BTreeSet;
+
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_AMENDMENT_COUNT;
 use quorate_api::plan::Closing;
 use quorate_api::request::AmendmentProposal;
-use quorate_api::specification::{Definition, JobInstance};
+use quorate_api::specification::JobInstance;
 use quorate_types::ids::encode_value;
-use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
-use super::{Directory, JobRegister, JobRegisters, ProposalKind};
-use crate::content::Content;
+use super::{Job, JobRegister, JobRegisters, ProposalKind};
+use crate::register::{RegisterKey, Registers};
 
 /// The decided amendment registers of one occurrence.
-pub(crate) struct AmendmentChain {
-    last: Option<AmendmentProposal>,
+pub(super) struct AmendmentChain {
+    pub last: Option<AmendmentProposal>,
     /// The position of the first undecided register.
     pub position: u32,
     pub has_ended: bool,
@@ -39,119 +40,44 @@ pub(super) fn encode_tombstone(instance: &JobInstance, closing: Closing) -> Vec<
     }
 }
 
-impl Directory {
-    /// Reads the chain of `instance`, which may have any definition of its series.
-    pub(crate) fn read_amendments(&self, instance: &JobInstance) -> AmendmentChain {
-        let id = instance.get_id();
-        let get_decision = |register| self.registers.get_decision(&id.to_register_key(register));
-        let has_no_suffix = |value: &bytes::Bytes| {
-            matches!(postcard::take_from_bytes::<Closing>(value), Ok((_, [])))
-        };
-        let mut chain = AmendmentChain {
-            last: None,
-            position: 0,
-            has_ended: instance.get_amendment_deadline().is_none()
-                || get_decision(JobRegister::Closing).is_some_and(has_no_suffix),
-        };
-        while !chain.has_ended
-            && let position = chain.position
-            && let Some(value) = get_decision(JobRegister::Amendment { position })
-            && let Ok(amendment) = postcard::from_bytes::<Option<_>>(value)
-        {
-            chain.position += 1;
-            chain.has_ended = amendment.is_none() || chain.position == MAX_AMENDMENT_COUNT;
-            chain.last = amendment.or(chain.last);
-        }
-        chain
+/// Reads the chain of `instance`, which may have any definition of its series.
+pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> AmendmentChain {
+    let id = instance.get_id();
+    let get_decision = |register| registers.get_decision(&id.to_register_key(register));
+    let has_no_suffix =
+        |value: &bytes::Bytes| matches!(postcard::take_from_bytes::<Closing>(value), Ok((_, [])));
+    let mut chain = AmendmentChain {
+        last: None,
+        position: 0,
+        has_ended: instance.get_amendment_deadline().is_none()
+            || get_decision(JobRegister::Closing).is_some_and(has_no_suffix),
+    };
+    while !chain.has_ended
+        && let position = chain.position
+        && let Some(value) = get_decision(JobRegister::Amendment { position })
+        && let Ok(amendment) = postcard::from_bytes::<Option<_>>(value)
+    {
+        chain.position += 1;
+        chain.has_ended = amendment.is_none() || chain.position == MAX_AMENDMENT_COUNT;
+        chain.last = amendment.or(chain.last);
     }
+    chain
+}
 
-    /// Returns the job `id` under the amendments that this party knows, and whether its definition is final.
-    pub(crate) fn find_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
-        let jobs = self
-            .jobs
-            .range(id.with_occurrence(None)..=id.with_report(None));
-        let (_, job) = jobs.rev().find(|(id, _)| id.get_report().is_none())?;
-        let mut instance = job.instance.clone();
-        if self.archive.contains_job(&job.get_id()) {
-            return (instance.occurrence == id.get_occurrence()).then_some((instance, true));
-        }
-        loop {
-            let chain = self.read_amendments(&instance);
-            if let Some(amendment) = chain.last {
-                instance.definition = amendment.definition;
-            }
-            if !chain.has_ended || instance.occurrence == id.get_occurrence() {
-                instance.occurrence = id.get_occurrence();
-                return Some((instance, chain.has_ended));
-            }
-            instance.occurrence = Some(instance.occurrence? + 1);
-        }
-    }
+/// The undecided amendment registers for which this party has proposed the end of the chain.
+#[derive(Default)]
+pub(super) struct ChainEnds(BTreeSet<RegisterKey>);
 
-    /// Returns the final definition of the predecessor of `id`, or the first one if there is no predecessor.
-    pub(crate) fn find_inherited_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
-        let Some(predecessor) = id.get_predecessor() else {
-            return self.get_definition(id);
-        };
-        let entry = self.archive.get_entry(&predecessor);
-        let tombstone = self.registers.get_tombstone(&predecessor.to_group());
-        if let Some(tombstone) =
-            (entry.as_ref().map(|entry| &entry.tombstone[..])).or(tombstone.map(|value| &value[..]))
-        {
-            return match postcard::take_from_bytes::<Closing>(tombstone).ok()? {
-                (_, []) => self.get_definition(id),
-                (_, definition) => postcard::from_bytes(definition).ok(),
-            };
-        }
-        let (instance, is_final) = self.find_instance(&predecessor)?;
-        is_final.then_some(instance.definition)
-    }
-
-    /// Returns the instance that the job `id` opens with, and whether it can still be amended.
-    pub(super) fn build_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
-        let mut instance = JobInstance {
-            definition: self.find_inherited_definition(id)?,
-            occurrence: id.get_occurrence(),
-        };
-        let chain = self.read_amendments(&instance);
-        if let Some(amendment) = chain.last {
-            instance.definition = amendment.definition;
-        }
-        Some((instance, !chain.has_ended))
-    }
-
-    /// Keeps the blobs of the last amendment of `id`. A job that it supersedes is removed, and opens again.
-    pub(super) fn apply_amendments(
+impl ChainEnds {
+    /// Proposes to end the chains of the open occurrences and their successors whose time has come.
+    pub(super) fn propose_due_ends<'a>(
         &mut self,
         now: Timestamp,
-        content: &mut Content,
-        id: &JobId,
-    ) -> Option<()> {
-        let occurrence = Some(id.get_occurrence().filter(|_| id.get_report().is_none())?);
-        if self.jobs.get(id).is_some_and(|job| !job.is_amendable) {
-            return None;
-        }
-        let definition = self.get_definition(id)?;
-        let chain = self.read_amendments(&JobInstance {
-            definition,
-            occurrence,
-        });
-        if let Some(AmendmentProposal { definition, tables }) = chain.last {
-            let blobs = definition.value.specification.iter_content().chain(tables);
-            self.retained_blobs.add_blobs(now, content, id, blobs);
-            if self.jobs.get(id)?.instance.definition != definition {
-                self.superseded_jobs.insert(id.clone());
-                return None;
-            }
-        }
-        self.jobs.get_mut(id)?.is_amendable = !chain.has_ended;
-        Some(())
-    }
-
-    /// Proposes to end the chains of the open occurrences and their successors whose time has come.
-    pub(super) fn end_due_amendments(&mut self, now: Timestamp) {
+        registers: &mut Registers,
+        open_jobs: impl Iterator<Item = (&'a JobId, &'a Job)>,
+    ) {
         let mut instances = Vec::new();
-        for (id, job) in self.iter_open_jobs() {
+        for (id, job) in open_jobs {
             let Some(series) = job
                 .instance
                 .get_specification()
@@ -178,44 +104,37 @@ impl Directory {
                 });
             }
         }
-        self.proposed_chain_ends
-            .retain(|key| self.registers.is_pending(key));
+        self.0.retain(|key| registers.is_pending(key));
         for instance in instances {
             if instance.get_amendment_deadline() <= Some(now) {
-                self.end_amendments(&instance, ProposalKind::Default);
+                self.propose_end(registers, &instance, ProposalKind::Default);
             }
         }
     }
 
-    /// Proposes to end the chain of the job `id`, because a client needs its definition to be final.
-    pub(crate) fn request_final_definition(&mut self, id: &JobId) {
-        if let Some(job) = self
-            .jobs
-            .get(id)
-            .filter(|job| job.is_amendable && self.is_synced())
-        {
-            self.end_amendments(&job.instance.clone(), ProposalKind::Requested);
-        }
-    }
-
-    fn end_amendments(&mut self, instance: &JobInstance, kind: ProposalKind) {
+    pub(super) fn propose_end(
+        &mut self,
+        registers: &mut Registers,
+        instance: &JobInstance,
+        kind: ProposalKind,
+    ) {
         let AmendmentChain {
             position,
             has_ended,
             ..
-        } = self.read_amendments(instance);
+        } = read_amendments(registers, instance);
         let key = instance
             .get_id()
             .to_register_key(JobRegister::Amendment { position });
-        if has_ended || self.proposed_chain_ends.contains(&key) {
+        if has_ended || self.0.contains(&key) {
             return;
         }
         let value = encode_value(&None::<AmendmentProposal>).into();
         let result = match kind {
-            ProposalKind::Requested => self.registers.propose_value(key.clone(), value),
-            ProposalKind::Default => self.registers.propose_default(key.clone(), value),
+            ProposalKind::Requested => registers.propose_value(key.clone(), value),
+            ProposalKind::Default => registers.propose_default(key.clone(), value),
         };
         // A later tick repeats a refused proposal.
-        self.proposed_chain_ends.extend(result.ok().map(|()| key));
+        self.0.extend(result.ok().map(|()| key));
     }
 }

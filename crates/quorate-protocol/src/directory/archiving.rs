@@ -161,11 +161,4 @@ impl Directory {
     pub(crate) fn unload_job(&mut self, id: JobId) {
         self.superseded_jobs.insert(id);
     }
-
-    /// Lets the requests end that wait for a record that no party holds.
-    pub(crate) fn detect_lost_records(&mut self, content: &Content) {
-        let lost =
-            (self.loads.iter_awaited_records()).filter(|(record, _)| content.is_lost(**record));
-        self.changed_jobs.extend(lost.map(|(_, id)| id.clone()));
-    }
 }

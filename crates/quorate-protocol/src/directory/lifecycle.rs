@@ -1,13 +1,19 @@
-//! Derives jobs from the registers: opening, closing and the chain of a series.
+//! Derives jobs from the registers: opening, closing, the chain of a series and the reports of a set.
+//!
+//! A set has the input slots, the closing and the binding of the plan, and the engine never gets it.
+//! A report has its own digests and register group, and so its own preparation, labels and result.
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{Closing, SlotValue};
+use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
+use quorate_api::request::AmendmentProposal;
+use quorate_api::specification::{JobInstance, Origin};
 
 use serde::Serialize;
 
-use super::amendments::encode_closing;
+use super::amendments::{encode_closing, read_amendments};
 use super::job::Defaults;
+use super::list_changes::{InputMaps, iter_carried_lists};
 use super::{Directory, FIRST_ENGINE_INDEX, Job, JobRegister, JobRegisters};
 use crate::action::CLIENT_PRIORITY;
 use crate::content::Content;
@@ -15,6 +21,7 @@ use crate::context::Context;
 use crate::decided_plan::Certainty;
 use crate::ids::encode_value;
 use crate::register::{RegisterKey, Registers};
+use crate::time::Timestamp;
 
 impl Directory {
     pub(super) fn record_value(
@@ -70,7 +77,8 @@ impl Directory {
         let job = &self.jobs[id];
         let is_decided = job.get_plan().is_some();
         if let Some(plan) = job.get_plan().map(|plan| plan.value.clone()) {
-            self.retain_carried_lists(context.now, content, id, &plan);
+            self.retained_blobs
+                .add_blobs(context.now, content, id, iter_carried_lists(&plan));
             if !is_archived {
                 tracing::info!(job = %id, "the plan is decided");
             }
@@ -259,6 +267,137 @@ impl Directory {
             0 => Some((0, self.find_carried_value(&job.instance, bank)?)),
             position => Some((position, SlotValue::Closed)),
         }
+    }
+
+    /// Returns the job of the report `id`, if its set has that report.
+    fn build_report_job(&self, now: Timestamp, content: &mut Content, id: &JobId) -> Option<Job> {
+        let set = self.jobs.get(&id.with_report(None))?;
+        let mut neighbors = [id.get_predecessor(), id.get_successor()]
+            .into_iter()
+            .flatten();
+        let neighbor = neighbors.find_map(|set| self.jobs.get(&set.with_report(id.get_report())));
+        set.derive_report(now, content, id.get_report()?, neighbor)
+    }
+
+    /// Moves the report `id` to the phase of its set.
+    fn follow_set(&mut self, id: &JobId) {
+        let mut jobs = self.jobs.range_mut(id.with_report(None)..=id.clone());
+        if let (Some((_, set)), Some((_, report))) = (jobs.next(), jobs.next_back()) {
+            report.follow_set(set);
+        }
+    }
+
+    /// Passes a change of a set on to its reports, and ends a set with its last report.
+    pub(crate) fn advance_set(&mut self, now: Timestamp, id: &JobId) -> Option<()> {
+        let set_id = id.with_report(None);
+        let job = self.jobs.get(&set_id)?;
+        let (mut has_ended, mut failure) = (true, None);
+        for (index, report) in (0..).zip(&job.get_report_set()?.reports) {
+            let report_id = id.with_report(Some(index));
+            match self.jobs.get(&report_id) {
+                Some(member) if member.has_ended() => {
+                    let describe_failure =
+                        |cause| JobFailure::Execution(format!("report {}: {cause}", report.name));
+                    failure = failure.or_else(|| member.get_failure().map(describe_failure));
+                }
+
+                member => {
+                    has_ended = false;
+                    if *id == set_id && (member.is_none() || !job.is_collecting()) {
+                        self.changed_jobs.insert(report_id);
+                    }
+                }
+            }
+        }
+        if has_ended && job.get_plan().is_some() && !job.has_ended() {
+            self.record_outcome(now, &set_id, failure);
+            self.changed_jobs.insert(set_id);
+        }
+        Some(())
+    }
+
+    /// Returns the instance that the job `id` opens with, and whether it can still be amended.
+    fn build_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
+        let mut instance = JobInstance {
+            definition: self.find_inherited_definition(id)?,
+            occurrence: id.get_occurrence(),
+        };
+        let chain = read_amendments(&self.registers, &instance);
+        if let Some(amendment) = chain.last {
+            instance.definition = amendment.definition;
+        }
+        Some((instance, !chain.has_ended))
+    }
+
+    /// Keeps the blobs of the last amendment of `id`. A job that it supersedes is removed, and opens again.
+    fn apply_amendments(
+        &mut self,
+        now: Timestamp,
+        content: &mut Content,
+        id: &JobId,
+    ) -> Option<()> {
+        let occurrence = Some(id.get_occurrence().filter(|_| id.get_report().is_none())?);
+        if self.jobs.get(id).is_some_and(|job| !job.is_amendable) {
+            return None;
+        }
+        let definition = self.get_definition(id)?;
+        let chain = read_amendments(
+            &self.registers,
+            &JobInstance {
+                definition,
+                occurrence,
+            },
+        );
+        if let Some(AmendmentProposal { definition, tables }) = chain.last {
+            let blobs = definition.value.specification.iter_content().chain(tables);
+            self.retained_blobs.add_blobs(now, content, id, blobs);
+            if self.jobs.get(id)?.instance.definition != definition {
+                self.superseded_jobs.insert(id.clone());
+                return None;
+            }
+        }
+        self.jobs.get_mut(id)?.is_amendable = !chain.has_ended;
+        Some(())
+    }
+
+    /// Proposes to end the chain of the job `id`, because a client needs its definition to be final.
+    pub(crate) fn request_final_definition(&mut self, id: &JobId) {
+        if let Some(job) = self
+            .jobs
+            .get(id)
+            .filter(|job| job.is_amendable && self.is_synced())
+        {
+            self.chain_ends.propose_end(
+                &mut self.registers,
+                &job.instance,
+                ProposalKind::Requested,
+            );
+        }
+    }
+
+    /// Checks the terms of every input of `plan`, and returns the maps of those that have another list.
+    /// After `None`, the job `id` is advanced when the lists are compared.
+    pub(crate) fn admit_inputs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+        plan: &Plan,
+    ) -> Result<Option<InputMaps>, JobFailure> {
+        if plan.job.get_specification().origin == Origin::Creation {
+            return Ok(Some(InputMaps::new()));
+        }
+        let Some(program) = self
+            .jobs
+            .get(&id.with_report(None))
+            .and_then(|job| job.get_program())
+        else {
+            return Ok(None);
+        };
+        self.retained_blobs
+            .add_blobs(context.now, content, id, iter_carried_lists(plan));
+        self.list_changes
+            .map_inputs(context, content, &self.roster, id, plan, &program)
     }
 }
 

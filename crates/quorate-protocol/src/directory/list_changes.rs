@@ -8,15 +8,14 @@ use quorate_api::job_id::JobId;
 use quorate_api::list_change::{InputRows, ListChange};
 use quorate_api::names::get_member_name;
 use quorate_api::plan::{JobFailure, Plan};
-use quorate_api::specification::Origin;
+use quorate_circuit::Program;
 use quorate_circuit::report::RowMap;
 use quorate_types::ids::{Digest, PartyId};
-use quorate_types::time::Timestamp;
 
-use super::Directory;
 use crate::action::CLIENT_PRIORITY;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
+use crate::roster::Roster;
 
 /// By bank, the map from the rows of its input to those of the job.
 pub(crate) type InputMaps = BTreeMap<usize, Arc<RowMap>>;
@@ -92,6 +91,65 @@ impl ListChanges {
         }
     }
 
+    /// Checks the terms of every input of `plan`. Returns `None` while a comparison is pending.
+    pub(super) fn map_inputs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        roster: &Roster,
+        id: &JobId,
+        plan: &Plan,
+        program: &Program,
+    ) -> Result<Option<InputMaps>, JobFailure> {
+        let mut maps = InputMaps::new();
+        let mut is_complete = true;
+        for (bank, record) in plan.inputs.iter().enumerate() {
+            let Some(record) = record else { continue };
+            let mut change = None;
+            if let Some(rows) = record.find_changed_rows(&plan.job, program) {
+                change = self.request_change(context, content, id, rows)?;
+                is_complete &= change.is_some();
+            }
+            // All parties name the first bank that refuses, whichever comparison ends first.
+            if is_complete {
+                record
+                    .check_use(roster, &plan.job, program, change)
+                    .map_err(|violation| JobFailure::RefusedInput {
+                        bank: get_member_name(roster, PartyId(bank as u8).into()),
+                        cause: violation.to_string(),
+                    })?;
+                maps.extend(change.map(|change| (bank, change.map.clone())));
+            }
+        }
+        Ok(is_complete.then_some(maps))
+    }
+
+    /// Stores a finished comparison, and returns the jobs that wait for it.
+    pub(super) fn install_change(
+        &mut self,
+        ComparedLists(rows, change): ComparedLists,
+    ) -> BTreeSet<JobId> {
+        let Some(entry) = self.0.iter_mut().find(|entry| entry.rows == rows) else {
+            return BTreeSet::new();
+        };
+        entry.state = ComparisonState::Ready(change);
+        entry.jobs.clone()
+    }
+
+    /// Fails the comparisons that wait for a list that no party holds, and returns their jobs.
+    pub(super) fn detect_lost_lists(&mut self, content: &Content) -> Vec<JobId> {
+        let mut jobs = Vec::new();
+        for entry in &mut self.0 {
+            let is_lost = |rows: &InputRows| content.is_lost(rows.list.digest);
+            if matches!(entry.state, ComparisonState::Loading(_)) && entry.rows.iter().any(is_lost)
+            {
+                entry.state = ComparisonState::Ready(None);
+                jobs.extend(entry.jobs.iter().cloned());
+            }
+        }
+        jobs
+    }
+
     pub(crate) fn remove_job(&mut self, id: &JobId) {
         self.0
             .retain_mut(|entry| !(entry.jobs.remove(id) && entry.jobs.is_empty()));
@@ -103,94 +161,4 @@ pub(super) fn iter_carried_lists(plan: &Plan) -> impl Iterator<Item = ContentId>
     (plan.inputs.iter().flatten())
         .filter_map(|record| Some(record.get_terms()?.rows?.list))
         .filter(|&list| Some(list) != plan.job.get_specification().counterparties)
-}
-
-impl Directory {
-    /// Checks the terms of every input of `plan`, and returns the maps of those that have another list.
-    /// After `None`, the job `id` is advanced when the lists are compared.
-    pub(crate) fn admit_inputs(
-        &mut self,
-        context: &mut Context,
-        content: &mut Content,
-        id: &JobId,
-        plan: &Plan,
-    ) -> Result<Option<InputMaps>, JobFailure> {
-        let mut maps = InputMaps::new();
-        if plan.job.get_specification().origin == Origin::Creation {
-            return Ok(Some(maps));
-        }
-        let Some(program) = self
-            .jobs
-            .get(&id.with_report(None))
-            .and_then(|job| job.get_program())
-        else {
-            return Ok(None);
-        };
-        self.retain_carried_lists(context.now, content, id, plan);
-        let mut is_complete = true;
-        for (bank, record) in plan.inputs.iter().enumerate() {
-            let Some(record) = record else { continue };
-            let mut change = None;
-            if let Some(rows) = record.find_changed_rows(&plan.job, &program) {
-                change = self
-                    .list_changes
-                    .request_change(context, content, id, rows)?;
-                is_complete &= change.is_some();
-            }
-            // All parties name the first bank that refuses, whichever comparison ends first.
-            if is_complete {
-                record
-                    .check_use(&self.roster, &plan.job, &program, change)
-                    .map_err(|violation| JobFailure::RefusedInput {
-                        bank: get_member_name(&self.roster, PartyId(bank as u8).into()),
-                        cause: violation.to_string(),
-                    })?;
-                maps.extend(change.map(|change| (bank, change.map.clone())));
-            }
-        }
-        Ok(is_complete.then_some(maps))
-    }
-
-    pub(super) fn retain_carried_lists(
-        &mut self,
-        now: Timestamp,
-        content: &mut Content,
-        id: &JobId,
-        plan: &Plan,
-    ) {
-        let lists = iter_carried_lists(plan);
-        self.retained_blobs.add_blobs(now, content, id, lists);
-    }
-
-    /// Returns whether `digest` names the list of a carried input or a blob of an amendment of the job `id`.
-    pub(crate) fn is_retained_blob(&self, id: &JobId, digest: Digest) -> bool {
-        self.retained_blobs.contains_blob(id, digest)
-    }
-
-    pub(crate) fn install_list_change(&mut self, ComparedLists(rows, change): ComparedLists) {
-        if let Some(entry) = self
-            .list_changes
-            .0
-            .iter_mut()
-            .find(|entry| entry.rows == rows)
-        {
-            entry.state = ComparisonState::Ready(change);
-            self.changed_jobs.extend(entry.jobs.iter().cloned());
-        }
-    }
-
-    /// Fails the comparisons that wait for a list that no party holds.
-    pub(crate) fn detect_lost_lists(&mut self, content: &Content) {
-        for entry in &mut self.list_changes.0 {
-            if matches!(entry.state, ComparisonState::Loading(_))
-                && entry
-                    .rows
-                    .iter()
-                    .any(|rows| content.is_lost(rows.list.digest))
-            {
-                entry.state = ComparisonState::Ready(None);
-                self.changed_jobs.extend(entry.jobs.iter().cloned());
-            }
-        }
-    }
 }

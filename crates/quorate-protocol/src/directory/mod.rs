@@ -18,7 +18,6 @@ mod lifecycle;
 mod list_changes;
 mod programs;
 mod queries;
-mod report_sets;
 mod retained_blobs;
 mod retention;
 #[cfg(test)]
@@ -31,6 +30,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::amendments::ChainEnds;
 pub use self::announcements::Announcement;
 pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
@@ -58,7 +58,7 @@ use crate::context::Context;
 use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::key_setup;
 use crate::preparation::PreparedProgram;
-use crate::register::{RegisterEvent, RegisterKey, Registers};
+use crate::register::{RegisterEvent, Registers};
 use crate::roster::Roster;
 use crate::time::Timestamp;
 pub(crate) use quorate_api::request::Request;
@@ -124,8 +124,7 @@ pub(crate) struct Directory {
     retained_blobs: RetainedBlobs,
     /// The jobs that must be removed, because an amendment or an archive entry replaces them.
     superseded_jobs: BTreeSet<JobId>,
-    /// The undecided amendment registers for which this party has proposed the end of the chain.
-    proposed_chain_ends: BTreeSet<RegisterKey>,
+    chain_ends: ChainEnds,
 }
 
 impl Directory {
@@ -150,7 +149,7 @@ impl Directory {
             list_changes: ListChanges::default(),
             retained_blobs: RetainedBlobs::default(),
             superseded_jobs: BTreeSet::new(),
-            proposed_chain_ends: BTreeSet::new(),
+            chain_ends: ChainEnds::default(),
             roster,
             registers,
             keys,
@@ -172,7 +171,9 @@ impl Directory {
             self.keys.handle_tick(context);
         }
         let now = context.get_confirmed_time();
-        self.end_due_amendments(now);
+        let open_jobs = self.open_jobs.iter().map(|id| (id, &self.jobs[id]));
+        self.chain_ends
+            .propose_due_ends(now, &mut self.registers, open_jobs);
         let is_late = |job: &mut Job| match job.get_defaults() {
             Some(defaults) => defaults.has_refusal,
             None => now >= job.instance.get_deadline() && !job.is_amendable,
@@ -262,6 +263,20 @@ impl Directory {
 
     pub(crate) fn take_changed_jobs(&mut self) -> BTreeSet<JobId> {
         std::mem::take(&mut self.changed_jobs)
+    }
+
+    pub(crate) fn install_list_change(&mut self, lists: ComparedLists) {
+        self.changed_jobs
+            .extend(self.list_changes.install_change(lists));
+    }
+
+    /// Lets the jobs and requests end that wait for a list or an archive record that no party holds.
+    pub(crate) fn detect_lost_blobs(&mut self, content: &Content) {
+        self.changed_jobs
+            .extend(self.list_changes.detect_lost_lists(content));
+        let lost =
+            (self.loads.iter_awaited_records()).filter(|(record, _)| content.is_lost(**record));
+        self.changed_jobs.extend(lost.map(|(_, id)| id.clone()));
     }
 
     pub(crate) fn flush_key_outputs(&mut self, context: &mut Context) {

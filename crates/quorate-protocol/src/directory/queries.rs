@@ -12,9 +12,11 @@ use quorate_api::refusal::Refusal;
 use quorate_api::specification::{Definition, JobInstance};
 use quorate_math::PrssKeys;
 
+use super::amendments::read_amendments;
 use super::retention::Tombstone;
 use super::{Archive, Directory, History, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::context::Context;
+use crate::ids::Digest;
 use crate::preparation::Claim;
 use crate::register::Registers;
 use crate::roster::Roster;
@@ -263,5 +265,71 @@ impl Directory {
             }
         }
         false
+    }
+
+    /// Yields the reports of the set `id`.
+    pub(crate) fn iter_reports<'a>(
+        &'a self,
+        id: &JobId,
+    ) -> impl Iterator<Item = &'a Job> + use<'a> {
+        let end = id.get_report().map_or(u8::MAX, |_| 0);
+        (self
+            .jobs
+            .range(id.with_report(Some(0))..id.with_report(Some(end))))
+        .map(|(_, job)| job)
+    }
+
+    /// Returns the job whose slots hold the inputs of `job`: its set, or itself.
+    pub(crate) fn get_input_owner<'a>(&'a self, job: &'a Job) -> &'a Job {
+        (job.get_report()
+            .and_then(|_| self.jobs.get(&job.instance.get_id())))
+        .unwrap_or(job)
+    }
+
+    /// Returns the job `id` under the amendments that this party knows, and whether its definition is final.
+    pub(crate) fn find_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
+        let jobs = self
+            .jobs
+            .range(id.with_occurrence(None)..=id.with_report(None));
+        let (_, job) = jobs.rev().find(|(id, _)| id.get_report().is_none())?;
+        let mut instance = job.instance.clone();
+        if self.archive.contains_job(&job.get_id()) {
+            return (instance.occurrence == id.get_occurrence()).then_some((instance, true));
+        }
+        loop {
+            let chain = read_amendments(&self.registers, &instance);
+            if let Some(amendment) = chain.last {
+                instance.definition = amendment.definition;
+            }
+            if !chain.has_ended || instance.occurrence == id.get_occurrence() {
+                instance.occurrence = id.get_occurrence();
+                return Some((instance, chain.has_ended));
+            }
+            instance.occurrence = Some(instance.occurrence? + 1);
+        }
+    }
+
+    /// Returns the final definition of the predecessor of `id`, or the first one if there is no predecessor.
+    pub(crate) fn find_inherited_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
+        let Some(predecessor) = id.get_predecessor() else {
+            return self.get_definition(id);
+        };
+        let entry = self.archive.get_entry(&predecessor);
+        let tombstone = self.registers.get_tombstone(&predecessor.to_group());
+        if let Some(tombstone) =
+            (entry.as_ref().map(|entry| &entry.tombstone[..])).or(tombstone.map(|value| &value[..]))
+        {
+            return match postcard::take_from_bytes::<Closing>(tombstone).ok()? {
+                (_, []) => self.get_definition(id),
+                (_, definition) => postcard::from_bytes(definition).ok(),
+            };
+        }
+        let (instance, is_final) = self.find_instance(&predecessor)?;
+        is_final.then_some(instance.definition)
+    }
+
+    /// Returns whether `digest` names the list of a carried input or a blob of an amendment of the job `id`.
+    pub(crate) fn is_retained_blob(&self, id: &JobId, digest: Digest) -> bool {
+        self.retained_blobs.contains_blob(id, digest)
     }
 }

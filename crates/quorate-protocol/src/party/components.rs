@@ -147,8 +147,7 @@ impl Components {
         self.runs.advance_repair(context, resources);
         (resources.inputs).handle_tick(context, &mut resources.content, &resources.directory);
         resources.directory.handle_tick(context);
-        resources.directory.detect_lost_lists(&resources.content);
-        resources.directory.detect_lost_records(&resources.content);
+        resources.directory.detect_lost_blobs(&resources.content);
         self.runs.advance_archive(context, resources);
         let has_result = |plan| resources.engine.has_committed_result(plan);
         (self.archiver).handle_tick(
