@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_math::Field;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
+use quorate_types::ids::{Attempt, Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::sealing::Sealed;
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
@@ -218,7 +218,7 @@ pub struct ResultShare {
     /// The party's signature on [`crate::statement::PlanFinished`].
     pub signature: Signature,
     /// The attempt that the share belongs to.
-    pub attempt: u32,
+    pub attempt: Attempt,
     /// The field of the share.
     pub field: Field,
     /// The share, sealed to the recipient under [`Self::compute_sealing_context`].
@@ -229,7 +229,7 @@ impl ResultShare {
     /// Binds a sealed share to its plan, attempt, view and sender.
     pub fn compute_sealing_context(
         plan: PlanDigest,
-        attempt: u32,
+        attempt: Attempt,
         view: usize,
         party: PartyId,
     ) -> Digest {

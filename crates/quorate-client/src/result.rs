@@ -14,7 +14,7 @@ use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify
 use quorate_files::StaleInput;
 use quorate_math::Field;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{PartyId, PartySet, PlanDigest};
+use quorate_types::ids::{Attempt, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 use zeroize::Zeroizing;
 
@@ -63,7 +63,7 @@ pub struct JobResult {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct ShareKey {
     plan: PlanDigest,
-    attempt: u32,
+    attempt: Attempt,
     field: Field,
     size_bytes: usize,
 }

@@ -19,7 +19,7 @@ use crate::directory::{DirectoryConfig, Request};
 use crate::engine::{EngineConfig, EngineStatistics};
 use crate::entropy::Entropy;
 use crate::identity::Identity;
-use crate::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
+use crate::ids::{Attempt, ClientId, Digest, PartyId, PartySet, PlanDigest};
 use crate::message::{Forward, Message};
 use crate::peers::timeouts::FREEZE_GRACE_PERIOD;
 use crate::peers::{ClockMonitor, ClockOffset};
@@ -273,7 +273,7 @@ impl Party {
     }
 
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
-    pub fn get_used_preparation(&self, plan: PlanDigest, attempt: u32) -> Option<PlanDigest> {
+    pub fn get_used_preparation(&self, plan: PlanDigest, attempt: Attempt) -> Option<PlanDigest> {
         (self.components.resources.engine).get_used_preparation(plan, attempt)
     }
 

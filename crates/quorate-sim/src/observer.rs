@@ -341,7 +341,7 @@ impl Simulation {
         attempt: u32,
     ) -> Option<PlanDigest> {
         let party = self.machines[sender.to_index()].party.as_ref()?;
-        let preparation = party.get_used_preparation(plan, attempt)?;
+        let preparation = party.get_used_preparation(plan, engine::Attempt(attempt))?;
         if self.observer.used_preparations.insert((preparation, plan)) {
             (self.clients).record_event(EventKind::PreparationUsed { preparation, plan });
         }

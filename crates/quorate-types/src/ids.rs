@@ -8,6 +8,30 @@ use serde::{Deserialize, Serialize};
 /// The names of the parties in the log, which is global to the process too.
 pub(crate) static DISPLAY_NAMES: OnceLock<Vec<String>> = OnceLock::new();
 
+/// One computation of a plan, with randomness of its own.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Display,
+)]
+pub struct Attempt(pub u32);
+
+impl Attempt {
+    /// Returns the next epoch.
+    pub fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
 /// Zero-based index of a party. Party 0 is displayed as `bank-01`, unless the process has called
 /// [`crate::roster::Roster::install_display_names`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

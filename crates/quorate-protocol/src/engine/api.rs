@@ -14,7 +14,7 @@ use super::snapshot::Snapshot;
 use crate::dealing::PairwiseKeys;
 use crate::decided_plan::DecidedPlan;
 use crate::evaluation::JobRandomness;
-use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
+use crate::ids::{Attempt, Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::job_order::JobPosition;
 use crate::time::Timestamp;
 
@@ -110,7 +110,7 @@ pub(crate) enum EngineEvent {
         /// The token of the request.
         token: u64,
         /// Shares of different attempts lie on different polynomials.
-        attempt: u32,
+        attempt: Attempt,
         /// The field of the shares.
         field: Field,
         /// This party's degree-t shares of the requested view.

@@ -3,29 +3,18 @@
 //! A *retry* follows corrupted data and starts from the inputs. An *epoch* follows lost randomness,
 //! and with dealt randomness starts from a snapshot. Each epoch of each retry is one attempt.
 
-use serde::{Deserialize, Serialize};
+pub use quorate_types::ids::Attempt;
 
 /// The number of attempts that each retry has in a job with epochs.
 pub const EPOCHS_PER_RETRY: u32 = 1 << 12;
 /// A job fails after it has found corrupted data this many times.
 pub(crate) const MAX_RETRY_COUNT: u32 = 8;
 
-/// One computation of a plan, with randomness of its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Attempt(pub u32);
-
 /// How the attempts of one job divide into retries.
 #[derive(Clone, Copy)]
 pub(crate) struct AttemptNumbering {
     epochs_per_retry: u32,
     retry_count: u32,
-}
-
-impl Attempt {
-    /// Returns the next epoch.
-    pub(crate) fn get_next(self) -> Self {
-        Self(self.0 + 1)
-    }
 }
 
 impl AttemptNumbering {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::{Assignment, Engine, PreparationGrant};
 use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
-use crate::ids::PlanDigest;
+use crate::ids::{Attempt, PlanDigest};
 use crate::preparation::{AttemptState, Demand, Preparation, PreparationId};
 
 impl Engine {
@@ -18,11 +18,11 @@ impl Engine {
     pub(crate) fn get_used_preparation(
         &self,
         plan: PlanDigest,
-        attempt: u32,
+        attempt: Attempt,
     ) -> Option<PlanDigest> {
         let job = &self.scheduler.get_job(plan)?.state;
         let id = job.phase.get_run()?.source.get_preparation()?;
-        (job.attempt.0 == attempt && !job.assignment.is_preparation()).then_some(id.digest)
+        (job.attempt == attempt && !job.assignment.is_preparation()).then_some(id.digest)
     }
 
     /// Starts to compute `preparation`, whose digest and phase `assignment` has.

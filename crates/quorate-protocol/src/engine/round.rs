@@ -227,13 +227,13 @@ pub(crate) fn compute_result_shares(
     view: usize,
     token: u64,
 ) -> Result<EngineEvent, AttemptError> {
-    let (plan, attempt) = (assignment.plan, result.position.attempt.0);
+    let (plan, attempt) = (assignment.plan, result.position.attempt);
     let (context, checkpoint) = (&assignment.program_context, &result.checkpoint);
     let get_length = |variable| checkpoint.get_variable_length(variable);
     let release = (assignment.program).build_release(context, &checkpoint.revealed, get_length);
     let release = release.map_err(AttemptError::from_evaluation)?;
     let randomness = assignment.derive_randomness(result).unwrap_or_else(|| {
-        JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
+        JobRandomness::with_dealt_shares(plan, attempt.0, result.masks.clone(), None)
     });
     let shares = compute_release(&release, view, &randomness, &result.checkpoint);
     Ok(EngineEvent::ReleaseReady {

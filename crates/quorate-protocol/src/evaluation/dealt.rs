@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::checkpoint::Checkpoint;
 use super::label::{Label, Purpose};
 use crate::dealing::{Demand, Segment, ShareParts};
-use crate::ids::{Digest, encode_value};
+use crate::ids::{Attempt, Digest, encode_value};
 
 const HASH_BYTES: usize = LinearHash::OUTPUT_SIZE_BYTES;
 /// The opening index in the label of the mask that hides a [`StateShare`].
@@ -28,7 +28,7 @@ pub struct MaskShares(pub BTreeMap<Label, Bytes>);
 
 impl MaskShares {
     /// Returns the label and the size of each mask of `checkpoint`, which `attempt` produced.
-    pub fn list_masks(checkpoint: &Checkpoint, attempt: u32) -> BTreeMap<Label, usize> {
+    pub fn list_masks(checkpoint: &Checkpoint, attempt: Attempt) -> BTreeMap<Label, usize> {
         let variables = checkpoint.variables.values().map(|variable| {
             let masked = &variable.masked;
             (
@@ -157,7 +157,7 @@ impl DealtShares {
     }
 
     /// Returns the shares of the masks of `checkpoint`, which ends the stage.
-    pub(crate) fn select_masks(&self, checkpoint: &Checkpoint, attempt: u32) -> MaskShares {
+    pub(crate) fn select_masks(&self, checkpoint: &Checkpoint, attempt: Attempt) -> MaskShares {
         let select = |label| {
             let (layout, segment) = self.segment.as_ref()?;
             let retained = self.masks.0.get(&label).cloned();

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::Digest;
+use crate::ids::{Attempt, Digest};
 
 /// Names the randomness of one opening. The key epoch and the plan are in the keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Label {
     /// The attempt that made the opening.
-    pub attempt: u32,
+    pub attempt: Attempt,
     /// The zero-based index of its stage.
     pub stage_index: u32,
     /// The opening, which determines the layer; zero for the check.
@@ -28,7 +28,7 @@ pub(super) enum Purpose {
 
 impl Label {
     /// Stands for the attempt in the labels of the variables that a plan takes from its preparation.
-    pub(super) const PREPARATION_ATTEMPT: u32 = u32::MAX;
+    pub(super) const PREPARATION_ATTEMPT: Attempt = Attempt(u32::MAX);
     /// The stage index has 30 bits in a stream number.
     pub(crate) const MAX_STAGE_COUNT: usize = 1 << 30;
 

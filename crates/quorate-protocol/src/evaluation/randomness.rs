@@ -13,13 +13,13 @@ use super::dealt::{DealtShares, MaskShares, SegmentLayout};
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
 use super::mask_cache::{MaskCache, MaskKey, PreparedMasks};
 use crate::dealing::{Segment, ShareParts};
-use crate::ids::{PlanDigest, encode_value};
+use crate::ids::{Attempt, PlanDigest, encode_value};
 
 /// One party's shares of the randomness of one attempt, addressed by label. The evaluator gets
 /// randomness only through this type.
 pub struct JobRandomness {
     plan: PlanDigest,
-    attempt: u32,
+    attempt: Attempt,
     source: Source,
     /// The digest and the keys of the preparation that this plan computes or names.
     preparation: Option<(PlanDigest, PrssKeys)>,
@@ -41,7 +41,7 @@ enum Source {
 
 impl JobRandomness {
     /// Derives the randomness of `attempt` of `plan` from the `keys` of the plan's key epoch.
-    pub fn new(keys: &PrssKeys, plan: PlanDigest, attempt: u32) -> Self {
+    pub fn new(keys: &PrssKeys, plan: PlanDigest, attempt: Attempt) -> Self {
         let plan_keys = derive_plan_keys(keys, plan);
         let attempt_keys = derive_attempt_keys(&plan_keys, attempt);
         Self::with_source(
@@ -56,7 +56,7 @@ impl JobRandomness {
 
     /// Adds the randomness of the one attempt of `preparation`, from the `keys` of its key epoch.
     pub fn with_preparation(self, keys: &PrssKeys, preparation: PlanDigest) -> Self {
-        let keys = derive_attempt_keys(&derive_plan_keys(keys, preparation), 0);
+        let keys = derive_attempt_keys(&derive_plan_keys(keys, preparation), Attempt(0));
         Self {
             preparation: Some((preparation, keys)),
             ..self
@@ -94,7 +94,11 @@ impl JobRandomness {
         masks: MaskShares,
         segment: Option<(SegmentLayout, Arc<Segment>)>,
     ) -> Self {
-        Self::with_source(plan, attempt, Source::Dealt(DealtShares { masks, segment }))
+        Self::with_source(
+            plan,
+            Attempt(attempt),
+            Source::Dealt(DealtShares { masks, segment }),
+        )
     }
 
     /// Returns whether masks are held, so that caching them gains nothing.
@@ -110,7 +114,7 @@ impl JobRandomness {
         }
     }
 
-    fn with_source(plan: PlanDigest, attempt: u32, source: Source) -> Self {
+    fn with_source(plan: PlanDigest, attempt: Attempt, source: Source) -> Self {
         Self {
             plan,
             attempt,
@@ -271,6 +275,6 @@ fn derive_plan_keys(keys: &PrssKeys, plan: PlanDigest) -> PrssKeys {
     keys.derive_keys(&encode_value(&("quorate job randomness v1", plan)))
 }
 
-fn derive_attempt_keys(plan_keys: &PrssKeys, attempt: u32) -> PrssKeys {
-    plan_keys.derive_keys(&attempt.to_le_bytes())
+fn derive_attempt_keys(plan_keys: &PrssKeys, attempt: Attempt) -> PrssKeys {
+    plan_keys.derive_keys(&attempt.0.to_le_bytes())
 }

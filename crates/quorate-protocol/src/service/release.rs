@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::directory::Directory;
 use crate::entropy::Entropy;
 use crate::identity::Identity;
-use crate::ids::{MemberId, PlanDigest};
+use crate::ids::{Attempt, MemberId, PlanDigest};
 use crate::runs::{Resources, Runs};
 use crate::sealing::Sealed;
 
@@ -26,7 +26,7 @@ use crate::sealing::Sealed;
 pub(crate) struct ViewShare {
     pub plan: PlanDigest,
     pub view: usize,
-    pub attempt: u32,
+    pub attempt: Attempt,
     pub field: Field,
     pub data: Vec<u8>,
 }

@@ -11,7 +11,7 @@ use quorate_math::{Field, PrssDealer, SharingParameters, reconstruct_checked, re
 use quorate_protocol::evaluation::{
     CheckShare, Checkpoint, EvaluationError, JobRandomness, StageEvaluator, compute_release,
 };
-use quorate_types::ids::PlanDigest;
+use quorate_types::ids::{Attempt, PlanDigest};
 use rand::CryptoRng;
 
 pub fn derive_randomness(
@@ -21,7 +21,7 @@ pub fn derive_randomness(
     attempt: u32,
 ) -> Arc<JobRandomness> {
     let keys = dealer.build_party_keys(party).expect("valid party");
-    Arc::new(JobRandomness::new(&keys, plan, attempt))
+    Arc::new(JobRandomness::new(&keys, plan, Attempt(attempt)))
 }
 
 #[derive(Clone)]

@@ -10,7 +10,7 @@ use quorate_math::{SharingParameters, check_degree};
 use quorate_protocol::dealing::{Segment, SegmentId};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, MaskShares, SegmentLayout};
 use quorate_protocol::register::ContinuityValue;
-use quorate_types::ids::{Digest, JobDigest, PartySet, PlanDigest};
+use quorate_types::ids::{Attempt, Digest, JobDigest, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -80,7 +80,7 @@ impl DealtParties {
                 (label, share.expect("a retained or new mask"))
             };
             *masks = MaskShares(
-                MaskShares::list_masks(&party.checkpoint, 0)
+                MaskShares::list_masks(&party.checkpoint, Attempt(0))
                     .into_keys()
                     .map(select_mask)
                     .collect(),

@@ -7,7 +7,7 @@ use quorate_circuit::Builder;
 use quorate_circuit::stage::VariableId;
 use quorate_math::{Field, PrssDealer, SharingParameters};
 use quorate_protocol::evaluation::JobRandomness;
-use quorate_types::ids::{Digest, PlanDigest};
+use quorate_types::ids::{Attempt, Digest, PlanDigest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -32,7 +32,7 @@ fn open_prepared_mask(plan: u8, preparation: u8, index: u32, is_bits: bool) -> B
     let mut shares = Vec::new();
     for party in &mut cluster.parties {
         let keys = dealer.build_party_keys(party.index).expect("a valid party");
-        let randomness = JobRandomness::new(&keys, PlanDigest(Digest([plan; 32])), 0);
+        let randomness = JobRandomness::new(&keys, PlanDigest(Digest([plan; 32])), Attempt(0));
         party.randomness =
             Arc::new(randomness.with_preparation(&keys, PlanDigest(Digest([preparation; 32]))));
         shares.push(party.start_stage(&stage).compute_shares());
@@ -65,7 +65,7 @@ fn compute_due_shares(preparation: u8, is_bits: bool, is_cached: bool) -> (Vec<u
     let dealer = dealer.expect("a small cluster");
     let derive_randomness = |party, plan, preparation| {
         let keys = dealer.build_party_keys(party).expect("a valid party");
-        let randomness = JobRandomness::new(&keys, PlanDigest(Digest([plan; 32])), 0);
+        let randomness = JobRandomness::new(&keys, PlanDigest(Digest([plan; 32])), Attempt(0));
         Arc::new(randomness.with_preparation(&keys, PlanDigest(Digest([preparation; 32]))))
     };
     let length = MASK_LENGTH + 1;

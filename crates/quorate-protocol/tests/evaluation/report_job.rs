@@ -8,7 +8,7 @@ use quorate_circuit::stage::{InputId, InputSource, Stage, Step};
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::{PrssDealer, SharingParameters};
 use quorate_protocol::evaluation::{CheckShare, JobRandomness, verify_check};
-use quorate_types::ids::{Digest, PlanDigest};
+use quorate_types::ids::{Attempt, Digest, PlanDigest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -134,8 +134,9 @@ impl ReportJob {
                 .dealer
                 .build_party_keys(party.index)
                 .expect("valid party");
-            party.randomness =
-                Arc::new(JobRandomness::new(&keys, plan, 0).with_preparation(&keys, PREPARATION));
+            party.randomness = Arc::new(
+                JobRandomness::new(&keys, plan, Attempt(0)).with_preparation(&keys, PREPARATION),
+            );
         }
     }
 

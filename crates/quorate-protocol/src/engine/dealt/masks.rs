@@ -207,11 +207,10 @@ impl MaskCollector {
         let is_trusted = !self.recovers_all_masks;
         let cached = job.commit.get_cache().map(|cache| &cache.snapshot);
         let executed = job.phase.get_run().map(|run| run.executor.get_base());
-        for (label, size_bytes) in MaskShares::list_masks(&snapshot.checkpoint, position.attempt.0)
-        {
+        for (label, size_bytes) in MaskShares::list_masks(&snapshot.checkpoint, position.attempt) {
             let mut own_snapshots = cached.into_iter().chain(executed).filter(|_| is_trusted);
             let entry = (pool.find_claimed_entry(label.stage_index))
-                .filter(|_| is_trusted && label.attempt == job.attempt.0);
+                .filter(|_| is_trusted && label.attempt == job.attempt);
             // The dealers of a result have stopped.
             let is_awaited =
                 !position.is_result && entry.is_some_and(|(_, entry)| entry.is_obtainable(context));

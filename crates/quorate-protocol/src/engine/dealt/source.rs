@@ -39,7 +39,7 @@ impl RandomnessSource for DealtSource {
     fn has_valid_masks(&self, snapshot: &Snapshot, certificate: &Certificate) -> bool {
         let (keys, claim, masks) = (&self.0, certificate.claim, &snapshot.masks);
         let sizes = masks.0.iter().map(|(&label, share)| (label, share.len()));
-        let expected = MaskShares::list_masks(&snapshot.checkpoint, snapshot.position.attempt.0);
+        let expected = MaskShares::list_masks(&snapshot.checkpoint, snapshot.position.attempt);
         let is_consistent =
             |share| certificate.has_consistent_states(keys.parameters, Some((keys.party, share)));
         sizes.eq(expected)

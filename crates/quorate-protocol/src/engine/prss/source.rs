@@ -39,7 +39,7 @@ impl RandomnessSource for PrssKeys {
                 (PlanDigest(label), Some(digest))
             }
         };
-        let randomness = JobRandomness::new(self, label, base.position.attempt.0);
+        let randomness = JobRandomness::new(self, label, base.position.attempt);
         Some(match preparation {
             Some(digest) => randomness.with_preparation(self, digest),
             None => randomness,
