@@ -91,10 +91,10 @@ mod tests {
         let mut history = CommitteeHistory::default();
         history.record_members(job.clone(), to_names("kept killed"));
         history.record_members(job.clone(), to_names("kept dropped"));
-        let healthy_banks = to_names("kept dropped recruit standby");
+        let healthy_banks = to_names("kept dropped added standby");
         let count_dropped =
             |members| history.count_dropped_members(&job, &to_names(members), &healthy_banks);
-        assert_eq!(count_dropped("kept recruit"), 1);
+        assert_eq!(count_dropped("kept added"), 1);
         assert_eq!(count_dropped("kept dropped"), 0);
     }
 }

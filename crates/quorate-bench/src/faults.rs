@@ -68,7 +68,7 @@ pub fn draw_outages(
 }
 
 impl Faults {
-    /// Injects the faults while `operation` runs, and then thaws the frozen parties. Also returns
+    /// Injects the faults while `operation` runs, and then resumes the frozen parties. Also returns
     /// the last metrics of the processes that a rolling restart has killed.
     pub async fn inject_during<T>(
         self,
@@ -114,7 +114,7 @@ impl Faults {
             )?,
         }
         for party in cluster.find_running_parties(cluster.get_parties())?.iter() {
-            cluster.thaw_party(party)?;
+            cluster.resume_party(party)?;
         }
         Ok(Usage::default())
     }
@@ -150,7 +150,7 @@ pub fn change_party_links(
 }
 
 /// At most `slack` parties are unresponsive at once. The slow party always counts, and the killed
-/// one until it is ready again. A thawed party counts as responsive at once.
+/// one until it is ready again. A resumed party counts as responsive at once.
 fn inject_stalls(
     cluster: &LocalCluster,
     slack: usize,
@@ -176,7 +176,7 @@ fn inject_stalls(
         for (party, _) in
             frozen_parties.extract_if(.., |(_, frozen_at)| frozen_at.elapsed() >= FREEZE_DURATION)
         {
-            cluster.thaw_party(party)?;
+            cluster.resume_party(party)?;
         }
         let has_slack = |down_parties: PartySet, frozen_parties: &[(PartyId, Instant)]| {
             (down_parties | frozen_parties.iter().map(|&(party, _)| party).collect()).len() < slack

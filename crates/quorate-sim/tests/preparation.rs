@@ -257,11 +257,11 @@ fn measure_catch_up_bytes(outage: FaultKind) -> TestResult<u64> {
 
 #[test]
 fn parties_that_hold_the_preparation_fetch_smaller_snapshots() -> TestResult {
-    let thawed_bytes = measure_catch_up_bytes(FaultKind::Freeze)?;
+    let resumed_bytes = measure_catch_up_bytes(FaultKind::Freeze)?;
     let restarted_bytes = measure_catch_up_bytes(FaultKind::Kill)?;
     // Both fetch the same values. The prepared variables have more than 10 bytes per row.
-    assert!(thawed_bytes > 0);
-    assert!(thawed_bytes + 4 * 10 * 1000 < restarted_bytes);
+    assert!(resumed_bytes > 0);
+    assert!(resumed_bytes + 4 * 10 * 1000 < restarted_bytes);
     Ok(())
 }
 

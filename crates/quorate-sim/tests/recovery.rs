@@ -288,7 +288,7 @@ fn corruption_at_three_parties_of_a_bare_quorum_never_gives_a_wrong_result() -> 
 }
 
 #[test]
-fn a_suspected_party_is_recruited_if_the_only_quorum_needs_it() -> TestResult {
+fn a_suspected_party_joins_the_committee_if_the_only_quorum_needs_it() -> TestResult {
     let measure_slowest_time = |freeze_duration| {
         let mut config = build_config();
         config.engine.committee_size = Some(7);

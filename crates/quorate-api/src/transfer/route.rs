@@ -159,7 +159,7 @@ impl RouteSelector {
         rate: RateSample,
         is_complete: bool,
     ) {
-        // A party that thaws reads its socket buffer at once, which looks like a fast link.
+        // A party that resumes reads its socket buffer at once, which looks like a fast link.
         let may_be_burst = match &self.mode {
             Mode::Probing { parties, .. } => !parties.contains_key(&party),
             Mode::Forwarding(forwarder) => *forwarder != party || now < self.saturated_until,

@@ -129,7 +129,7 @@ impl Run {
             self.heal_links(fault)?;
             for party in fault.parties.iter() {
                 match fault.kind {
-                    FaultKind::Freeze => cluster.thaw_party(party)?,
+                    FaultKind::Freeze => cluster.resume_party(party)?,
                     FaultKind::DiskErrors => self.limit_open_files(party, None)?,
                     FaultKind::FullDisk => self.stop_with_quota(party, None)?,
                     FaultKind::CorruptedDisk => cluster.kill_party(party)?,

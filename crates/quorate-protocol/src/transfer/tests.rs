@@ -399,7 +399,7 @@ fn a_cluster_in_which_every_link_is_slow_stores_the_bundles() {
 }
 
 #[test]
-fn the_burst_at_a_thawed_forwarder_is_not_taken_for_a_fast_link() {
+fn the_burst_at_a_resumed_forwarder_is_not_taken_for_a_fast_link() {
     for freeze_ms in [400, 2000] {
         let mut network = Network::new(10);
         network.start_transfers(30);

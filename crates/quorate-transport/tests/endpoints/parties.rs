@@ -78,7 +78,7 @@ fn connections_survive_a_freeze_of_three_seconds() {
                 let mut frozen = cluster.start_party(1);
                 frozen.receive_message().await;
                 std::thread::sleep(Duration::from_secs(3));
-                frozen.send_message(0, "thawed", Delivery::Control);
+                frozen.send_message(0, "resumed", Delivery::Control);
                 frozen.receive_message().await;
             });
         });
@@ -86,7 +86,7 @@ fn connections_survive_a_freeze_of_three_seconds() {
             let mut observer = cluster.start_party(0);
             observer.wait_for_change(true).await;
             observer.send_message(1, "freeze", Delivery::Control);
-            assert_eq!(observer.receive_message().await.1, "thawed");
+            assert_eq!(observer.receive_message().await.1, "resumed");
             observer.send_message(1, "stop", Delivery::Control);
             observer.wait_for_change(false).await;
         });

@@ -69,7 +69,7 @@ impl LocalCluster {
     }
 
     /// Resumes a frozen `party` with SIGCONT.
-    pub fn thaw_party(&self, party: PartyId) -> Result<(), ClusterError> {
+    pub fn resume_party(&self, party: PartyId) -> Result<(), ClusterError> {
         self.send_signal(party, Signal::CONT)?
             .then_some(())
             .ok_or(ClusterError::NotRunning(party))

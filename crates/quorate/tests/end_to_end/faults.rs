@@ -54,7 +54,7 @@ fn four_parties_frozen_during_the_job() {
     job.verify_complete_result();
 
     for bank in [2, 3, 8, 9] {
-        cluster.thaw_party(to_party(bank)).unwrap();
+        cluster.resume_party(to_party(bank)).unwrap();
     }
     cluster.kill_banks([1, 4, 5, 6]);
     job.verify_complete_result();
@@ -194,7 +194,7 @@ fn cut_off_and_slow_parties_do_not_block_a_job_and_serve_it_after_healing() {
                 .run_quorate(&format!("cluster link cluster --party {bank} {change}"))
                 .expect_success();
         }
-        (1..=11).for_each(|bank| cluster.thaw_party(to_party(bank)).unwrap());
+        (1..=11).for_each(|bank| cluster.resume_party(to_party(bank)).unwrap());
     });
     job.verify_complete_result();
     let isolated_status = cluster

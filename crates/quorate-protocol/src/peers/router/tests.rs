@@ -127,9 +127,9 @@ fn own_freeze_does_not_mark_peers_unresponsive() {
 #[test]
 fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
     let (mut routers, now) = run_routers(|_, _| true);
-    let thawed_at = now + Duration::from_secs(2);
+    let resumed_at = now + Duration::from_secs(2);
     let responsive_counts = [0, 150, 300, 450].map(|elapsed_ms| {
-        let now = thawed_at + Duration::from_millis(elapsed_ms);
+        let now = resumed_at + Duration::from_millis(elapsed_ms);
         routers[0].advance_time(now);
         let peers = PartySet::with_all(4).without_party(PartyId(0));
         for party in peers.iter() {
