@@ -432,3 +432,80 @@ fn check_size(blobs: &[Bytes], max_count: usize, max_bytes: u64) -> Result<(), R
         blobs.len()
     )))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::{Action, Outbox};
+    use crate::directory::fixture::{create_context, create_resources};
+    use crate::ids::MemberId;
+    use crate::message::TaskOutput;
+
+    /// Uploads two blobs as `member`. Returns the response after each of their writes.
+    fn upload_content(
+        member: MemberId,
+        results: [Result<(), WriteError>; 2],
+    ) -> Result<Vec<Option<ResponseBody>>, Refusal> {
+        let mut outbox = Outbox::default();
+        let context = &mut create_context(&mut outbox);
+        let resources = &mut create_resources(context);
+        while context.outbox.poll_action().is_some() {}
+        let roster = resources.directory.get_roster().clone();
+        let identity = Identity::from_secret_bytes(&[1; 32]);
+        let mut uploads = Uploads::new(context.party, roster.into(), identity.into());
+        let blobs = ["program", "list"].map(Bytes::from);
+        let requester = Requester::new(
+            ClientId {
+                member,
+                connection: 0,
+            },
+            0,
+        );
+        uploads.accept_upload(
+            context,
+            resources,
+            requester,
+            RequestBody::StoreContent(blobs.to_vec()),
+        )?;
+        if let Some(Action::Compute(task)) = context.outbox.poll_action()
+            && let TaskOutput::Service(output) = (task.run)()
+            && let ServiceOutput::Upload(upload) = *output
+        {
+            uploads.store_upload(context, &mut resources.content, upload);
+        }
+        let finish_write = |(blob, result): (&Bytes, _)| {
+            uploads.handle_written(
+                context,
+                &resources.directory,
+                Digest::from_bytes(blob),
+                &result,
+            );
+            std::iter::from_fn(|| context.outbox.poll_action()).find_map(|action| match action {
+                Action::Respond { response, .. } => Some(response.body),
+                _ => None,
+            })
+        };
+        Ok(blobs.iter().zip(results).map(finish_write).collect())
+    }
+
+    #[test]
+    fn content_is_acknowledged_only_after_its_last_write() {
+        let responses = upload_content(MemberId(3), [Ok(()), Ok(())]).unwrap();
+        assert!(matches!(responses[..], [None, Some(ResponseBody::Done)]));
+    }
+
+    #[test]
+    fn failed_write_refuses_the_upload_once() {
+        let responses = upload_content(MemberId(3), [Err(WriteError::DiskFull), Ok(())]).unwrap();
+        assert!(matches!(
+            responses[..],
+            [Some(ResponseBody::Refused(Refusal::Storage(_))), None]
+        ));
+    }
+
+    #[test]
+    fn bank_cannot_store_content() {
+        let outcome = upload_content(MemberId(1), [Ok(()), Ok(())]);
+        assert_eq!(outcome.err(), Some(Refusal::BankAsCreator));
+    }
+}
