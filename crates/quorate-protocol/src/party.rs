@@ -68,6 +68,17 @@ pub struct PartyStatistics {
     pub engine: EngineStatistics,
 }
 
+/// An error of [`Party::check_invariants`].
+#[derive(Debug, thiserror::Error)]
+pub enum InvariantViolation {
+    /// This can happen if more disks are rolled back than `docs/continuity.md` allows.
+    #[error("the register {0} has two decisions")]
+    SecondDecision(String),
+    /// The state of two components is inconsistent.
+    #[error("{0}")]
+    Inconsistency(String),
+}
+
 /// The state machine of one party. Events enter through `handle_*`, and actions leave through
 /// [`Party::poll_action`].
 pub struct Party {
@@ -321,7 +332,7 @@ impl Party {
     }
 
     /// Returns the first violated invariant of any component. The time is linear in the number of jobs.
-    pub fn check_invariants(&self) -> Result<(), String> {
+    pub fn check_invariants(&self) -> Result<(), InvariantViolation> {
         self.components.check_invariants()
     }
 

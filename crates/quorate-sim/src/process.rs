@@ -8,7 +8,7 @@ use quorate_api::request::Request;
 use quorate_protocol::action::Action;
 use quorate_protocol::message::Message;
 use quorate_protocol::message::TaskOutput;
-use quorate_protocol::party::{Party, PartyConfig};
+use quorate_protocol::party::{InvariantViolation::SecondDecision, Party, PartyConfig};
 use quorate_protocol::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{PartyId, encode_value};
@@ -176,7 +176,7 @@ impl Simulation {
         let party = self.machines[id.to_index()].party.as_ref();
         // Beyond the limit on rollbacks, a register can decide twice (`docs/continuity.md`).
         if let Some(Err(violation)) = party.map(Party::check_invariants)
-            && !(self.observer.has_lost_decisions && violation.ends_with("has two decisions"))
+            && !(self.observer.has_lost_decisions && matches!(violation, SecondDecision(_)))
         {
             panic!("{id:?} at {now:?}: {violation}");
         }

@@ -70,7 +70,13 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
             identity.clone(),
             [0; 32].into(),
         ),
-        engine: Engine::new(EngineConfig::default(), roster, identity, &stored),
+        engine: Engine::new(
+            EngineConfig::default(),
+            &crate::engine::PRSS_PROPERTIES,
+            roster,
+            identity,
+            &stored,
+        ),
     }
 }
 

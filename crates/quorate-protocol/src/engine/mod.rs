@@ -45,9 +45,9 @@ pub use self::api::{Assignment, EngineStatistics};
 pub(crate) use self::api::{EngineEvent, OpenJob, RunState, RunStatus};
 pub use self::attempt::{Attempt, EPOCHS_PER_RETRY};
 pub use self::config::EngineConfig;
-pub(crate) use self::dealt::DealtSource;
 use self::dealt::OpenJobs;
 pub use self::dealt::PoolBody;
+pub(crate) use self::dealt::{DealtSource, PROPERTIES as DEALT_PROPERTIES};
 use self::early::EarlyMessages;
 pub(crate) use self::early::ReportedState;
 pub(crate) use self::job::PreparationGrant;
@@ -55,6 +55,7 @@ use self::job::{Job, Summary, get_summary_key};
 pub use self::message::{Body, Message, PieceKind};
 pub(crate) use self::outcome::Outcome;
 use self::outcome::{OutcomeAgreement, get_abandonment_key, list_abandoned_plans};
+pub(crate) use self::prss::PROPERTIES as PRSS_PROPERTIES;
 use self::resources::{JobContext, Resources};
 use self::scheduler::Scheduler;
 pub use self::slots::list_snapshot_names;
@@ -88,6 +89,7 @@ impl Engine {
     /// Creates an engine without jobs.
     pub(crate) fn new(
         config: EngineConfig,
+        mode: &'static mode::ModeProperties,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
         stored: &StoredState,
@@ -106,7 +108,7 @@ impl Engine {
             ))
         });
         Self {
-            resources: Resources::new(config, roster, identity),
+            resources: Resources::new(config, mode, roster, identity),
             scheduler: Scheduler::default(),
             announcer: Announcer::default(),
             open_jobs: OpenJobs::default(),

@@ -1,17 +1,15 @@
-//! What differs between PRSS and dealt randomness, and the choice between them.
+//! What differs between PRSS and dealt randomness. `Components::new` chooses one.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
-use quorate_math::SharingParameters;
 
 use super::attempt::Attempt;
-use super::dealt::{self, Decision, RecoveryBody, RecoveryOutput, SegmentPool};
+use super::dealt::{Decision, RecoveryBody, RecoveryOutput, SegmentPool};
 use super::error::AttemptError;
 use super::job::JobState;
 use super::progress::{Position, Readiness};
-use super::prss;
 use super::resources::JobContext;
 use super::snapshot::CertifiedSnapshot;
 use super::task::SnapshotSource;
@@ -29,13 +27,6 @@ pub(crate) struct ModeProperties {
     /// A change of only the layer is announced at most once in this time per party of the cluster.
     pub layer_announcement_interval: Duration,
     pub bit_shares: BitShares,
-}
-
-pub(crate) fn get_mode_properties(parameters: SharingParameters) -> &'static ModeProperties {
-    match parameters.is_dealt {
-        false => &prss::PROPERTIES,
-        true => &dealt::PROPERTIES,
-    }
 }
 
 /// What a job tells its mode.

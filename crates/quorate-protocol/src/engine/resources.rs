@@ -9,7 +9,7 @@ use quorate_math::SharingParameters;
 use super::dealt::MaskChunk;
 use super::faults::FaultLocator;
 use super::memory::MemoryBudget;
-use super::mode::{ModeProperties, get_mode_properties};
+use super::mode::ModeProperties;
 use super::wire_form::LinkLoad;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
 use crate::context::Context;
@@ -59,13 +59,18 @@ pub(crate) struct JobContext<'a> {
 }
 
 impl Resources {
-    pub(crate) fn new(config: EngineConfig, roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+    pub(crate) fn new(
+        config: EngineConfig,
+        mode: &'static ModeProperties,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+    ) -> Self {
         let parameters = roster.get_parameters();
         let party_count = parameters.party_count;
         let committee_size = config.committee_size.unwrap_or(party_count);
         let window_bytes = [config.catch_up_window_bytes as u64; 2].into();
         Self {
-            mode: get_mode_properties(parameters),
+            mode,
             committee_size: committee_size.clamp(parameters.get_quorum_size(), party_count),
             events: VecDeque::new(),
             statistics: EngineStatistics::default(),

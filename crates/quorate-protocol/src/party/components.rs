@@ -6,13 +6,13 @@ use std::sync::Arc;
 use quorate_api::job_id::JobId;
 use quorate_api::request::RequestBody;
 
-use super::PartyConfig;
+use super::{InvariantViolation, PartyConfig};
 use crate::action::TaskOutput;
 use crate::content::{self, Content};
 use crate::context::Context;
 use crate::dealing::PairwiseKeys;
 use crate::directory::{Announcement, Archiver, Command, Directory, Job, KeyEpochs, Retention};
-use crate::engine::{Engine, EngineEvent, list_snapshot_names};
+use crate::engine::{DEALT_PROPERTIES, Engine, EngineEvent, PRSS_PROPERTIES, list_snapshot_names};
 use crate::entropy::Entropy;
 use crate::ids::PartyId;
 use crate::inputs::{DealtInputs, InputOutput, InputRequest, InputStore, MaskedInputs};
@@ -45,14 +45,20 @@ impl Components {
         let registers = Registers::new(context, parameters.threshold, stored, random.fork_source());
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
         // The randomness mode is chosen here.
-        let (setup, randomness, inputs): (_, _, Box<dyn InputStore>) = if parameters.is_dealt {
-            let keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
-            let inputs = Box::new(DealtInputs::new(keys.clone()));
-            (None, Randomness::Dealt(keys, BTreeMap::new()), inputs)
-        } else {
-            let inputs = Box::new(MaskedInputs::new(roster(), identity()));
-            (Some(setup), Randomness::Prss, inputs)
-        };
+        let (setup, randomness, mode, inputs): (_, _, _, Box<dyn InputStore>) =
+            if parameters.is_dealt {
+                let keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
+                let inputs = Box::new(DealtInputs::new(keys.clone()));
+                (
+                    None,
+                    Randomness::Dealt(keys, BTreeMap::new()),
+                    &DEALT_PROPERTIES,
+                    inputs,
+                )
+            } else {
+                let inputs = Box::new(MaskedInputs::new(roster(), identity()));
+                (Some(setup), Randomness::Prss, &PRSS_PROPERTIES, inputs)
+            };
         let keys = KeyEpochs::new(setup, config.directory.key_rotation_period);
         let mut directory = Directory::new(context.now, roster(), registers, keys);
         let mut content = Content::new(context.now, stored);
@@ -62,7 +68,7 @@ impl Components {
             content,
             inputs,
             preparations: Preparations::new(party, roster(), identity(), random.fork_source()),
-            engine: Engine::new(config.engine, roster(), identity(), stored),
+            engine: Engine::new(config.engine, mode, roster(), identity(), stored),
         };
         let mut runs = Runs::new(parameters.party_count, randomness);
         for id in resources.directory.get_archive().iter_jobs() {
@@ -242,11 +248,16 @@ impl Components {
         }
     }
 
-    pub(crate) fn check_invariants(&self) -> Result<(), String> {
+    pub(crate) fn check_invariants(&self) -> Result<(), InvariantViolation> {
         self.resources.engine.check_invariants();
         // A second decision is expected after rollbacks, so it is reported last and hides nothing.
-        self.runs.check_invariants(&self.resources.directory)?;
-        self.resources.directory.check_invariants()
+        let directory = &self.resources.directory;
+        let outcome = (self.runs.check_invariants(directory)).and(directory.check_invariants());
+        outcome.map_err(InvariantViolation::Inconsistency)?;
+        let key = directory.get_registers().get_conflicting_key();
+        key.map_or(Ok(()), |key| {
+            Err(InvariantViolation::SecondDecision(format!("{key:?}")))
+        })
     }
 
     fn handle_engine_event(&mut self, context: &mut Context, event: EngineEvent) {

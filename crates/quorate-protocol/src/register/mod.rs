@@ -205,12 +205,9 @@ impl Registers {
         self.log.iter_archive_entries()
     }
 
-    /// Returns an error if a register is known to have two decisions.
-    pub(crate) fn check_invariants(&self) -> Result<(), String> {
-        match &self.conflicting_key {
-            Some(key) => Err(format!("the register {key:?} has two decisions")),
-            None => Ok(()),
-        }
+    /// Returns a register that is known to have two decisions.
+    pub(crate) fn get_conflicting_key(&self) -> Option<&RegisterKey> {
+        self.conflicting_key.as_ref()
     }
 
     /// Returns whether the party has caught up since its start, so that it may answer clients.

@@ -54,7 +54,12 @@ pub(crate) fn run_test(mode: Mode, test: impl FnOnce(&mut Job, &mut JobContext))
     };
     let mut assignment = build_assignment(mode, randomness);
     assignment.decided_plan = Some(DecidedPlan::from_test_digest(assignment.plan));
-    let mut resources = Resources::new(Default::default(), roster.into(), identity.into());
+    let mut resources = Resources::new(
+        Default::default(),
+        mode.get_properties(),
+        roster.into(),
+        identity.into(),
+    );
     let mut base = Context {
         peer_view: Default::default(),
         now: Timestamp(60_000_000),

@@ -46,6 +46,15 @@ pub(crate) enum Mode {
     Dealt,
 }
 
+impl Mode {
+    pub(super) fn get_properties(self) -> &'static engine::mode::ModeProperties {
+        match self {
+            Self::Prss => &engine::PRSS_PROPERTIES,
+            Self::Dealt => &engine::DEALT_PROPERTIES,
+        }
+    }
+}
+
 struct Party {
     engine: Engine,
     outbox: Outbox,
@@ -107,7 +116,13 @@ impl Cluster {
             let pairwise_keys = Arc::new(PairwiseKeys::new(&roster, &identity, party));
             let keys = (dealer.build_party_keys(party.to_index())).expect("a valid party");
             let (config, stored) = (EngineConfig::default(), StoredState::default());
-            let mut engine = Engine::new(config, roster.clone(), Arc::new(identity), &stored);
+            let mut engine = Engine::new(
+                config,
+                mode.get_properties(),
+                roster.clone(),
+                Arc::new(identity),
+                &stored,
+            );
             let randomness: Arc<dyn RandomnessSource> = match mode {
                 Mode::Dealt => Arc::new(DealtSource(pairwise_keys.clone(), JOB)),
                 Mode::Prss => Arc::new(keys),
