@@ -8,7 +8,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::extension::{GROUP_ORDER, ONE, get_logarithm, get_power, multiply_vectors};
+use super::extension::{
+    Element, GROUP_ORDER, ONE, get_logarithm, get_power, list_powers_below, multiply_vectors,
+};
 use crate::Builder;
 use crate::gadgets::{encode_one_hot, pack_planes, sample_planes};
 use crate::report::variables::VariableArray;
@@ -163,18 +165,19 @@ impl PrefixCounter {
         groups: Range<usize>,
         candidates: Range<usize>,
     ) -> NodeId {
-        let mut lists = [(); 2].map(|()| Vec::with_capacity(groups.len() * candidates.len()));
-        let bias = candidates.end.next_multiple_of(GROUP_ORDER);
-        for group in groups {
-            for candidate in candidates.clone() {
-                let mask = get_power(prefixes.exponents[group] + bias - candidate);
-                for (byte, list) in lists.iter_mut().enumerate() {
-                    let plane = 2 * usize::from(mask[byte]) + byte;
-                    list.push((plane * self.group_count + group) as u32);
+        let bias = GROUP_ORDER - candidates.start % GROUP_ORDER;
+        let [low, high] = [0, 1].map(|byte| {
+            let mut indices = Vec::with_capacity(groups.len() * candidates.len());
+            let stride = 2 * self.group_count as u32;
+            for group in groups.clone() {
+                let offset = (byte * self.group_count + group) as u32;
+                for masks in list_powers_below(prefixes.exponents[group] + bias, candidates.len()) {
+                    let locate_digit = |mask: &Element| offset + stride * u32::from(mask[byte]);
+                    indices.extend(masks.iter().rev().map(locate_digit));
                 }
             }
-        }
-        let [low, high] = lists.map(|list| builder.gather_list(mask_digits, list.into()));
+            builder.gather_list(mask_digits, indices.into())
+        });
         builder.multiply_values(low, high)
     }
 

@@ -43,6 +43,15 @@ pub(super) fn get_power(exponent: usize) -> Element {
     POWERS[exponent % GROUP_ORDER]
 }
 
+/// Returns the powers of the generator from `exponent` down, `count` in all, as two ascending slices.
+pub(super) fn list_powers_below(exponent: usize, count: usize) -> [&'static [Element]; 2] {
+    let end = exponent % GROUP_ORDER + 1;
+    [
+        &POWERS[end.saturating_sub(count)..end],
+        &POWERS[GROUP_ORDER - count.saturating_sub(end)..],
+    ]
+}
+
 /// Inverts [`get_power`], or returns `None` for zero.
 pub(super) fn get_logarithm(element: Element) -> Option<usize> {
     let index = usize::from(u16::from_le_bytes(element));

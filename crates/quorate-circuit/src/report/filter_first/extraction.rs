@@ -126,10 +126,11 @@ impl Extraction {
             let pair_count = block_count << (level_count - 1 - level);
             pair_count * self.mask_count.min(2 << level) * count_bits(level)
         };
-        let shared_count = (0..level_count).map(count_level_gates).sum::<usize>()
+        let last_level = level_count.saturating_sub(1);
+        let shared_count = (0..last_level).map(count_level_gates).sum::<usize>()
             + self.get_dealer_count() * BUNDLE_ROW_GATE_COUNT;
         shared_count / self.mask_count
-            + block_count * count_bits(level_count)
+            + (block_count << level_count.min(1)) * count_bits(last_level)
             + level_count.min(1) * TRANSFORM_LATENCY_GATE_COUNT
     }
 
@@ -144,11 +145,16 @@ impl Extraction {
     fn transform_summands<S: Summands>(
         &self,
         builder: &mut Builder,
-        mut summands: S,
+        summands: S,
         row_count: usize,
     ) -> Vec<S> {
         let (length, level_count) = (self.count_dealer_rows(row_count), self.get_level_count());
+        // A level leaves its addition to the next one, and the last level to the caller's carry-save tree.
+        let mut halves = vec![summands];
         for level in 0..level_count {
+            if let [left, right] = &halves[..] {
+                halves = vec![left.add_elements(builder, right)];
+            }
             let array = Array {
                 block_count: self.get_block_count() << (level_count - 1 - level),
                 mask_count: self.mask_count.min(2 << level),
@@ -156,27 +162,29 @@ impl Extraction {
                 level,
             };
             let [left, right] = [0, 1].map(|half| {
-                summands.map_vectors(|vector| array.repeat_half(builder, vector, half))
+                halves[0].map_vectors(|vector| array.repeat_half(builder, vector, half))
             });
-            let right = array.rotate_masks(builder, right, length >> level);
-            summands = left.add_elements(builder, &right);
+            halves = vec![left, array.rotate_masks(builder, right, length >> level)];
         }
         let array = Array {
             block_count: 1,
             mask_count: self.mask_count,
             length,
-            level: level_count,
+            level: level_count.saturating_sub(1),
         };
         let block_length = self.mask_count * length;
-        let finish_block = |block: usize| {
-            let masks = summands.map_vectors(|vector| {
+        let finish_block = |(half, block): (&S, usize)| {
+            let masks = half.map_vectors(|vector| {
                 builder.gather_strided(vector, block * block_length, &[(block_length, 1)])
             });
             let step = block * length / self.get_coefficient_count();
             (array.rotate_masks(builder, masks, step))
                 .map_vectors(|vector| builder.gather_strided(vector, 0, &[(row_count, 1)]))
         };
-        (0..self.get_block_count()).map(finish_block).collect()
+        (halves.iter())
+            .flat_map(|half| (0..self.get_block_count()).map(move |block| (half, block)))
+            .map(finish_block)
+            .collect()
     }
 }
 
