@@ -35,13 +35,26 @@ struct DealtCost {
 }
 
 impl ReportParameters {
-    /// Selects the algorithm, and the shuffle network, with the least traffic for `cluster` among
-    /// those whose bundle shares are within the storage limit, or among all if none is. It keeps what
-    /// the caller has chosen. With PRSS the result is always the default shuffle.
+    /// Selects the algorithm for `cluster`, unless the caller has chosen one. With PRSS it is the default
+    /// shuffle, and with dealt randomness the report filters first. Only if that shuffles too many rows or
+    /// exceeds its memory limit does the algorithm with the least traffic replace it: one within its
+    /// storage limit, if there is any.
     pub fn select_algorithm(&mut self, cluster: SharingParameters) {
         let is_chosen =
             self.algorithm != TopKAlgorithm::Shuffle || self.shuffle_stage_count.is_some();
         if is_chosen || !cluster.is_dealt {
+            return;
+        }
+        let filtered = Self {
+            algorithm: TopKAlgorithm::Tournament,
+            ..self.clone()
+        };
+        if self.has_comparisons()
+            && (self.get_filter_first_shape()).is_ok_and(|shape| shape.has_small_shuffle())
+            && (filtered.estimate_dealt_cost(cluster))
+                .is_some_and(|cost| !cost.exceeds_storage_limit)
+        {
+            *self = filtered;
             return;
         }
         let costs = (self.iter_algorithm_choices())
@@ -124,12 +137,19 @@ mod tests {
     }
 
     #[test]
-    fn short_lists_avoid_the_radix_select() {
-        for (party_count, row_count) in [(14, 9), (16, 100), (31, 24), (31, 300), (100, 300)] {
+    fn short_lists_filter_first_too() {
+        for (party_count, row_count) in [
+            (14, 9),
+            (16, 100),
+            (31, 24),
+            (14, 300),
+            (14, 4000),
+            (100, 300),
+        ] {
             let (algorithm, _) = select_for(party_count, ReportParameters::new(row_count, 5));
-            assert_ne!(
+            assert_eq!(
                 algorithm,
-                TopKAlgorithm::RadixSelect,
+                TopKAlgorithm::Tournament,
                 "{party_count} parties"
             );
         }
@@ -142,6 +162,8 @@ mod tests {
             ..ReportParameters::new(70_000, 60_000)
         };
         assert_eq!(select_for(100, ranked).0, TopKAlgorithm::Shuffle);
+        let half = ReportParameters::new(40_000, 25_000);
+        assert_eq!(select_for(100, half).0, TopKAlgorithm::RadixSelect);
         let long = ReportParameters::new(1_000_000, 200);
         assert_eq!(select_for(100, long).0, TopKAlgorithm::RadixSelect);
     }

@@ -13,7 +13,7 @@ pub(super) const GATE_COST: usize = 5;
 /// The same for one product of bytes.
 pub(super) const BYTE_COST: usize = 12;
 pub(super) const COMPARISON_COST: usize = 90 * GATE_COST;
-const ROUND_COST: usize = 3 << 20;
+const ROUND_COST: usize = 4 << 20;
 /// The size of a key of the main job.
 pub(super) const KEY_SIZE_BYTES: usize = 10;
 
@@ -68,6 +68,12 @@ impl Shape {
         let filtered = SAMPLE_SIZES
             .map(|draw_count| Self::with_sample(row_count, top_count, is_sorted, draw_count));
         ([unfiltered].into_iter().chain(filtered).flatten()).min_by_key(Self::estimate_cost)
+    }
+
+    /// Returns whether only a part of the rows or a short list is shuffled. Otherwise another algorithm
+    /// can be cheaper.
+    pub fn has_small_shuffle(&self) -> bool {
+        self.filter.is_some() || self.row_count <= 2 * MAX_SHORT_ROW_COUNT
     }
 
     /// Returns whether the list is so short that its selection usually ends with all pairs in the second
