@@ -1,6 +1,6 @@
 # The top-k algorithm for each cluster size
 
-The [tournament](tournament.md) is now a third candidate of this choice, and wins for the main job from 14 parties.
+From 14 parties, most reports now [filter first](filter-first.md#the-choice-of-the-algorithm). This model chooses for the others.
 
 ## Problem
 

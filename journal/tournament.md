@@ -1,5 +1,7 @@
 # A top-k for dealt randomness
 
+A [filter](filter-first.md) has replaced the maxima and the first selection. The conversion mask and the shuffle remain.
+
 ## Problem
 
 A job of 40,000 rows and k=200 cost a party 277, 584 and 690 MB at 16, 31 and 100 parties. The shuffle applies t+1 permutations to

@@ -39,13 +39,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         algorithm: match algorithm {
             0 => TopKAlgorithm::Shuffle,
             1 => TopKAlgorithm::RadixSelect,
-            _ => TopKAlgorithm::Tournament,
+            _ => TopKAlgorithm::FilterFirst,
         },
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());
     let mut context = ProgramContext::with_banks(threshold, 0..bank_count);
-    if parameters.algorithm == TopKAlgorithm::Tournament {
+    if parameters.algorithm == TopKAlgorithm::FilterFirst {
         let cluster = SharingParameters::new(bank_count, threshold)?;
         context = program.create_context(cluster.with_dealt_randomness()?);
     }

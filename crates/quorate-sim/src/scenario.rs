@@ -130,7 +130,7 @@ impl Scenario {
             config.max_jitter /= 3;
             config.max_evaluation_time /= 3;
         } else if parameters.is_dealt && seed % 2 == 1 {
-            jobs[0].algorithm = TopKAlgorithm::Tournament;
+            jobs[0].algorithm = TopKAlgorithm::FilterFirst;
         }
         // Equal inputs make a mask that two jobs have in common visible.
         if job_count > 1 && random.random_bool(0.3) {

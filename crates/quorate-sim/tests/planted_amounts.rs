@@ -61,7 +61,7 @@ fn no_cleartext_is_sent_or_stored_with_prss() -> Result<(), RunError> {
 
 #[test]
 fn no_cleartext_is_sent_or_stored_with_dealt_randomness() -> Result<(), RunError> {
-    (ALGORITHMS.into_iter().chain([TopKAlgorithm::Tournament]))
+    (ALGORITHMS.into_iter().chain([TopKAlgorithm::FilterFirst]))
         .try_for_each(|algorithm| run_planted_job(true, algorithm, Duration::ZERO).map(drop))
 }
 

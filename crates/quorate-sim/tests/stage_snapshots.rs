@@ -98,18 +98,36 @@ fn the_stages_of_a_radix_select_match_their_snapshot() {
     );
 }
 
-#[test]
-fn the_stages_of_a_tournament_match_their_snapshot() {
+fn compute_predicted_digest(programs: impl Iterator<Item = Program>) -> String {
     let cluster = SharingParameters::with_default_threshold(31).expect("the size is allowed");
-    let digests = Vec::from_iter(iter_reports(TopKAlgorithm::Tournament).map(|program| {
+    let digests = Vec::from_iter(programs.map(|program| {
         let context = program.create_context(cluster);
         let first = (program.build_step(&context, &[])).expect("the program is valid");
-        let later = (program.predict_stages(&context, &[])).expect("a tournament has bounds");
+        let later = (program.predict_stages(&context, &[])).expect("the stages have bounds");
         Digest::from_bytes(format!("{first:?} {later:?}").as_bytes())
     }));
+    Digest::from_value("snapshot", &digests).to_string()
+}
+
+#[test]
+fn the_stages_of_a_filtered_report_match_their_snapshot() {
     assert_eq!(
-        Digest::from_value("snapshot", &digests).to_string(),
-        "4e8f4f4203e4a40f6ac6b5293543275ade96fbf886e494f123a30f312aa2fa72"
+        compute_predicted_digest(iter_reports(TopKAlgorithm::FilterFirst)),
+        "9d8d6de1022b7d479da1f5695c10e1bba54d26e3eedde5c945d89571bd3aab3e"
+    );
+}
+
+#[test]
+fn the_stages_of_filtered_programs_match_their_snapshot() {
+    let build_program = |seed| {
+        let bank_count = 31;
+        RandomProgram { seed, bank_count }
+            .build_program()
+            .to_filtered()
+    };
+    assert_eq!(
+        compute_predicted_digest((0..).filter_map(build_program).take(4).map(Program::Custom)),
+        "7581dc9751f9c314351c0a74346d02f5fd111223384e86bb6b4146c27213407a"
     );
 }
 

@@ -2,8 +2,8 @@
 //!
 //! A [`ProgramBuilder`] records operations on whole arrays, with the broadcasting rules of NumPy,
 //! and tracks the shape and the range of every array. The result is a [`CustomProgram`], which
-//! [`crate::Program::Custom`] turns into a job. No operation reveals anything to the parties, so
-//! the named outputs are all that a program discloses.
+//! [`crate::Program::Custom`] turns into a job. No operation reveals anything about its operands to the
+//! parties, so the named outputs are all that a program discloses.
 //!
 //! ```
 //! use std::collections::BTreeMap;

@@ -25,7 +25,7 @@ impl ReportParameters {
         match self.algorithm {
             TopKAlgorithm::Shuffle => Some(Layout::new(self)),
             TopKAlgorithm::RadixSelect => None,
-            TopKAlgorithm::Tournament => {
+            TopKAlgorithm::FilterFirst => {
                 Some(get_bundle_layout(self.counterparty_count, threshold))
             }
         }

@@ -46,7 +46,7 @@ impl ReportParameters {
             return;
         }
         let filtered = Self {
-            algorithm: TopKAlgorithm::Tournament,
+            algorithm: TopKAlgorithm::FilterFirst,
             ..self.clone()
         };
         if self.has_comparisons()
@@ -66,9 +66,9 @@ impl ReportParameters {
 
     /// Yields the same report with each algorithm and each shuffle network, the default first.
     pub fn iter_algorithm_choices(&self) -> impl Iterator<Item = Self> + use<> {
-        use TopKAlgorithm::{RadixSelect, Shuffle, Tournament};
+        use TopKAlgorithm::{FilterFirst, RadixSelect, Shuffle};
         let networks = ClosNetwork::STAGE_COUNTS.map(|count| (Shuffle, Some(count)));
-        let choices = [(Shuffle, None), (RadixSelect, None), (Tournament, None)]
+        let choices = [(Shuffle, None), (RadixSelect, None), (FilterFirst, None)]
             .into_iter()
             .chain(networks);
         let report = self.clone();
@@ -93,7 +93,7 @@ impl ReportParameters {
         let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
             TopKAlgorithm::Shuffle => SHUFFLE_TRAFFIC_PERCENT,
-            TopKAlgorithm::Tournament => FILTER_FIRST_TRAFFIC_PERCENT,
+            TopKAlgorithm::FilterFirst => FILTER_FIRST_TRAFFIC_PERCENT,
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
         let weighted_bytes =
@@ -102,7 +102,7 @@ impl ReportParameters {
             MAX_STORED_BYTES_PER_ROW * self.counterparty_count.max(MIN_LIMITED_ROW_COUNT);
         Some(DealtCost {
             exceeds_storage_limit: match self.algorithm {
-                TopKAlgorithm::Tournament => cost.opened_bytes > MAX_FILTER_FIRST_BYTES,
+                TopKAlgorithm::FilterFirst => cost.opened_bytes > MAX_FILTER_FIRST_BYTES,
                 _ => bundle_bytes * cluster.party_count > max_stored_bytes,
             },
             weighted_bytes: weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES,
@@ -129,7 +129,7 @@ mod tests {
         for party_count in [4, 11, 13, 14, 16, 20, 31, 40, 64, 100] {
             let expected = match party_count {
                 ..14 => TopKAlgorithm::Shuffle,
-                _ => TopKAlgorithm::Tournament,
+                _ => TopKAlgorithm::FilterFirst,
             };
             let choice = select_for(party_count, ReportParameters::new(40_000, 200));
             assert_eq!(choice, (expected, None), "{party_count} parties");
@@ -149,7 +149,7 @@ mod tests {
             let (algorithm, _) = select_for(party_count, ReportParameters::new(row_count, 5));
             assert_eq!(
                 algorithm,
-                TopKAlgorithm::Tournament,
+                TopKAlgorithm::FilterFirst,
                 "{party_count} parties"
             );
         }

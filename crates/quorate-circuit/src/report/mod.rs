@@ -63,7 +63,7 @@ pub(crate) fn build_step(
         _ if parameters.is_filtered_first() => {
             FilteredReport::new(parameters, context)?.build_step(revealed)
         }
-        TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
+        TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => {
             stages::build_step(parameters, context, revealed)
         }
         TopKAlgorithm::RadixSelect => {
@@ -81,7 +81,7 @@ pub(crate) fn estimate_cost(
         _ if parameters.is_filtered_first() => {
             FilteredReport::new(parameters, context)?.estimate_cost()
         }
-        TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => {
+        TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => {
             cost::estimate_cost(parameters, context)
         }
         TopKAlgorithm::RadixSelect => {

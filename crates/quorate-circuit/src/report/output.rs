@@ -33,7 +33,7 @@ impl ReportParameters {
     ) -> Result<Vec<ReportRow>, ProgramError> {
         self.validate_limits()?;
         let rows = match self.algorithm {
-            TopKAlgorithm::Shuffle | TopKAlgorithm::Tournament => self.decode_rows(view, elements),
+            TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => self.decode_rows(view, elements),
             TopKAlgorithm::RadixSelect => radix::decode_rows(self, view, elements),
         };
         let mut rows = rows.ok_or(ProgramError::MalformedOutput)?;

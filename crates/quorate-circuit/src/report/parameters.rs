@@ -53,7 +53,7 @@ pub enum TopKAlgorithm {
     RadixSelect,
     /// Bits: a filter by a secret pivot, then revealed comparisons of the rows above it, which are shuffled
     /// without dealers. It needs dealt randomness.
-    Tournament,
+    FilterFirst,
 }
 
 /// What one recipient gets.
@@ -126,9 +126,9 @@ impl ReportParameters {
         !self.has_all_rows() || self.is_sorted_by_parties()
     }
 
-    /// Returns whether the parties run [`TopKAlgorithm::Tournament`]. All exact totals need no top-k.
+    /// Returns whether the parties run [`TopKAlgorithm::FilterFirst`]. All exact totals need no top-k.
     pub(crate) fn is_filtered_first(&self) -> bool {
-        self.algorithm == TopKAlgorithm::Tournament && self.has_comparisons()
+        self.algorithm == TopKAlgorithm::FilterFirst && self.has_comparisons()
     }
 
     pub(super) fn get_filter_first_shape(&self) -> Result<Shape, ProgramError> {

@@ -20,7 +20,7 @@ const COUNT_STAGE: usize = 3;
 
 fn create_parameters(row_count: usize, top_count: usize) -> ReportParameters {
     ReportParameters {
-        algorithm: TopKAlgorithm::Tournament,
+        algorithm: TopKAlgorithm::FilterFirst,
         ..ReportParameters::new(row_count, top_count)
     }
 }

@@ -19,7 +19,7 @@ const BANK_COUNT: usize = 11;
 const ALGORITHMS: [TopKAlgorithm; 3] = [
     TopKAlgorithm::Shuffle,
     TopKAlgorithm::RadixSelect,
-    TopKAlgorithm::Tournament,
+    TopKAlgorithm::FilterFirst,
 ];
 
 fn build_parameters(rows: RowMap, limit: Option<GetLimit>, top_count: usize) -> ReportParameters {
@@ -41,7 +41,7 @@ fn build_job(parameters: ReportParameters, draw: Distribution, seed: u64) -> Tes
         .create_context(SharingParameters::new(BANK_COUNT, 3)?)
         .dealers;
     job.set_dealers(dealers, 0);
-    job.context.is_dealt = job.parameters.algorithm == TopKAlgorithm::Tournament;
+    job.context.is_dealt = job.parameters.algorithm == TopKAlgorithm::FilterFirst;
     Ok(job)
 }
 

@@ -122,17 +122,17 @@ fn reports_with_any_mix_of_encodings_are_correct() {
 }
 
 #[test]
-fn a_tournament_is_correct_and_its_stages_fit_their_predicted_segments() {
+fn filtering_first_is_correct_and_its_stages_fit_their_predicted_segments() {
     let sharing = SharingParameters::new(7, 2).and_then(SharingParameters::with_dealt_randomness);
     let sharing = sharing.expect("allowed size");
     for (counterparty_count, top_count) in [(2, 1), (500, 30), (12_001, 20)] {
         let parameters = ReportParameters {
-            algorithm: TopKAlgorithm::Tournament,
+            algorithm: TopKAlgorithm::FilterFirst,
             ..ReportParameters::new(counterparty_count, top_count)
         };
         let program = Program::Report(parameters.clone());
         let context = program.create_context(sharing);
-        let predicted = (program.predict_stages(&context, &[])).expect("a tournament has bounds");
+        let predicted = (program.predict_stages(&context, &[])).expect("the stages have bounds");
         let (mut parties, mut demands) = (DealtParties::new(sharing), Vec::new());
         ReportJob::with_context(context, parameters, 0).run_stages(|cluster, stage| {
             demands.push(SegmentLayout::new(stage).demand);

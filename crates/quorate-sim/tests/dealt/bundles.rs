@@ -1,4 +1,4 @@
-//! Epochs of a tournament whose dealers' bundles some parties have lost.
+//! Epochs of a report that filters first, and whose dealers' bundles some parties have lost.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::{PARTY_COUNT, TIMEOUT, build_config, build_open_job, sweep_delays};
 fn prepare_job(config: ClusterConfig, seed: u64) -> TestResult<Simulation> {
     let mut simulation = start_cluster(config, seed)?;
     simulation.start_job(JobScript {
-        algorithm: TopKAlgorithm::Tournament,
+        algorithm: TopKAlgorithm::FilterFirst,
         ..build_open_job(Duration::from_secs(12))
     });
     simulation.run_for(Duration::from_secs(6));

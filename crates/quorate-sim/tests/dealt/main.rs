@@ -5,9 +5,9 @@ mod bundles;
 mod common;
 mod dealers;
 mod epochs;
+mod filter_first;
 mod open_jobs;
 mod stalls;
-mod tournament;
 
 use std::time::Duration;
 

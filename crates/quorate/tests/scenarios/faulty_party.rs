@@ -52,7 +52,7 @@ fn alter_last_corrections(cluster: &Cluster) {
 async fn a_party_with_an_inconsistent_input_share_sends_no_share() {
     for algorithm in [
         TopKAlgorithm::Shuffle,
-        TopKAlgorithm::Tournament,
+        TopKAlgorithm::FilterFirst,
         TopKAlgorithm::RadixSelect,
     ] {
         let cluster = start_cluster(true).await;

@@ -55,7 +55,7 @@ impl Dimensions {
     /// Returns a report whose dealers draw the same bundles.
     pub fn get_bundle_parameters(&self) -> ReportParameters {
         ReportParameters {
-            algorithm: TopKAlgorithm::Tournament,
+            algorithm: TopKAlgorithm::FilterFirst,
             ..ReportParameters::new(self.shape.row_count + self.count_results(), 1)
         }
     }
