@@ -68,3 +68,37 @@ pub(crate) fn choose_coding(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::Phase;
+
+    use super::*;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+
+    #[test]
+    fn a_preparation_is_coded_until_a_job_waits_for_it() {
+        run_test(Mode::Prss, |job, context| {
+            job.state.assignment.program_context.phase = Phase::Preparation;
+            for (is_awaited, size_bytes, is_direct) in [
+                (false, 1_000, true),
+                (false, 500_000, false),
+                (true, 500_000, true),
+            ] {
+                job.state.dependent = is_awaited.then_some(job.state.assignment.plan);
+                let (view, ..) = job.state.borrow_components(context);
+                let coding = choose_coding(
+                    context,
+                    &view,
+                    0,
+                    LayerDemand {
+                        rank: 0,
+                        size_bytes,
+                    },
+                );
+                assert_eq!(matches!(coding, Coding::Direct), is_direct);
+            }
+        });
+    }
+}

@@ -266,3 +266,26 @@ pub(crate) struct CommitteeChange {
     /// The peers that have not had this party's pieces so far.
     pub new_receivers: PartySet,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+
+    #[test]
+    fn a_standby_joins_only_the_first_job_and_only_once_it_has_stalled() {
+        run_test(Mode::Prss, |job, context| {
+            context.peer_view.standbys = PartySet::from_iter([context.party]);
+            let timeout = context.engine.health.get_timeout(STALLED_JOB_TIMEOUT);
+            let memberships = [(LISTEN_DURATION, true), (timeout, false), (timeout, true)].map(
+                |(delay, is_first)| {
+                    context.now = context.now + delay;
+                    job.update_members(context, is_first);
+                    job.state.committee.is_member()
+                },
+            );
+            assert_eq!(memberships, [false, false, true]);
+        });
+    }
+}
