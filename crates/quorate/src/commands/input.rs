@@ -2,10 +2,10 @@
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_api::job_id::JobId;
-use quorate_client::{AuditDocument, Job, NetworkClient, ParsingTurn, format_time};
+use quorate_client::{AuditDocument, Job, NetworkClient, ParsingTurn, SubmissionTurn, format_time};
 use quorate_files::{
     CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
     read_file_bytes,
@@ -210,6 +210,12 @@ fn run_with_input<T>(
     operation: impl AsyncFnOnce(&NetworkClient, Job, ParsedFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let (file_name, bytes) = (path.display().to_string(), read_file_bytes(path)?);
+    let started_at = Instant::now();
+    let _turn = SubmissionTurn::wait_for_turn(connection.timeout.unwrap_or(Duration::MAX) / 2);
+    let connection = SubmissionOptions {
+        config: connection.config.clone(),
+        timeout: (connection.timeout).map(|timeout| timeout.saturating_sub(started_at.elapsed())),
+    };
     connection.run_with_client(async |client, deadline| {
         let has_job = Cell::new(false);
         let parsing = async {
