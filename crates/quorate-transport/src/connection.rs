@@ -29,6 +29,9 @@ const REPLACED_LINGER: Duration = Duration::from_secs(3);
 /// Frames in a batch cannot be overtaken or cancelled, so a batch is sized to take this long.
 const BATCH_DURATION: Duration = Duration::from_millis(20);
 const MIN_BATCH_BYTES: usize = 4 << 10;
+/// After this long without a large batch, the limit restarts at its minimum. One large batch for each
+/// of 30 peers would occupy 1 Mbit/s for 16 s.
+const BATCH_LIMIT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// With its TLS overhead, the largest batch fits one 64 KiB segment of the kernel's TCP offload.
 const MAX_BATCH_BYTES: usize = 65_000;
@@ -126,9 +129,13 @@ impl Connection<'_> {
         liveness: &Mutex<Liveness>,
     ) -> io::Result<()> {
         let mut batch = Vec::new();
-        let mut limit_bytes = MAX_BATCH_BYTES;
+        let (mut limit_bytes, mut measured_at) = (MIN_BATCH_BYTES, Instant::now());
         loop {
             batch.clear();
+            let started_at = Instant::now();
+            if started_at - measured_at > BATCH_LIMIT_LIFETIME {
+                limit_bytes = MIN_BATCH_BYTES;
+            }
             if let Some(keepalive) = self.take_keepalive(liveness) {
                 Header::Keepalive(keepalive).encode_into(&mut batch);
             }
@@ -143,12 +150,14 @@ impl Connection<'_> {
                 self.writer.0.notified().await;
                 continue;
             }
-            let started_at = Instant::now();
             output.write_all(&batch).await?;
             output.flush().await?;
             self.counters
                 .sent_bytes
                 .fetch_add(batch.len() as u64, Ordering::Relaxed);
+            if batch.len() > MIN_BATCH_BYTES / 2 {
+                measured_at = started_at;
+            }
             limit_bytes = adjust_batch_limit(limit_bytes, batch.len(), started_at.elapsed());
         }
     }

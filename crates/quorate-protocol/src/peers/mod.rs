@@ -5,6 +5,7 @@
 mod clocks;
 mod health;
 mod latency;
+mod queueing_delay;
 mod report_order;
 mod router;
 pub(crate) mod timeouts;

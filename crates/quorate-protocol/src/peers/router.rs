@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ClockOffset;
 use super::health::select_healthy_parties;
+use super::queueing_delay::QueueingDelay;
 use super::timeouts::{
-    FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INITIAL_ROUND_TRIP_TIME,
+    FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INITIAL_ROUND_TRIP_TIME, MAX_SILENCE_EXTENSION,
     MIN_HEARTBEAT_INTERVAL, RELAY_DELAY, REPORT_ORDER_LIFETIME,
 };
 use crate::ids::{PartyId, PartySet};
@@ -41,6 +42,7 @@ pub struct LinkReport {
 #[derive(Clone, Copy, Default)]
 struct Peer {
     last_message_at: Option<Timestamp>,
+    queueing_delay: QueueingDelay,
     /// When the peer last had a direct route, or last lost an indirect one.
     reached_at: Timestamp,
     /// The latest report and the local time of its arrival.
@@ -68,6 +70,8 @@ pub(crate) struct Router {
     round_trip_times: Vec<Option<Duration>>,
     heartbeat_interval: Duration,
     next_heartbeat_at: Timestamp,
+    /// A change of the suspects advances at most one heartbeat per interval.
+    next_early_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
 }
 
@@ -136,6 +140,7 @@ impl Router {
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
             next_heartbeat_at: now,
+            next_early_heartbeat_at: now,
             last_event_at: now,
         }
     }
@@ -240,7 +245,7 @@ impl Router {
     /// Records that the link from `sender` works. Returns whether it was silent before.
     pub(crate) fn record_message(&mut self, now: Timestamp, sender: PartyId) -> bool {
         let previous_time = self.peers[sender.to_index()].last_message_at.replace(now);
-        previous_time.is_none_or(|time| !self.is_recent(now, time))
+        previous_time.is_none_or(|time| !self.is_recent(now, sender, time))
     }
 
     /// Records that the connection to `peer` closed, which is faster than a timeout. The report of
@@ -248,7 +253,7 @@ impl Router {
     pub(crate) fn record_disconnect(&mut self, peer: PartyId) {
         let was_heard = self.get_heard_parties(self.last_event_at).contains(peer);
         let peer = &mut self.peers[peer.to_index()];
-        peer.last_message_at = None;
+        (peer.last_message_at, peer.queueing_delay) = Default::default();
         if was_heard && let Some((_, received_at)) = &mut peer.report {
             *received_at = Timestamp::default();
         }
@@ -262,11 +267,14 @@ impl Router {
         reports: &[LinkReport],
     ) {
         let heard_parties = self.get_heard_parties(now);
-        let was_frozen = self.is_recent(now, self.view.resumed_at);
+        let was_frozen = self.is_recent(now, self.party, self.view.resumed_at);
         for mut report in (reports.iter().copied()).filter(|report| report.party != self.party) {
             let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
                 continue;
             };
+            if report.party == sender {
+                peer.queueing_delay.record_heartbeat(now, report.time);
+            }
             if let Some(time_ms) = report.round_trip_ms {
                 (self.onward_round_trips_ms).insert((sender, report.party), time_ms);
             }
@@ -312,6 +320,9 @@ impl Router {
             suspects: self.suspects,
             round_trip_ms: None,
         };
+        if self.is_link_backlogged(receiver) {
+            return vec![own_report];
+        }
         let receiver_report = self.get_report(now, receiver);
         let direct_parties = receiver_report
             .map(|report| report.heard_parties)
@@ -327,6 +338,12 @@ impl Router {
                 ..report
             });
         std::iter::once(own_report).chain(other_reports).collect()
+    }
+
+    /// Returns whether this party or `peer` is a standby whose link has no capacity for n reports per heartbeat.
+    fn is_link_backlogged(&self, peer: PartyId) -> bool {
+        self.peers[peer.to_index()].queueing_delay.get_delay() > self.heartbeat_interval / 2
+            && !(self.view.standbys & PartySet::from_iter([self.party, peer])).is_empty()
     }
 
     /// Recomputes the shortest paths from this party.
@@ -396,8 +413,11 @@ impl Router {
         let parties = PartySet::with_all(self.peers.len());
         let responsive_parties = self.responsive_peers | PartySet::from_iter([self.party]);
         let suspects = (parties - responsive_parties) | slow_parties;
-        if std::mem::replace(&mut self.suspects, suspects) != suspects {
+        if std::mem::replace(&mut self.suspects, suspects) != suspects
+            && now >= self.next_early_heartbeat_at
+        {
             self.next_heartbeat_at = now;
+            self.next_early_heartbeat_at = now + self.heartbeat_interval;
         }
         let reports = parties.iter().flat_map(|party| self.get_report(now, party));
         let reports: Vec<_> = reports
@@ -452,7 +472,7 @@ impl Router {
         let is_heard = |party: &PartyId| {
             self.peers[party.to_index()]
                 .last_message_at
-                .is_some_and(|time| self.is_recent(now, time))
+                .is_some_and(|time| self.is_recent(now, *party, time))
         };
         PartySet::with_all(self.peers.len())
             .iter()
@@ -462,11 +482,16 @@ impl Router {
 
     fn get_report(&self, now: Timestamp, party: PartyId) -> Option<LinkReport> {
         let (report, received_at) = self.peers[party.to_index()].report?;
-        self.is_recent(now, received_at).then_some(report)
+        self.is_recent(now, party, received_at).then_some(report)
     }
 
-    fn is_recent(&self, now: Timestamp, time: Timestamp) -> bool {
-        now - time <= self.heartbeat_interval * SILENT_INTERVAL_COUNT
+    /// Returns whether `party` is not silent yet, if it was last heard at `time`. Each return from
+    /// silence makes both ends repeat messages, which would keep a backlogged link saturated.
+    fn is_recent(&self, now: Timestamp, party: PartyId, time: Timestamp) -> bool {
+        let extension = 2 * self.peers[party.to_index()].queueing_delay.get_delay();
+        now - time
+            <= self.heartbeat_interval * SILENT_INTERVAL_COUNT
+                + extension.min(MAX_SILENCE_EXTENSION)
     }
 }
 

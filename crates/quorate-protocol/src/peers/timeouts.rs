@@ -13,6 +13,8 @@ pub(super) const HEARTBEAT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(
 pub(super) const RELAY_DELAY: Duration = Duration::from_millis(600);
 /// A report is ignored if it precedes a known one by at most this long.
 pub(super) const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
+/// A peer may be silent for twice the queueing delay of its last heartbeat longer, up to this much.
+pub(super) const MAX_SILENCE_EXTENSION: Duration = Duration::from_secs(4);
 /// A longer gap between two events means that this process was frozen.
 pub(super) const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 /// A party stays suspect for this long after it was last late, so that it does not flap.

@@ -4,12 +4,32 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::key::RegisterKey;
+use crate::context::Context;
+use crate::ids::PartySet;
 use crate::time::Timestamp;
 
 /// A quorum of responsive peers decides within this time, also under load.
 const SPARE_VOTE_DELAY: Duration = Duration::from_secs(2);
 /// Applies while too few peers respond. A saturated link can cause that for a moment.
 const NEEDED_VOTE_DELAY: Duration = Duration::from_millis(600);
+
+/// What a standby adds to its timeouts. The others decide without it, and their votes reach it late.
+const STANDBY_DELAY: Duration = Duration::from_secs(4);
+/// In a larger cluster, the votes on one job's inputs would occupy 1 Mbit/s for seconds.
+const MAX_SMALL_PARTY_COUNT: usize = 13;
+
+/// Returns how much later than other parties this one repeats votes and starts ballots.
+pub(super) fn get_standby_delay(context: &Context) -> Duration {
+    STANDBY_DELAY * u32::from(list_spared_parties(context).contains(context.party))
+}
+
+/// Returns the standbys of a large cluster, which pull decisions instead of receiving all votes.
+pub(super) fn list_spared_parties(context: &Context) -> PartySet {
+    match context.peers.len() < MAX_SMALL_PARTY_COUNT {
+        true => PartySet::default(),
+        false => context.peer_view.standbys,
+    }
+}
 
 #[derive(Default)]
 pub(super) struct VoteDelay {

@@ -12,6 +12,7 @@ use super::log::{Entry, Subject};
 use super::message::{Body, split_pages};
 use super::records::RecordName;
 use super::vote::{Proposal, Vote};
+use super::vote_delay::{get_standby_delay, list_spared_parties};
 use super::{RegisterEvent, Registers};
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
@@ -158,8 +159,9 @@ impl Registers {
             return;
         }
         let has_quorum = self.get_responsive_quorum(context).is_some();
-        let queueing_time =
-            scale_timeout(BALLOT_QUEUEING_TIME, context.peers.len() + 1) - BALLOT_QUEUEING_TIME;
+        let queueing_time = scale_timeout(BALLOT_QUEUEING_TIME, context.peers.len() + 1)
+            - BALLOT_QUEUEING_TIME
+            + get_standby_delay(context);
         let mut retries = Vec::new();
         for (
             key,
@@ -220,6 +222,10 @@ impl Registers {
         is_retry: bool,
     ) {
         votes.retain(|(key, _)| !self.vote_delay.delay_vote(context.now, key));
+        let receivers = match is_retry {
+            true => receivers,
+            false => receivers - list_spared_parties(context),
+        };
         for votes in split_pages(votes) {
             let delivery = select_delivery(votes.iter().map(|(_, vote)| get_value_length(vote)));
             self.send_body(

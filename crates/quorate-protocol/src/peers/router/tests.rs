@@ -262,3 +262,27 @@ fn party_that_reports_itself_is_a_standby_only_while_the_others_are_a_quorum() {
     });
     assert_eq!(counts, [1, 0]);
 }
+
+#[test]
+fn peer_behind_a_growing_queue_stays_responsive_until_it_stops() {
+    let (mut receiver, mut sender) = (create_router(0), create_router(1));
+    let mut now = START;
+    // Heartbeats that were sent 100 ms apart arrive up to 1.4 s apart.
+    for (index, gap_ms) in (0..).zip([0, 300, 600, 1400, 5000]) {
+        for _ in 0..gap_ms / 100 {
+            now = now + Duration::from_millis(100);
+            receiver.advance_time(now);
+        }
+        receiver.update_routes(now);
+        let is_responsive = receiver.get_responsive_peers().contains(PartyId(1));
+        assert_eq!(is_responsive, (1..5000).contains(&gap_ms), "{gap_ms} ms");
+        let sent_at = START + Duration::from_millis(100) * index;
+        sender.record_message(sent_at, PartyId(0));
+        receiver.record_message(now, PartyId(1));
+        receiver.handle_heartbeat(
+            now,
+            PartyId(1),
+            &sender.build_heartbeat(sent_at, PartyId(0)),
+        );
+    }
+}
