@@ -165,7 +165,7 @@ fn count_dealt_bytes(fault: FaultKind, faulty_count: u8) -> TestResult<u64> {
         },
         ..build_open_job(Duration::from_secs(60))
     });
-    simulation.run_for(Duration::from_secs(6));
+    simulation.run_for(Duration::from_secs(8));
     let statistics = simulation.get_statistics(PartyId(0));
     let statistics = statistics.expect("party 0 runs").engine;
     assert_eq!(
@@ -185,4 +185,21 @@ fn dealings_are_only_as_long_as_the_number_of_absent_or_slow_dealers_requires() 
     }
     // Their corrections outlast the run, and no claim waits for them.
     count_dealt_bytes(FaultKind::SlowUplink, 5).map(drop)
+}
+
+#[test]
+fn nobody_asks_a_spare_dealer_on_a_slow_uplink_to_repeat_its_dealings() -> TestResult {
+    let mut simulation = start_cluster(build_config(16), 1)?;
+    simulation.start_fault(FaultKind::SlowUplink, select_parties([0]));
+    let mut job = build_open_job(Duration::from_secs(60));
+    job.shape.counterparty_count = 2000;
+
+    simulation.start_job(job);
+    simulation.run_for(Duration::from_secs(20));
+    let [slow_bytes, fast_bytes] = [0, 1].map(|index| {
+        let statistics = simulation.get_statistics(PartyId(index));
+        statistics.expect("the party runs").engine.dealt_sent_bytes
+    });
+    assert!(slow_bytes <= fast_bytes, "party 0 repeated its dealings");
+    Ok(())
 }

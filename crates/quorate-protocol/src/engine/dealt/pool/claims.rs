@@ -138,6 +138,9 @@ impl SegmentPool {
         let Some(entry) = self.entries.get_mut(&id) else {
             return;
         };
+        if !claim.dealers.contains(context.party) && entry.selection.is_dealer_late(context.party) {
+            self.late_at.get_or_insert(context.now);
+        }
         let part_count = entry.parts.len();
         entry.set_dealers(claim.dealers);
         let used_count = entry.parts.len() * usize::from(claim.dealers.contains(context.party));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::entry::Entry;
+use super::entry::{Entry, Part};
 use super::{PoolBody, PoolOutput, SegmentPool};
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
@@ -17,6 +17,9 @@ use crate::peers::timeouts::CORRECTION_TIMEOUT;
 use crate::retry::Backoff;
 
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(12);
+
+/// A dealer that is late for a claim has this long to deliver its other dealings of the job.
+const LATE_DEALING_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl SegmentPool {
     /// Asks `peer` for the corrections that may have been lost on its link.
@@ -58,6 +61,9 @@ impl SegmentPool {
             && part.held.insert(dealer)
         {
             part.corrections.insert(dealer, correction);
+            if id.index == 0 && part.held.len() <= context.parameters.get_quorum_size() {
+                entry.collection.get_or_insert(context.now..context.now).end = context.now;
+            }
             if dealer != context.party {
                 entry.received_at = context.now;
             }
@@ -220,12 +226,22 @@ impl SegmentPool {
         if self.is_dealing || self.entries.values().any(is_extracting) {
             self.active_at = now;
         }
+        // The answers would compete with the bank's clients for a slow link.
+        if context.peer_view.standbys.contains(context.party) {
+            return;
+        }
         let mut requests = Vec::new();
         for (&id, entry) in &mut self.entries {
-            let is_needed = (self.consumer.is_admitted && self.window.contains(&id))
-                || (entry.dealers.is_some()
-                    && id.stage_index >= self.consumer.stage_index
-                    && self.consumer.handoff_stages.contains(&id.stage_index));
+            let last_part = &entry.parts[entry.active_part_count - 1];
+            let has_enough_dealers = entry.dealers.is_none()
+                && !self.window[..self.claimed_count].contains(&id)
+                && entry.list_holdings()[entry.active_part_count - 1].len()
+                    >= last_part.dealer_count;
+            let is_needed =
+                (self.consumer.is_admitted && self.window.contains(&id) && !has_enough_dealers)
+                    || (entry.dealers.is_some()
+                        && id.stage_index >= self.consumer.stage_index
+                        && self.consumer.handoff_stages.contains(&id.stage_index));
             let missing = list_missing_corrections(id, entry, context.peers);
             if !is_needed || missing.is_empty() {
                 continue;
@@ -262,6 +278,28 @@ impl SegmentPool {
         for (request, dealers) in requests {
             let receivers = dealers & context.responsive_peers;
             self.send_control(context, receivers, request);
+        }
+    }
+
+    /// Frees a slow link of the dealings that no claim depends on. Receivers that need them ask again.
+    pub(super) fn cancel_late_corrections(&mut self, context: &mut Context) {
+        if (self
+            .late_at
+            .take_if(|time| context.now - *time >= LATE_DEALING_TIMEOUT))
+        .is_some()
+        {
+            for (&id, entry) in self
+                .entries
+                .iter()
+                .filter(|(_, entry)| entry.dealers.is_none())
+            {
+                let is_old = |part: &&Part| {
+                    part.dealt_at
+                        .is_some_and(|time| context.now - time >= LATE_DEALING_TIMEOUT / 2)
+                };
+                let old_count = entry.parts.iter().take_while(is_old).count();
+                self.cancel_corrections(context, context.peers, id, 0..old_count);
+            }
         }
     }
 

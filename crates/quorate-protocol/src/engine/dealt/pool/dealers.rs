@@ -17,6 +17,12 @@ use crate::time::Timestamp;
 const ANNOUNCEMENT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(1);
 const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The longest time that load adds to the wait for slow dealers.
+const MAX_DEALER_WAIT: Duration = Duration::from_secs(4);
+
+/// What an open job adds to that wait.
+const OPEN_JOB_DEALER_WAIT: Duration = Duration::from_secs(1);
+
 /// What a party knows and has said about the dealings of one segment.
 #[derive(Default)]
 pub(super) struct Selection {
@@ -36,6 +42,12 @@ pub(super) struct Selection {
 impl Selection {
     pub(crate) fn clear_holdings(&mut self) {
         self.holdings.clear();
+    }
+
+    /// Returns whether over a third of the announcements lack `dealer`. Another third needs no correction.
+    pub(super) fn is_dealer_late(&self, dealer: PartyId) -> bool {
+        let holdings = self.holdings.values();
+        3 * holdings.filter(|parts| !parts[0].contains(dealer)).count() > self.holdings.len()
     }
 
     /// Returns true once per `timeout` for which `progress` has not changed.
@@ -150,7 +162,10 @@ impl SegmentPool {
     /// Activates as many parts of each unclaimed segment as the preferred dealers need to fill it.
     pub(super) fn activate_needed_parts(&mut self, context: &JobContext) {
         let is_extensible = |entry: &Entry| entry.active_part_count < entry.parts.len();
-        if !self.entries.values().any(is_extensible) {
+        // Behind a slow link, peers only seem to be absent.
+        if !self.entries.values().any(is_extensible)
+            || context.peer_view.standbys.contains(context.party)
+        {
             return;
         }
         let dealers = self.find_preferred_dealers(context);
@@ -158,6 +173,7 @@ impl SegmentPool {
             let part_count = entry.count_needed_parts(dealers.len());
             if context.is_quorum(dealers) && part_count > entry.active_part_count {
                 entry.active_part_count = part_count;
+                tracing::debug!(part_count, "dealers are absent");
                 (self.active_at, self.is_changed) = (context.now, true);
             }
         }
@@ -222,7 +238,12 @@ impl SegmentPool {
             let Some((dealers, holder_count)) = claim else {
                 let progress = count_quorum_holdings(&holdings, quorum_size);
                 let first_parts = select_part(&holdings, 0);
-                let timeout = context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT);
+                // Under load, the remaining dealers take about as long as the first 2t+1.
+                let collection_time = (entry.collection.as_ref())
+                    .map_or(Duration::ZERO, |times| times.end - times.start);
+                let timeout = context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT)
+                    + collection_time.min(MAX_DEALER_WAIT)
+                    + OPEN_JOB_DEALER_WAIT * u32::from(consumer.limit_bytes.is_some());
                 entry.selection.viable_since = None;
                 if entry.active_part_count < entry.parts.len()
                     && entry.selection.poll_stall(now, progress, timeout)
@@ -231,6 +252,7 @@ impl SegmentPool {
                     })
                 {
                     entry.active_part_count = 1 + index.max(entry.active_part_count);
+                    tracing::debug!(id.stage_index, entry.active_part_count, "dealers are slow");
                     (self.active_at, self.is_changed) = (now, true);
                 }
                 continue;

@@ -1,6 +1,7 @@
 //! One segment at one party.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +21,8 @@ pub(crate) struct Entry {
     pub(super) active_part_count: usize,
     /// When the last correction of a peer arrived.
     pub(super) received_at: Timestamp,
+    /// The times at which this party got the first correction, and had the first part of 2t+1 dealings.
+    pub(super) collection: Option<Range<Timestamp>>,
     pub(super) is_extracted: bool,
     /// Whether the statistics count the segment as incomplete.
     pub(super) is_counted: bool,
@@ -63,6 +66,7 @@ impl Entry {
             parts: dealer_counts.enumerate().map(create_part).collect(),
             active_part_count: 1,
             received_at: Timestamp::default(),
+            collection: None,
             is_extracted: false,
             is_counted: false,
             selection: Selection::default(),

@@ -124,6 +124,8 @@ pub(crate) struct SegmentPool {
     /// When dealing last made progress, here or at a peer.
     active_at: Timestamp,
     next_announcement_at: Timestamp,
+    /// When a claim was decided before a quorum had this party's dealing.
+    late_at: Option<Timestamp>,
 }
 
 impl SegmentPool {
@@ -146,6 +148,7 @@ impl SegmentPool {
             is_changed: false,
             active_at: Timestamp::default(),
             next_announcement_at: Timestamp::default(),
+            late_at: None,
         }
     }
 
@@ -241,6 +244,7 @@ impl SegmentPool {
         self.activate_needed_parts(context);
         self.select_dealers(context);
         self.request_corrections(context);
+        self.cancel_late_corrections(context);
     }
 
     /// Applies a peer's message. [`Self::advance_state`] must follow.
