@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_circuit::stage::{InputId, InputSource};
@@ -10,6 +9,7 @@ use quorate_circuit::stage::{InputId, InputSource};
 use super::bundle::BundleCodec;
 use super::claim::{DealerInputs, Offer};
 use super::holdings::{Holding, Holdings};
+use super::spare_dealers::SpareDealers;
 use crate::bundle::BundleError;
 use crate::content::{Content, ContentId};
 use crate::context::Context;
@@ -17,10 +17,7 @@ use crate::entropy::Entropy;
 use crate::evaluation::InputShares;
 use crate::ids::{Digest, PartyId, PartySet};
 use crate::job_order::Priority;
-use crate::time::{Timestamp, scale_timeout};
-
-/// While a generation has no claim, one more party deals after each such interval.
-const SPARE_DEALER_INTERVAL: Duration = Duration::from_secs(2);
+use crate::time::Timestamp;
 
 /// The output of a compute task of one generation.
 pub struct TaskOutput {
@@ -41,7 +38,7 @@ enum BundleState {
 
 pub(super) struct Generation {
     codec: BundleCodec,
-    started_at: Timestamp,
+    pub spare_dealers: SpareDealers,
     priority: Priority,
     /// `None` once this party has dealt.
     entropy: Option<Entropy>,
@@ -63,7 +60,7 @@ impl Generation {
     ) -> Self {
         Self {
             codec,
-            started_at: now,
+            spare_dealers: SpareDealers::new(now),
             priority,
             entropy: Some(entropy),
             is_claimed: false,
@@ -97,11 +94,8 @@ impl Generation {
             let is_preferred = preferred_dealers.contains(party);
             (!is_preferred, party.to_index() < first_index)
         });
-        // A due job waits for no dealer, whichever parties are about to fail.
-        let slack = parameters.party_count - parameters.get_quorum_size();
-        let spare_interval = scale_timeout(SPARE_DEALER_INTERVAL, parameters.party_count);
-        let spare_count = slack * usize::from(priority.is_due())
-            + (context.now - self.started_at).div_duration_f32(spare_interval) as usize;
+        let spare_count =
+            (self.spare_dealers).count_dealers(context.now, parameters, priority.is_due());
         if (order.iter().take(dealer_count + spare_count)).any(|&party| party == context.party) {
             self.deal_bundle(context);
         }
@@ -133,14 +127,8 @@ impl Generation {
         Some(offers)
     }
 
-    /// Restarts the timer of the spare dealers, if an open job's bundles are only queued behind others.
-    pub(crate) fn postpone_spare_dealers(&mut self, now: Timestamp) {
-        let mut other_bundles =
-            (self.bundles.iter()).filter(|(dealer, _)| **dealer != self.codec.party);
-        let is_queued = other_bundles.all(|(_, (_, state))| matches!(state, BundleState::Fetching));
-        if is_queued && !self.priority.is_due() {
-            self.started_at = now;
-        }
+    pub(crate) fn get_priority(&self) -> Priority {
+        self.priority
     }
 
     /// Fetches the claimed `offers`, and drops all other bundles.

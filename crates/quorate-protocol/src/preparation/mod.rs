@@ -9,6 +9,7 @@ mod claim;
 mod demand;
 mod generation;
 mod holdings;
+mod spare_dealers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -156,10 +157,12 @@ impl Preparations {
 
     /// Applies a blob that the content store has loaded.
     pub(crate) fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
-        let mut generations = self.generations.values_mut();
-        if generations.any(|generation| generation.open_blob(context, digest, data)) {
-            for generation in self.generations.values_mut() {
-                generation.postpone_spare_dealers(context.now);
+        let opened = self.generations.values_mut().find_map(|generation| {
+            (generation.open_blob(context, digest, data)).then(|| generation.get_priority())
+        });
+        for generation in self.generations.values_mut() {
+            if opened.is_some_and(|priority| priority <= generation.get_priority()) {
+                generation.spare_dealers.record_progress(context.now);
             }
         }
     }
@@ -194,6 +197,7 @@ impl Preparations {
             content,
             view,
             unused_generations: std::mem::take(&mut self.generations),
+            unclaimed_bytes: 0,
         };
         for demand in demands {
             let mut job = (previous_jobs.remove(&demand.position.job)).unwrap_or_default();
@@ -314,6 +318,8 @@ impl Preparations {
         }
         let mut generation = self.take_generation(pass, demand, binding);
         generation.is_optional = is_optional;
+        generation.spare_dealers.record_queue(pass.unclaimed_bytes);
+        pass.unclaimed_bytes += demand.program.size_bytes;
         let (dealers, priority) = (pass.view.preferred_dealers, demand.position.priority);
         let offers = generation.collect_offers(
             pass.context,
@@ -410,4 +416,6 @@ struct Pass<'a, 'b> {
     view: &'a ClusterView,
     /// The generations that no job has asked for so far.
     unused_generations: BTreeMap<Digest, Generation>,
+    /// The size of the preparations so far that have no claim.
+    unclaimed_bytes: usize,
 }
