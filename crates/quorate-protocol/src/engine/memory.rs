@@ -8,11 +8,13 @@ use crate::evaluation::PreparedMasks;
 use crate::ids::JobDigest;
 use crate::job_order::{JobPosition, Priority};
 
-/// Work starts this far below the limit at which it is discarded, so that it is rarely repeated.
-const HEADROOM_PERCENT: usize = 12;
+/// Work starts only within this limit, so that it is rarely discarded at the full budget.
+const START_PERCENT: usize = 88;
 /// The limit for bundles and prepared values, and that at which an earlier job displaces them.
 const PREPARATION_PERCENT: usize = 50;
 const DISPLACEMENT_PERCENT: usize = 56;
+/// The stage that prepares an open job starts only while all stages stay within this limit.
+const BACKGROUND_PERCENT: usize = 20;
 const PREPARED_MASK_PERCENT: usize = 17;
 /// The limit for the segments of open jobs.
 const STOCK_PERCENT: usize = 25;
@@ -82,8 +84,10 @@ impl MemoryBudget {
             // Waiting stages take all memory that becomes free, so an earlier job uses the headroom.
             let limit_percent = match (position.priority, self.admission.first_waiting) {
                 (Priority::Upcoming(_), _) if demands[0].0.priority.is_due() => 0,
-                (_, Some(waiting)) => 100 * usize::from(position < waiting),
-                (_, None) => 100 - HEADROOM_PERCENT,
+                (_, Some(waiting)) if waiting.priority.is_due() => {
+                    100 * usize::from(position < waiting)
+                }
+                _ => START_PERCENT,
             };
             let is_admitted = match is_started(&position) {
                 _ if self.preparations.is_empty() => true,
@@ -114,13 +118,18 @@ impl MemoryBudget {
 
     /// Returns whether the stage of the next job in the order fits. The first always does.
     pub(crate) fn admit_stage(&mut self, demand: MemoryDemand) -> bool {
-        // The preparation of an open job leaves room for the uploads.
-        let headroom_count =
-            usize::from(!demand.is_evaluating) + usize::from(!demand.position.priority.is_due());
-        let limit_bytes = self.get_share_bytes(100 - headroom_count * HEADROOM_PERCENT);
-        let is_admitted = self.admission.job_count == 0
-            || (self.get_used_bytes() + demand.size_bytes <= limit_bytes
-                && (demand.is_evaluating || !self.has_waiting_stage()));
+        let total_bytes = self.get_used_bytes() + demand.size_bytes;
+        let stage_bytes = self.admission.admitted_bytes + demand.size_bytes;
+        let is_admitted = match demand.is_evaluating {
+            _ if self.admission.job_count == 0 => true,
+            true => total_bytes <= self.budget_bytes,
+            false => {
+                !self.has_waiting_stage()
+                    && total_bytes <= self.get_share_bytes(START_PERCENT)
+                    && (demand.position.priority.is_due()
+                        || stage_bytes <= self.get_share_bytes(BACKGROUND_PERCENT))
+            }
+        };
         if is_admitted {
             self.admission.job_count += 1;
             self.admission.admitted_bytes += demand.size_bytes;
@@ -295,6 +304,25 @@ mod tests {
             let expected_bytes = size_bytes + 25 + 25 * usize::from(is_kept);
             assert_eq!(budget.get_used_bytes(), expected_bytes);
         }
+    }
+
+    #[test]
+    fn open_jobs_compute_in_a_fifth_of_the_budget_while_later_ones_get_their_bundles() {
+        let mut budget = create_budget();
+        let positions = [0, 1, 2, 3].map(|index| JobPosition {
+            priority: Priority::Open(Timestamp(0)),
+            ..JobPosition::from_index(index)
+        });
+        let admissions = [0, 1, 2].map(|index| {
+            budget.admit_stage(MemoryDemand {
+                position: positions[index],
+                size_bytes: 10,
+                is_evaluating: false,
+            })
+        });
+        assert_eq!(admissions, [true, true, false]);
+        budget.admit_preparations(&positions.map(|position| (position, 10)), 0);
+        assert!(!budget.is_preparation_waiting(positions[3].job));
     }
 
     #[test]
