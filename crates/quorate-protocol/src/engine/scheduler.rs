@@ -120,6 +120,12 @@ impl Scheduler {
             let demand = job.get_memory_demand(context);
             let is_admitted =
                 demand.is_some_and(|demand| context.engine.memory.admit_stage(demand));
+            let position = job.state.assignment.position;
+            if !is_admitted
+                && (demand.is_some() || context.engine.memory.is_preparation_waiting(position.job))
+            {
+                job.state.postpone_rank(context.get_wall_time());
+            }
             if is_admitted != job.state.is_admitted {
                 job.set_admitted(context, is_admitted);
                 job.advance_state(context);

@@ -19,6 +19,7 @@ use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::evaluation::PreparedMasks;
 use crate::ids::{PartySet, PlanDigest};
+use crate::time::Timestamp;
 
 /// In the job order, a stage of this size counts as much as one layer. A large stage therefore
 /// yields to smaller ones, but only to those that are due a bounded time after it.
@@ -144,6 +145,15 @@ impl JobState {
         };
         let run = self.phase.get_run_mut();
         (view, run, &mut self.commit, &mut self.committee)
+    }
+
+    /// Ranks a job that has waited for memory until `now` from that time on. Otherwise its first layers
+    /// would go before the last layers of the jobs that were admitted long before it.
+    pub(crate) fn postpone_rank(&mut self, now: Timestamp) {
+        let is_unstarted = (self.phase.get_run()).is_some_and(|run| run.get_opened_count() == 0);
+        if is_unstarted && self.rank_per_layer > 0 {
+            self.assignment.due_at = self.assignment.due_at.max(now);
+        }
     }
 
     pub(crate) fn get_channel(&self) -> Channel {
