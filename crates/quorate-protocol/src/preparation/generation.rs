@@ -230,6 +230,13 @@ impl Generation {
                 let bundle = self.bundles.get_mut(&opened.dealer);
                 if let Some((_, state)) = bundle.filter(|(offer, _)| *offer == opened) {
                     *state = BundleState::Held(parts);
+                    // No peer can use a blob that was dealt to this party alone.
+                    if self.codec.keys.parameters.is_dealt
+                        && opened.dealer != context.party
+                        && let Some(blob) = get_blob(&self.blobs, opened.dealer, context.party)
+                    {
+                        content.drop_volatile_blob(context, blob.digest);
+                    }
                 }
             }
             // The blob has the offered digest, so another copy would fail too. Other dealers step in.
