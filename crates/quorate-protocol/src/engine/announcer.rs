@@ -8,11 +8,14 @@ use crate::ids::PlanDigest;
 use crate::peers::timeouts::FULL_ANNOUNCEMENT_INTERVAL;
 use crate::time::Timestamp;
 
+/// A standby repeats its progress this many times less often, because its link may be slow.
+const STANDBY_INTERVAL_FACTOR: u32 = 5;
+
 /// What this party has announced last.
 #[derive(Default)]
 pub(crate) struct Announcer {
     progress: BTreeMap<PlanDigest, Progress>,
-    next_full_at: Timestamp,
+    last_full_at: Option<Timestamp>,
     next_layer_at: Timestamp,
 }
 
@@ -23,10 +26,16 @@ impl Announcer {
     }
 
     /// Returns whether everything is to be announced now.
-    pub(crate) fn poll_full_announcement(&mut self, now: Timestamp) -> bool {
-        let is_due = now >= self.next_full_at;
+    pub(crate) fn poll_full_announcement(&mut self, now: Timestamp, is_standby: bool) -> bool {
+        let factor = if is_standby {
+            STANDBY_INTERVAL_FACTOR
+        } else {
+            1
+        };
+        let is_due = (self.last_full_at)
+            .is_none_or(|time| now - time >= FULL_ANNOUNCEMENT_INTERVAL * factor);
         if is_due {
-            self.next_full_at = now + FULL_ANNOUNCEMENT_INTERVAL;
+            self.last_full_at = Some(now);
         }
         is_due
     }
@@ -83,6 +92,17 @@ mod tests {
             let jobs = vec![(PlanDigest(Digest([0; 32])), progress)];
             !(announcer.select_plans(now, jobs, false, Duration::from_millis(2))).is_empty()
         })
+    }
+
+    #[test]
+    fn standby_repeats_its_progress_less_often() {
+        let mut announcer = Announcer::default();
+        let repetitions = [(0, false), (1, true), (4, true), (5, true), (6, false)].map(
+            |(seconds, is_standby)| {
+                announcer.poll_full_announcement(Timestamp(seconds * 1_000_000), is_standby)
+            },
+        );
+        assert_eq!(repetitions, [true, false, false, true, true]);
     }
 
     #[test]

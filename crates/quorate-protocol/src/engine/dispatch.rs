@@ -123,7 +123,8 @@ impl Engine {
 
     fn announce_progress(&mut self, context: &mut Context) {
         let (now, peers, resources) = (context.now, context.peers, &mut self.resources);
-        let is_full = self.announcer.poll_full_announcement(now);
+        let is_standby = context.peer_view.standbys.contains(context.party);
+        let is_full = self.announcer.poll_full_announcement(now, is_standby);
         if is_full {
             if resources.faults.has_findings(context.party) {
                 resources.faults.send_report(context, peers);
