@@ -91,6 +91,12 @@ impl Outgoing {
         (self.storing_parties & self.receivers).len()
     }
 
+    /// Returns whether `parties` can complete the required receipts.
+    pub(super) fn can_finish_with(&self, parties: PartySet) -> bool {
+        (self.storing_parties | (self.get_pending_receivers() & parties)).len()
+            >= self.required_count
+    }
+
     /// Returns when the required receipts had arrived, or could no longer arrive.
     pub(super) fn get_finish_time(&self) -> Option<Timestamp> {
         self.finished_at
@@ -100,11 +106,14 @@ impl Outgoing {
         self.finished_at.is_some()
     }
 
-    /// Returns whether the transfer lacks receipts, and a receiver without an outcome lacks bytes.
-    pub(super) fn needs_link(&self) -> bool {
+    /// Returns whether the transfer lacks receipts, and one of `reachable_parties` without an outcome lacks bytes.
+    pub(super) fn needs_link(&self, reachable_parties: PartySet) -> bool {
         let lacks_bytes =
             |party| self.get_confirmed_bytes(party) < self.get_payload(party).len() as u64;
-        !self.is_finished() && self.get_pending_receivers().iter().any(lacks_bytes)
+        !self.is_finished()
+            && (self.get_pending_receivers() & reachable_parties)
+                .iter()
+                .any(lacks_bytes)
     }
 
     /// Returns whether any one copy serves every party.

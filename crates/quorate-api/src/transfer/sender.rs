@@ -1,5 +1,6 @@
 //! Sends bundles to the parties, oldest first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +31,8 @@ const SHARE_RATE_TOLERANCE: Duration = Duration::from_millis(500);
 const MAX_LINGERING_BYTES: u64 = 512 << 20;
 /// Explicit shares are expensive to repair, so they are sent until no copy has grown for this long.
 const SHARE_LINGER_DURATION: Duration = Duration::from_secs(10);
+/// A party's report of a saturated link holds for this long.
+const SATURATION_REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
 /// What the owner of a [`Sender`] has to do. The ranges for one party must share a FIFO queue.
 #[derive(Debug)]
@@ -50,6 +53,9 @@ pub struct Sender {
     confirmed_bytes: u64,
     /// While explicit shares lack receipts, when their confirmed bytes no longer prove a fast link.
     saturated_at: Option<Timestamp>,
+    /// The parties that have reported a saturated link, with the time of the report.
+    saturated_parties: BTreeMap<PartyId, Timestamp>,
+    reachable_parties: PartySet,
     outputs: Vec<Output>,
 }
 
@@ -64,6 +70,8 @@ impl Sender {
             started_count: 0,
             confirmed_bytes: 0,
             saturated_at: None,
+            saturated_parties: BTreeMap::new(),
+            reachable_parties: PartySet::default(),
             outputs: Vec::new(),
         }
     }
@@ -122,7 +130,10 @@ impl Sender {
         match self.strategy {
             Strategy::Direct => {
                 self.saturated_at.is_some_and(|time| now >= time)
-                    && self.transfers.iter().any(Outgoing::needs_link)
+                    && self
+                        .transfers
+                        .iter()
+                        .any(|entry| entry.needs_link(self.reachable_parties))
             }
             _ => self.selector.is_link_saturated(now),
         }
@@ -149,6 +160,11 @@ impl Sender {
         status: &TransferStatus,
     ) {
         self.selector.record_answer(now, party, status);
+        if status.is_link_saturated {
+            self.saturated_parties.entry(party).or_insert(now);
+        } else {
+            self.saturated_parties.remove(&party);
+        }
         let Some(transfer) = self.transfers.iter_mut().find(|entry| entry.get_id() == id) else {
             return;
         };
@@ -200,6 +216,12 @@ impl Sender {
         self.update_route(now, reachable_parties);
         self.transfers.sort_by_key(|entry| entry.get_sort_key(now));
         let reachable: PartySet = reachable_parties.iter().copied().collect();
+        self.reachable_parties = reachable;
+        let saturated: PartySet = (self.saturated_parties.iter())
+            .filter_map(|(&party, &time)| {
+                (now - time < SATURATION_REPORT_LIFETIME).then_some(party)
+            })
+            .collect();
         let oldest_index = self.transfers.iter().position(|entry| !entry.is_finished());
         self.saturated_at = oldest_index.map(|_| {
             let time = self.saturated_at.unwrap_or(now + SHARE_RATE_TOLERANCE);
@@ -209,6 +231,11 @@ impl Sender {
         let mut window_usage = [0; u8::MAX as usize + 1];
         for (index, transfer) in self.transfers.iter_mut().enumerate() {
             let mut parties = match self.route {
+                Route::Direct
+                    if transfer.is_shared() && transfer.can_finish_with(reachable - saturated) =>
+                {
+                    transfer.get_pending_receivers() - saturated
+                }
                 Route::Direct | Route::Fallback => transfer.get_pending_receivers(),
                 Route::Probe(parties) if Some(index) == oldest_index => parties,
                 Route::Through(party) if transfer.is_finished() && transfer.was_deferred() => {
@@ -390,5 +417,61 @@ fn fill_window(
         } else {
             ranges.push((PartySet::from_iter([party]), range));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_types::ids::Digest;
+
+    use super::*;
+
+    const START: Timestamp = Timestamp(1_000_000);
+    const PARTIES: [PartyId; 4] = [PartyId(0), PartyId(1), PartyId(2), PartyId(3)];
+
+    fn start_transfer(payload_count: usize) -> (Sender, TransferId) {
+        let id = TransferId {
+            header: Digest::default(),
+            bank: PARTIES[0],
+            job: "job".parse().unwrap(),
+        };
+        let mut sender = Sender::new(Strategy::Direct);
+        let payloads = vec![Bytes::from_static(b"data"); payload_count];
+        sender.add_transfer(id.clone(), payloads, PartySet::from_iter(PARTIES), 3);
+        (sender, id)
+    }
+
+    #[test]
+    fn a_saturated_party_gets_a_copy_only_if_the_quorum_may_need_it() {
+        let is_served = |delay, reachable_parties| {
+            let (mut sender, id) = start_transfer(1);
+            let status = TransferStatus {
+                is_link_saturated: true,
+                ..TransferStatus::default()
+            };
+            sender.handle_status(START, PARTIES[3], &id, &status);
+            (sender.poll_outputs(START + delay, reachable_parties).iter()).any(
+                |output| matches!(output, Output::Send(parties, _) if parties.contains(PARTIES[3])),
+            )
+        };
+        assert!(!is_served(Duration::ZERO, &PARTIES[..]));
+        assert!(is_served(Duration::ZERO, &PARTIES[1..]));
+        assert!(is_served(SATURATION_REPORT_LIFETIME, &PARTIES[..]));
+    }
+
+    #[test]
+    fn shares_for_unreachable_parties_do_not_saturate_the_link() {
+        let (mut sender, id) = start_transfer(PARTIES.len());
+        let later = START + 2 * SHARE_RATE_TOLERANCE;
+        sender.poll_outputs(START, &PARTIES[..3]);
+        assert!(sender.is_link_saturated(later));
+        let status = TransferStatus {
+            received_bytes: 4,
+            ..TransferStatus::default()
+        };
+        for &party in &PARTIES[..3] {
+            sender.handle_status(START, party, &id, &status);
+        }
+        assert!(!sender.is_link_saturated(later));
     }
 }

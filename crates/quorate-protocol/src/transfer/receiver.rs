@@ -463,9 +463,11 @@ impl Receiver {
             .transfers
             .get(id)
             .map(|transfer| transfer.build_status(sender.get_progress(id)));
+        let is_link_saturated = !is_own && self.is_link_saturated(context.now);
         TransferStatus {
+            is_link_saturated,
             can_forward: self.list_reachable_peers(context).len() + 1 >= self.quorum_size
-                && (is_own || !self.is_link_saturated(context.now)),
+                && !is_link_saturated,
             queued_bytes: u64::from(is_own) * sender.get_queued_bytes(id),
             activity_bytes: bank.received_bytes + u64::from(is_own) * sender.get_confirmed_bytes(),
             ..status.unwrap_or_default()
