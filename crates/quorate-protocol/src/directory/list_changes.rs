@@ -162,3 +162,61 @@ pub(super) fn iter_carried_lists(plan: &Plan) -> impl Iterator<Item = ContentId>
         .filter_map(|record| Some(record.get_terms()?.rows?.list))
         .filter(|&list| Some(list) != plan.job.get_specification().counterparties)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::{Action, Outbox};
+    use crate::directory::fixture::{create_context, create_resources, get_job_id};
+    use crate::ids::encode_value;
+    use crate::message::TaskOutput;
+
+    fn encode_list(ids: &[&str]) -> Bytes {
+        encode_value(&Vec::from_iter(ids.iter().map(|id| (id, "", None::<&str>)))).into()
+    }
+
+    /// Compares `lists` for two jobs, and returns the number of removed counterparties.
+    fn count_removed(lists: [Bytes; 2]) -> Result<usize, JobFailure> {
+        let mut outbox = Outbox::default();
+        let context = &mut create_context(&mut outbox);
+        let content = &mut create_resources(context).content;
+        let rows = lists.each_ref().map(|data| InputRows {
+            list: ContentId::from_bytes(data),
+            sums_groups: false,
+        });
+        let ids = [0, 1].map(|number| get_job_id().with_occurrence(Some(number)));
+        let mut changes = ListChanges::default();
+        for index in 0..2 {
+            assert_eq!(
+                changes.request_change(context, content, &ids[index], rows),
+                Ok(None)
+            );
+            changes.handle_blob(context, rows[index].list.digest, &lists[index]);
+        }
+        let mut waiting_jobs = Vec::new();
+        while let Some(action) = context.outbox.poll_action() {
+            if let Action::Compute(task) = action
+                && let TaskOutput::Lists(lists) = (task.run)()
+            {
+                waiting_jobs.push(changes.install_change(*lists));
+            }
+        }
+        assert_eq!(waiting_jobs, [BTreeSet::from(ids.clone())]);
+        changes.remove_job(&ids[0]);
+        let change = changes.request_change(context, content, &ids[1], rows)?;
+        Ok(change.unwrap().removed_count)
+    }
+
+    #[test]
+    fn two_jobs_share_one_comparison_which_outlives_the_first_job() {
+        assert_eq!(
+            count_removed([encode_list(&["A", "B"]), encode_list(&["B"])]),
+            Ok(1)
+        );
+    }
+
+    #[test]
+    fn malformed_list_fails_the_job() {
+        assert!(count_removed([encode_list(&["A"]), Bytes::from_static(&[9])]).is_err());
+    }
+}

@@ -176,3 +176,65 @@ impl Relay {
         expired.map(|(origin, _)| origin)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::{Action, Outbox};
+    use crate::directory::fixture::{create_context, create_resources};
+
+    const CLIENT: ClientId = ClientId {
+        member: MemberId(4),
+        connection: 7,
+    };
+
+    fn create_relay() -> Relay {
+        let resources = create_resources(&mut create_context(&mut Outbox::default()));
+        Relay::new(resources.directory.get_roster().clone().into())
+    }
+
+    #[test]
+    fn response_reaches_the_client_with_the_id_of_its_sender() {
+        let payload = Payload::Response {
+            member: CLIENT.member,
+            nonce: 5,
+            body: Bytes::new(),
+        };
+        let message = RelayMessage {
+            connection: CLIENT.connection,
+            request_id: 1,
+            payload,
+        };
+        let mut outbox = Outbox::default();
+        create_relay().handle_message(&mut create_context(&mut outbox), PartyId(2), message);
+        let Some(Action::Respond { client, response }) = outbox.poll_action() else {
+            panic!("expected a response")
+        };
+        assert_eq!(client, CLIENT);
+        assert!(matches!(
+            response.body,
+            ResponseBody::Relayed {
+                party: PartyId(2),
+                nonce: 5,
+                ..
+            }
+        ));
+    }
+
+    #[test]
+    fn origin_expires_one_lifetime_after_its_last_renewal() {
+        let (mut relay, start) = (create_relay(), Timestamp::default());
+        let origin = Origin {
+            client: CLIENT,
+            relay: Some((PartyId(1), 0)),
+        };
+        relay.renew_origin(start, origin);
+        relay.renew_origin(start + RELAYED_REQUEST_LIFETIME, origin);
+        let expired_counts = [1, 2, 3].map(|count| {
+            relay
+                .take_expired_origins(start + count * RELAYED_REQUEST_LIFETIME)
+                .count()
+        });
+        assert_eq!(expired_counts, [0, 1, 0]);
+    }
+}
