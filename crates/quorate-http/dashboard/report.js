@@ -207,7 +207,7 @@ function createReportChoice(id, reports, options) {
   const items = reports.map(({ name }) => createElement("option", { selected: name === chosenReportName }, name));
   const menu = createElement("select", { id: "report-name", onchange: showChoice }, items);
   showChoice();
-  return [createElement("p", {}, createElement("label", {}, "Report ", menu)), area];
+  return [createElement("p.note", {}, createElement("label", {}, "Report ", menu)), area];
 }
 
 /** Returns the content of the report area. */
