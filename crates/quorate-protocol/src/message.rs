@@ -38,7 +38,7 @@ pub enum DirectoryMessage {
     Content(content::Message),
     /// Generation of PRSS keys.
     KeySetup(key_setup::Message),
-    /// The jobs and keys that the sender would archive or delete.
+    /// The jobs and keys that the sender would archive, delete or fail.
     Retention(Announcement),
     /// A client's request or its response.
     Relay(RelayMessage),

@@ -1,8 +1,9 @@
-//! What each peer has recently announced for archiving or deletion.
+//! What each peer has recently announced for archiving, deletion or failure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// The most jobs that one scan examines.
 pub(super) const MAX_SCANNED_JOB_COUNT: usize = 8192;
-pub(super) const MAX_ANNOUNCED_ITEM_COUNT: usize = 512;
+pub(crate) const MAX_ANNOUNCED_ITEM_COUNT: usize = 512;
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
 
 /// What the sender supports by its own clock, settings and disk.
@@ -21,20 +22,27 @@ pub enum Announcement {
     Expired(BTreeSet<Vec<u8>>),
     /// The votes of the jobs whose record and results the sender has stored, and whose inputs it does not need.
     Archivable(BTreeSet<Digest>),
+    /// The due jobs of which the sender has no result, and whose program it has found lost.
+    LostPrograms(BTreeSet<JobId>),
 }
 
-#[derive(Default)]
-pub(super) struct Announcements<T>(BTreeMap<PartyId, (Timestamp, BTreeSet<T>)>);
+pub(crate) struct Announcements<T>(BTreeMap<PartyId, (Timestamp, BTreeSet<T>)>);
+
+impl<T> Default for Announcements<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
 
 impl<T: Ord> Announcements<T> {
     /// Replaces the previous announcement of `peer`.
-    pub(super) fn record_items(&mut self, now: Timestamp, peer: PartyId, items: BTreeSet<T>) {
+    pub(crate) fn record_items(&mut self, now: Timestamp, peer: PartyId, items: BTreeSet<T>) {
         if items.len() <= MAX_ANNOUNCED_ITEM_COUNT {
             self.0.insert(peer, (now, items));
         }
     }
 
-    pub(super) fn count_supporters(&self, now: Timestamp, item: &T) -> usize {
+    pub(crate) fn count_supporters(&self, now: Timestamp, item: &T) -> usize {
         (self.0.values())
             .filter(|(time, items)| now - *time <= ANNOUNCEMENT_LIFETIME && items.contains(item))
             .count()

@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 use self::amendments::ChainEnds;
 pub use self::announcements::Announcement;
+pub(crate) use self::announcements::{Announcements, MAX_ANNOUNCED_ITEM_COUNT};
 pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
@@ -82,7 +83,7 @@ impl Default for DirectoryConfig {
     fn default() -> Self {
         const DAY: Duration = Duration::from_secs(24 * 3600);
         Self {
-            retention: 366 * DAY,
+            retention: 365 * DAY + DAY / 4,
             archive_delay: Duration::from_secs(60),
             key_rotation_period: Some(DAY),
         }
@@ -216,14 +217,6 @@ impl Directory {
                 (Some(job), Err(cause)) => job.reject_program(cause.clone()),
                 (None, _) => continue,
             }
-            self.changed_jobs.insert(id);
-        }
-    }
-
-    /// Fails a job whose program no party holds: none can start its plan or serve a result of it.
-    pub(crate) fn record_lost_program(&mut self, id: JobId) {
-        if let Some(job) = self.jobs.get_mut(&id) {
-            job.reject_program("the program of the job is lost: no party still holds it".into());
             self.changed_jobs.insert(id);
         }
     }

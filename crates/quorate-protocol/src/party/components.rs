@@ -125,6 +125,9 @@ impl Components {
             Retention(Announcement::Expired(groups)) => {
                 (self.retention).record_announcement(context.now, peer, groups)
             }
+            Retention(Announcement::LostPrograms(ids)) => {
+                self.runs.handle_lost_programs(context, peer, ids)
+            }
             Retention(Announcement::Archivable(votes)) => {
                 self.archiver.record_votes(context.now, peer, votes)
             }

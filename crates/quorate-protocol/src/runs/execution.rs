@@ -8,6 +8,7 @@ use quorate_api::plan::JobFailure;
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::SharingParameters;
 
+use super::lost_programs::find_decided_failure;
 use super::randomness::{
     OUTCOME_INDEX, bind_dealt_randomness, get_dealing_index, pass_decision, pass_decisions,
 };
@@ -47,8 +48,13 @@ impl Runs {
         }
         let (directory, engine) = (&mut resources.directory, &mut resources.engine);
         let parameters = directory.get_roster().get_parameters();
-        let key_epoch = match directory.get_job(id)?.get_failure() {
-            Some(failure) => Err(failure.clone()),
+        let job = directory.get_job(id)?;
+        let key_epoch = match job
+            .get_failure()
+            .cloned()
+            .or_else(|| find_decided_failure(directory, job))
+        {
+            Some(failure) => Err(failure),
             None => plan.value.check_runnable(directory.get_roster()),
         };
         let input_maps = (key_epoch.clone())
@@ -165,6 +171,7 @@ impl Runs {
         if let Some(job) = resources.directory.get_job(id) {
             pass_decision(context, &mut resources.engine, job, index, value);
         }
+        (resources.directory).mark_changed((index == OUTCOME_INDEX).then(|| id.clone()));
         bind_dealt_randomness(context, resources, id);
     }
 

@@ -3,6 +3,7 @@
 mod archive;
 mod backlog;
 mod execution;
+mod lost_programs;
 mod preparation;
 mod randomness;
 mod repair;
@@ -180,6 +181,15 @@ impl Runs {
     pub(crate) fn advance_archive(&mut self, context: &mut Context, resources: &mut Resources) {
         self.archive_repair.handle_tick(context, resources);
         update_loaded_jobs(context, resources);
+    }
+
+    pub(crate) fn handle_lost_programs(
+        &mut self,
+        context: &Context,
+        peer: quorate_types::ids::PartyId,
+        ids: BTreeSet<JobId>,
+    ) {
+        (self.repair_order.lost_programs).record_jobs(context.now, peer, ids);
     }
 
     pub(crate) fn handle_lost_inputs(&mut self, message: LostInputs) {

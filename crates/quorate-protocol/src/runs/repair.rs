@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Resources;
 use super::backlog::Backlog;
+use super::lost_programs::LostPrograms;
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
@@ -49,6 +50,7 @@ pub(super) struct RepairOrder {
     jobs: BTreeMap<JobId, UnendedJob>,
     order: BTreeSet<(Rank, JobId)>,
     next_scan_at: Timestamp,
+    pub(super) lost_programs: LostPrograms,
 }
 
 impl RepairOrder {
@@ -109,6 +111,12 @@ impl RepairOrder {
             for (_, id) in Vec::from_iter(self.order.iter().take(MAX_SCANNED_JOB_COUNT).cloned()) {
                 self.detect_loss(context, resources, id);
             }
+            let ids = self
+                .order
+                .iter()
+                .take(MAX_SCANNED_JOB_COUNT)
+                .map(|(_, id)| id);
+            self.lost_programs.propose_failures(context, resources, ids);
         }
     }
 
@@ -194,7 +202,7 @@ impl RepairOrder {
             return;
         };
         let lost_banks = resources.find_lost_banks(job);
-        let program = job.get_program_blob().digest;
+
         if !lost_banks.is_empty() {
             let message = LostInputs(id.clone(), lost_banks).into();
             (context.outbox).send_message(context.responsive_peers, message, Delivery::Control);
@@ -203,9 +211,6 @@ impl RepairOrder {
             resources
                 .engine
                 .handle_lost_inputs(context, plan, lost_banks);
-        }
-        if resources.content.is_lost(program) && job.get_program().is_none() {
-            resources.directory.record_lost_program(id);
         }
     }
 }

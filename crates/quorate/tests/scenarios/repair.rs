@@ -154,16 +154,36 @@ async fn a_job_waits_for_the_only_holder_of_an_input() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_whose_program_is_lost_fails() {
+async fn a_job_whose_program_is_lost_fails_for_good_unless_it_has_a_result() {
     let cluster = start_cluster(false).await;
+    let finished = cluster
+        .create_job(&build_parameters("finished"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&finished, 0..PARTY_COUNT, 1).await;
+    sleep_seconds(5).await;
     let job = cluster
         .create_job(&build_parameters("daily"))
         .await
         .unwrap();
     cluster.submit_inputs(&job, 1..PARTY_COUNT, 1).await;
     cluster.stop_parties(0..PARTY_COUNT);
-    (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.blobs.clear());
+    let program = BlobName::Content(job.instance.get_specification().program.digest);
+    (cluster.lock_world().nodes.iter_mut()).for_each(|node| drop(node.blobs.remove(&program)));
     cluster.start_parties(0..PARTY_COUNT);
     let error = cluster.wait_for_result(&job).await.unwrap_err().to_string();
     assert!(error.contains("the program of the job is lost"), "{error}");
+
+    // Another job stores the same program again.
+    cluster
+        .create_job(&build_parameters("other"))
+        .await
+        .unwrap();
+    cluster.stop_parties(0..PARTY_COUNT);
+    cluster.start_parties(0..PARTY_COUNT);
+    assert_eq!(
+        cluster.wait_for_result(&job).await.unwrap_err().to_string(),
+        error
+    );
+    assert_eq!(cluster.wait_for_total(&finished).await, PARTY_COUNT as i128);
 }

@@ -1,0 +1,92 @@
+//! Agrees on the failure of jobs whose program no party holds, and which the engine thus never gets.
+
+use std::collections::BTreeSet;
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
+use quorate_circuit::report::MAX_REPORT_COUNT;
+use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::time::Timestamp;
+
+use super::Resources;
+use super::randomness::OUTCOME_INDEX;
+use crate::action::Delivery;
+use crate::context::Context;
+use crate::directory::{
+    Announcement, Announcements, Directory, Job, JobRegisters, MAX_ANNOUNCED_ITEM_COUNT,
+};
+use crate::engine::Outcome;
+use crate::register::RegisterKey;
+
+const FAILURE_CAUSE: &str = "the program of the job is lost: no party still holds it";
+
+/// Returns the decided failure of a job that lacks its program, or that of the set of a report.
+pub(super) fn find_decided_failure(directory: &Directory, job: &Job) -> Option<JobFailure> {
+    let own_id = job.get_program().is_none().then(|| job.get_id());
+    let set_id = (job.get_report().is_some() || job.get_report_set().is_some())
+        .then(|| job.instance.get_id());
+    own_id.into_iter().chain(set_id).find_map(|id| {
+        let key = RegisterKey::new(&id.to_group(), OUTCOME_INDEX);
+        match postcard::from_bytes(directory.get_registers().get_decision(&key)?).ok()? {
+            Outcome::Failed(cause) => Some(JobFailure::Execution(cause)),
+            Outcome::Finished => None,
+        }
+    })
+}
+
+/// The jobs that each peer can neither run nor serve.
+#[derive(Default)]
+pub(super) struct LostPrograms(Announcements<JobId>);
+
+impl LostPrograms {
+    pub(super) fn record_jobs(&mut self, now: Timestamp, peer: PartyId, ids: BTreeSet<JobId>) {
+        self.0.record_items(now, peer, ids);
+    }
+
+    /// Announces those of the unended jobs `ids` whose program is lost, and proposes the failure of
+    /// those that 2t peers have announced too. A job with a stored result waits for its program instead.
+    pub(super) fn propose_failures<'a>(
+        &self,
+        context: &mut Context,
+        resources: &mut Resources,
+        ids: impl Iterator<Item = &'a JobId>,
+    ) {
+        let is_lost = |job: &Job| {
+            let mut reports = (0..MAX_REPORT_COUNT as u8).map(Some).chain([None]);
+            job.get_program().is_none()
+                && resources.content.is_lost(job.get_program_blob().digest)
+                && job.get_plan().is_some_and(|plan| {
+                    !reports.any(|index| {
+                        resources
+                            .engine
+                            .has_committed_result(plan.digest.derive_report(index))
+                    })
+                })
+        };
+        let lost = ids.filter(|id| resources.directory.get_job(id).is_some_and(is_lost));
+        let lost = BTreeSet::from_iter(lost.take(MAX_ANNOUNCED_ITEM_COUNT).cloned());
+        let quorum_size = resources
+            .directory
+            .get_roster()
+            .get_parameters()
+            .get_quorum_size();
+        for id in lost
+            .iter()
+            .filter(|id| self.0.count_supporters(context.now, id) + 1 >= quorum_size)
+        {
+            let key = RegisterKey::new(&id.to_group(), OUTCOME_INDEX);
+            let value = encode_value(&Outcome::Failed(FAILURE_CAUSE.to_owned()));
+            if let Err(error) = resources
+                .directory
+                .get_registers_mut()
+                .propose_default(key, value.into())
+            {
+                tracing::warn!(job = %id, %error, "the proposal of the outcome will be repeated");
+            }
+        }
+        if !lost.is_empty() {
+            let message = Announcement::LostPrograms(lost).into();
+            (context.outbox).send_message(context.responsive_peers, message, Delivery::Control);
+        }
+    }
+}
