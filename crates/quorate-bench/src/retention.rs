@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use quorate_circuit::Program;
-use quorate_circuit::custom::{Input, ProgramBuilder};
-use quorate_client::{JobId, JobParameters, ListOptions};
-
+use quorate::dataset::Dataset;
+use quorate_client::{JobId, JobParameters, ListOptions, ReportOptions};
+use quorate_files::CounterpartyList;
 use quorate_types::ids::{PartyId, PartySet};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -57,29 +56,17 @@ fn build_job_id(number: usize) -> anyhow::Result<JobId> {
     Ok(format!("job-{number}").parse()?)
 }
 
-/// The job sums `number` over all banks. It retains as much as a report, and is faster to run.
+/// Every bank submits `number` for the first of two counterparties.
 async fn run_job(testbed: &Testbed, number: usize) -> anyhow::Result<()> {
-    let mut builder = ProgramBuilder::new(
-        testbed
-            .cluster
-            .get_parties()
-            .iter()
-            .map(|bank| bank.to_string()),
-    );
-    let values = builder.declare_input(Input::new("value", [1], 0..=i32::MAX.into()))?;
-    let total = builder.sum_axes(values, &[0])?;
-    builder.declare_output("total", total, ["risk-desk"])?;
-    let parameters = JobParameters::new(
-        build_job_id(number)?,
-        Program::Custom(builder.build_program()?),
-    );
+    let text = Dataset::from_fn(1, 2, |_, _| 0).format_counterparties();
+    let list = CounterpartyList::parse_bytes("counterparties", text.as_bytes())?;
+    let parameters =
+        JobParameters::new_report(build_job_id(number)?, list, &ReportOptions::default())?;
     let deadline = testbed.desk.compute_deadline(CALL_TIMEOUT);
     let job = testbed.desk.create_job(&parameters, deadline).await?;
-    let program = job.instance.get_specification().program.digest;
-    let job = job.with_approval(program);
     let submit_input = async |index| {
         let (bank, job) = (testbed.get_bank(index)?.clone(), job.clone());
-        let values = vec![number as i64];
+        let values = vec![number as i64, -1];
         let task =
             tokio::spawn(async move { bank.submit_input(&job, values, false, deadline).await });
         anyhow::Ok(task.await??)
@@ -157,11 +144,11 @@ async fn verify_results(testbed: &Testbed, job_count: usize) -> anyhow::Result<V
         let (started_at, deadline) = (Instant::now(), desk.compute_deadline(CALL_TIMEOUT));
         let result = (desk.get_named_result(&build_job_id(number)?, None, false, deadline)).await?;
         seconds.push(started_at.elapsed().as_secs_f64());
-        let total = result.to_outputs()?[0].values[0];
-        let expected = (number * testbed.get_bank_count()) as i64;
+        let total = result.to_report()?.rows[0].total_exposure;
+        let expected = (number * testbed.get_bank_count()) as i128;
         ensure!(
-            total == expected,
-            "job-{number} has the total {total}; expected {expected}"
+            total == Some(expected),
+            "job-{number} has the total {total:?}; expected {expected}"
         );
     }
     block_in_place(|| cluster.start_cluster(WAIT_TIMEOUT))?;
