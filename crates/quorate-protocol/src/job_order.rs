@@ -68,3 +68,21 @@ impl JobPosition {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::report::ReportParameters;
+
+    use super::*;
+
+    #[test]
+    fn a_large_job_yields_only_to_small_ones_that_are_due_soon_after_it() {
+        let get_priority = |time_s: u64, row_count| {
+            let program = Program::Report(ReportParameters::new(row_count, 200));
+            Priority::from_due_time(Timestamp(time_s * 1_000_000), &program)
+        };
+        assert!(get_priority(7, 500) < get_priority(0, 400_000));
+        assert!(get_priority(0, 400_000) < get_priority(8, 500));
+        assert!(get_priority(8, 1_000_000) < Priority::Open(Timestamp(0)));
+    }
+}

@@ -52,7 +52,6 @@ pub(crate) struct Admission {
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryDemand {
     pub position: JobPosition,
-    /// The memory beyond what the job holds already.
     pub size_bytes: usize,
     /// Whether a preemption would discard work.
     pub is_evaluating: bool,

@@ -117,7 +117,10 @@ impl Scheduler {
             let Some(job) = self.jobs.get_mut(&plan) else {
                 continue;
             };
-            let demand = job.get_memory_demand(context);
+            let demand = job.get_memory_demand(context).map(|mut demand| {
+                demand.size_bytes -= job.get_reserved_bytes().min(job.get_segment_bytes());
+                demand
+            });
             let is_admitted =
                 demand.is_some_and(|demand| context.engine.memory.admit_stage(demand));
             let position = job.state.assignment.position;
@@ -159,5 +162,100 @@ impl Scheduler {
                 }
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::Phase;
+
+    use super::*;
+    use crate::action::Action;
+    use crate::engine::EngineConfig;
+    use crate::engine::memory::MemoryBudget;
+    use crate::engine::task::Output;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+    use crate::ids::Digest;
+    use crate::job_order::JobPosition;
+    use crate::message::TaskOutput;
+
+    fn get_plan(index: u8) -> PlanDigest {
+        PlanDigest(Digest([9 - index; 32]))
+    }
+
+    /// Runs `test` on jobs 0 to 2, whose stages are built. Their ranks and digests are in the reverse
+    /// order of their positions.
+    fn run_jobs(budget_bytes: usize, test: impl FnOnce(&mut Scheduler, &mut JobContext)) {
+        run_test(Mode::Prss, |template, context| {
+            context.engine.memory = MemoryBudget::new(&EngineConfig {
+                memory_budget_bytes: budget_bytes,
+                ..EngineConfig::default()
+            });
+            let mut scheduler = Scheduler::default();
+            for index in 0..3 {
+                let mut assignment = template.state.assignment.clone();
+                (assignment.plan, assignment.decided_plan) = (get_plan(index), None);
+                assignment.position = JobPosition::from_index(index);
+                assignment.due_at = Timestamp(context.get_wall_time().0 - 1 - u64::from(index));
+                assignment.needs_dealers = false;
+                assignment.program_context.phase = Phase::Whole;
+                scheduler.insert_job(Job::new(context, assignment));
+                scheduler.update_job(context, get_plan(index), |job, context| {
+                    job.update_members(context, false)
+                });
+            }
+            while let Some(action) = context.outbox.poll_action() {
+                if let Action::Compute(task) = action
+                    && let TaskOutput::Engine(output) = (task.run)()
+                    && let Output::Job(plan, attempt, output) = *output.0
+                {
+                    scheduler.update_job(context, plan, |job, context| {
+                        job.handle_output(context, attempt, output)
+                    });
+                }
+            }
+            test(&mut scheduler, context);
+            scheduler.check_invariants();
+        });
+    }
+
+    fn list_admitted_jobs(scheduler: &Scheduler) -> Vec<u8> {
+        let is_admitted = |&index: &u8| {
+            (scheduler.get_job(get_plan(index))).is_some_and(|job| job.state.is_admitted)
+        };
+        (0..3).filter(is_admitted).collect()
+    }
+
+    #[test]
+    fn jobs_are_admitted_by_position_and_not_by_rank() {
+        run_jobs(0, |scheduler, context| {
+            assert_eq!(scheduler.list_active_plans(), [0, 1, 2].map(get_plan));
+            assert_eq!(list_admitted_jobs(scheduler), [0]);
+            scheduler.remove_job(get_plan(0));
+            scheduler.update_admission(context);
+            assert_eq!(list_admitted_jobs(scheduler), [1]);
+        });
+    }
+
+    #[test]
+    fn a_job_whose_preparation_has_no_memory_gets_none_for_its_stage() {
+        run_jobs(1 << 30, |scheduler, context| {
+            assert_eq!(list_admitted_jobs(scheduler), [0, 1, 2]);
+            let demands = [0, 1].map(|index| (JobPosition::from_index(index), 300 << 20));
+            context.engine.memory.admit_preparations(&demands, 0);
+            scheduler.update_admission(context);
+            assert_eq!(list_admitted_jobs(scheduler), [0, 2]);
+        });
+    }
+
+    #[test]
+    fn only_a_job_that_waits_for_memory_is_ranked_from_the_current_time() {
+        run_jobs(0, |scheduler, context| {
+            let now = context.get_wall_time();
+            let is_postponed =
+                |index| scheduler.jobs[&get_plan(index)].state.assignment.due_at == now;
+            assert_eq!([0, 1, 2].map(is_postponed), [false, true, true]);
+        });
     }
 }

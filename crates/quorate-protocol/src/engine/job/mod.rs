@@ -106,10 +106,10 @@ impl Job {
     pub(crate) fn get_held_bytes(&self) -> usize {
         let base = (self.state.phase.get_run()).map(|run| run.executor.get_base());
         (base.filter(|base| !base.needs_dealers)).map_or(0, |base| base.checkpoint.get_size_bytes())
-            + self.get_segment_bytes().0
+            + self.get_segment_bytes()
     }
 
-    /// Returns the further memory that the job needs to compute, or `None` if it cannot compute.
+    /// Returns the memory that the job needs to compute, or `None` if it cannot compute.
     pub(crate) fn get_memory_demand(&self, context: &JobContext) -> Option<MemoryDemand> {
         let (state, run) = (&self.state, self.state.phase.get_run()?);
         let lacks_preparation = state.assignment.program_context.phase == Phase::Remainder
@@ -121,7 +121,7 @@ impl Job {
             || context.engine.memory.is_preparation_waiting(position.job);
         let demand = MemoryDemand {
             position,
-            size_bytes: run.executor.get_memory_bytes()? + self.get_segment_bytes().1,
+            size_bytes: run.executor.get_memory_bytes()? + self.get_reserved_bytes(),
             is_evaluating: run.executor.is_evaluating(),
         };
         let is_skipped = !demand.is_evaluating && self.is_superseded(context);
@@ -163,16 +163,17 @@ impl Job {
         })
     }
 
-    /// Returns the size of the segments that the job holds, and of those that it is about to deal.
-    fn get_segment_bytes(&self) -> (usize, usize) {
-        self.mode.get_pool().map_or((0, 0), |pool| {
-            let (ready_bytes, correction_bytes) = pool.get_sizes_bytes();
-            let held_bytes = ready_bytes + correction_bytes;
-            (
-                held_bytes,
-                pool.get_reserved_bytes().saturating_sub(held_bytes),
-            )
+    /// Returns the size of the segments and corrections that the job holds.
+    pub(crate) fn get_segment_bytes(&self) -> usize {
+        let sizes = self.mode.get_pool().map(|pool| pool.get_sizes_bytes());
+        sizes.map_or(0, |(ready_bytes, correction_bytes)| {
+            ready_bytes + correction_bytes
         })
+    }
+
+    /// Returns the size of the segments that the admitted job deals, including those that it holds.
+    pub(crate) fn get_reserved_bytes(&self) -> usize {
+        (self.mode.get_pool()).map_or(0, |pool| pool.get_reserved_bytes())
     }
 
     /// Returns whether a snapshot of the peers replaces this party's own work.
