@@ -65,6 +65,7 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
         content,
         inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
         preparations: Preparations::new(
+            &crate::preparation::MaskedBundles,
             context.party,
             roster.clone(),
             identity.clone(),

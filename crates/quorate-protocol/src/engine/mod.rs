@@ -53,6 +53,7 @@ pub(crate) use self::early::ReportedState;
 pub(crate) use self::job::PreparationGrant;
 use self::job::{Job, Summary, get_summary_key};
 pub use self::message::{Body, Message, PieceKind};
+pub(crate) use self::mode::ModeProperties;
 pub(crate) use self::outcome::Outcome;
 use self::outcome::{OutcomeAgreement, get_abandonment_key, list_abandoned_plans};
 pub(crate) use self::prss::PROPERTIES as PRSS_PROPERTIES;
@@ -89,7 +90,7 @@ impl Engine {
     /// Creates an engine without jobs.
     pub(crate) fn new(
         config: EngineConfig,
-        mode: &'static mode::ModeProperties,
+        mode: &'static ModeProperties,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
         stored: &StoredState,

@@ -1,4 +1,4 @@
-//! What differs between PRSS and dealt randomness. `Components::new` chooses one.
+//! What differs between PRSS and dealt randomness. The party chooses one.
 
 use std::time::Duration;
 

@@ -233,7 +233,7 @@ pub(crate) fn compute_result_shares(
     let release = (assignment.program).build_release(context, &checkpoint.revealed, get_length);
     let release = release.map_err(AttemptError::from_evaluation)?;
     let randomness = assignment.derive_randomness(result).unwrap_or_else(|| {
-        JobRandomness::with_dealt_shares(plan, attempt.0, result.masks.clone(), None)
+        JobRandomness::with_dealt_shares(plan, attempt, result.masks.clone(), None)
     });
     let shares = compute_release(&release, view, &randomness, &result.checkpoint);
     Ok(EngineEvent::ReleaseReady {

@@ -90,15 +90,11 @@ impl JobRandomness {
     /// release does not need.
     pub fn with_dealt_shares(
         plan: PlanDigest,
-        attempt: u32,
+        attempt: Attempt,
         masks: MaskShares,
         segment: Option<(SegmentLayout, Arc<Segment>)>,
     ) -> Self {
-        Self::with_source(
-            plan,
-            Attempt(attempt),
-            Source::Dealt(DealtShares { masks, segment }),
-        )
+        Self::with_source(plan, attempt, Source::Dealt(DealtShares { masks, segment }))
     }
 
     /// Returns whether masks are held, so that caching them gains nothing.

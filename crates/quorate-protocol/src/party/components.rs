@@ -12,13 +12,15 @@ use crate::content::{self, Content};
 use crate::context::Context;
 use crate::dealing::PairwiseKeys;
 use crate::directory::{Announcement, Archiver, Command, Directory, Job, KeyEpochs, Retention};
-use crate::engine::{DEALT_PROPERTIES, Engine, EngineEvent, PRSS_PROPERTIES, list_snapshot_names};
+use crate::engine::{
+    DEALT_PROPERTIES, Engine, EngineEvent, ModeProperties, PRSS_PROPERTIES, list_snapshot_names,
+};
 use crate::entropy::Entropy;
 use crate::ids::PartyId;
 use crate::inputs::{DealtInputs, InputOutput, InputRequest, InputStore, MaskedInputs};
 use crate::key_setup::KeySetup;
 use crate::message::{DirectoryMessage, Message};
-use crate::preparation::Preparations;
+use crate::preparation::{BundleScheme, DealtBundles, MaskedBundles, Preparations};
 use crate::register::Registers;
 use crate::runs::{Randomness, Resources, Runs};
 use crate::service::{Requester, Service, ServiceOutput, ViewShare};
@@ -30,6 +32,39 @@ pub(super) struct Components {
     runs: Runs,
     retention: Retention,
     archiver: Archiver,
+}
+
+/// What the randomness mode contributes to each component.
+struct Mode {
+    key_setup: Option<KeySetup>,
+    randomness: Randomness,
+    properties: &'static ModeProperties,
+    inputs: Box<dyn InputStore>,
+    bundles: &'static dyn BundleScheme,
+}
+
+impl Mode {
+    /// Chooses the mode from the roster of `config`. Only PRSS uses `key_setup`.
+    fn from_config(config: &PartyConfig, key_setup: KeySetup) -> Self {
+        let (roster, identity) = (&config.roster, &config.identity);
+        if roster.get_parameters().is_dealt {
+            let keys = Arc::new(PairwiseKeys::new(roster, identity, config.party));
+            return Self {
+                key_setup: None,
+                randomness: Randomness::Dealt(keys.clone(), BTreeMap::new()),
+                properties: &DEALT_PROPERTIES,
+                inputs: Box::new(DealtInputs::new(keys)),
+                bundles: &DealtBundles,
+            };
+        }
+        Self {
+            key_setup: Some(key_setup),
+            randomness: Randomness::Prss,
+            properties: &PRSS_PROPERTIES,
+            inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
+            bundles: &MaskedBundles,
+        }
+    }
 }
 
 impl Components {
@@ -44,33 +79,26 @@ impl Components {
         let (roster, identity) = (|| config.roster.clone(), || config.identity.clone());
         let registers = Registers::new(context, parameters.threshold, stored, random.fork_source());
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
-        // The randomness mode is chosen here.
-        let (setup, randomness, mode, inputs): (_, _, _, Box<dyn InputStore>) =
-            if parameters.is_dealt {
-                let keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
-                let inputs = Box::new(DealtInputs::new(keys.clone()));
-                (
-                    None,
-                    Randomness::Dealt(keys, BTreeMap::new()),
-                    &DEALT_PROPERTIES,
-                    inputs,
-                )
-            } else {
-                let inputs = Box::new(MaskedInputs::new(roster(), identity()));
-                (Some(setup), Randomness::Prss, &PRSS_PROPERTIES, inputs)
-            };
-        let keys = KeyEpochs::new(setup, config.directory.key_rotation_period);
+        let mode = Mode::from_config(&config, setup);
+        let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
         let mut directory = Directory::new(context.now, roster(), registers, keys);
         let mut content = Content::new(context.now, stored);
         directory.restore_archive(context, &mut content);
+        let preparations = Preparations::new(
+            mode.bundles,
+            party,
+            roster(),
+            identity(),
+            random.fork_source(),
+        );
         let resources = Resources {
             directory,
             content,
-            inputs,
-            preparations: Preparations::new(party, roster(), identity(), random.fork_source()),
-            engine: Engine::new(config.engine, mode, roster(), identity(), stored),
+            inputs: mode.inputs,
+            preparations,
+            engine: Engine::new(config.engine, mode.properties, roster(), identity(), stored),
         };
-        let mut runs = Runs::new(parameters.party_count, randomness);
+        let mut runs = Runs::new(parameters.party_count, mode.randomness);
         for id in resources.directory.get_archive().iter_jobs() {
             runs.repair_results(&resources, id);
         }

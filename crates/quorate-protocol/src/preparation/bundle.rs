@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use quorate_circuit::{InputPart, Program};
 use quorate_math::{Field, PrssDealer, SharingParameters};
-use rand::CryptoRng;
+use rand_chacha::ChaCha20Rng;
 
 use super::claim::Offer;
 use crate::bundle::{Bundle, BundleError, VerifiedHeader};
@@ -19,7 +19,30 @@ use crate::identity::Identity;
 use crate::ids::{Digest, PartyId};
 use crate::roster::Roster;
 
-const LENGTH_BYTES: usize = size_of::<u32>();
+/// One blob for all parties, or one for each.
+type Blobs = Vec<(ContentId, Bytes)>;
+
+/// How a randomness mode shares the parts of a bundle.
+pub(crate) trait BundleScheme: Sync {
+    /// Returns whether each party gets a different blob, which only the dealer can send.
+    fn has_private_blobs(&self) -> bool;
+
+    /// Draws the parts. Returns the content of their offer, and the blobs.
+    fn share_parts(
+        &self,
+        codec: &BundleCodec,
+        random: &mut ChaCha20Rng,
+    ) -> Result<(ContentId, Blobs), BundleError>;
+
+    /// Returns the shares of `codec.party` in the blob that consists of `header` and `body`.
+    fn open_parts(
+        &self,
+        codec: &BundleCodec,
+        offer: &Offer,
+        header: Bytes,
+        body: Bytes,
+    ) -> Result<Vec<Arc<InputShares>>, BundleError>;
+}
 
 /// Returns about the memory that one preparation of `program` takes at a party.
 pub(super) fn estimate_size_bytes(program: &Program, parameters: SharingParameters) -> usize {
@@ -35,7 +58,8 @@ pub(super) fn estimate_size_bytes(program: &Program, parameters: SharingParamete
 
 /// Encodes and decodes the bundles of one generation at one party.
 #[derive(Clone)]
-pub(super) struct BundleCodec {
+pub(crate) struct BundleCodec {
+    pub scheme: &'static dyn BundleScheme,
     pub roster: Arc<Roster>,
     pub identity: Arc<Identity>,
     pub party: PartyId,
@@ -46,34 +70,49 @@ pub(super) struct BundleCodec {
 }
 
 impl BundleCodec {
-    /// Draws and shares a bundle. Returns its offer, and one blob for all parties or one for each.
+    /// Draws and shares a bundle.
     pub(crate) fn deal_bundle(
         &self,
-        random: &mut impl CryptoRng,
-    ) -> Result<(Offer, Vec<(ContentId, Bytes)>), BundleError> {
+        random: &mut ChaCha20Rng,
+    ) -> Result<(Offer, Blobs), BundleError> {
+        let (content, blobs) = self.scheme.share_parts(self, random)?;
+        let dealer = self.party;
+        Ok((Offer { dealer, content }, blobs))
+    }
+
+    /// Returns this party's shares of each part in its `blob` of the bundle of `offer`.
+    pub(crate) fn open_bundle(
+        &self,
+        offer: &Offer,
+        mut blob: Bytes,
+    ) -> Result<Vec<Arc<InputShares>>, BundleError> {
+        let header_bytes = blob.try_get_u32_le().or(Err(BundleError::Malformed))?;
+        let header = take_bytes(&mut blob, header_bytes as usize)?;
+        self.scheme.open_parts(self, offer, header, blob)
+    }
+}
+
+/// The scheme with PRSS: masked parts, and the sealed seeds of their masks.
+pub(crate) struct MaskedBundles;
+
+impl BundleScheme for MaskedBundles {
+    fn has_private_blobs(&self) -> bool {
+        false
+    }
+
+    fn share_parts(
+        &self,
+        codec: &BundleCodec,
+        random: &mut ChaCha20Rng,
+    ) -> Result<(ContentId, Blobs), BundleError> {
         let (roster, identity, party, binding) =
-            (&self.roster, &self.identity, self.party, self.binding);
+            (&codec.roster, &codec.identity, codec.party, codec.binding);
         let parameters = roster.get_parameters();
-        let layout = &self.program.get_dealer_layout(parameters);
-        let build_offer = |content| Offer {
-            dealer: party,
-            content,
-        };
-        if parameters.is_dealt {
-            let values = &self.program.draw_dealer_parts(parameters, random);
-            let bundle = DealtBundle::share_values(
-                roster, identity, party, binding, layout, values, random,
-            )?;
-            let corrections = bundle.corrections.into_iter();
-            let blobs = corrections.map(|parts| join_blob(&bundle.header, &parts));
-            return Ok((
-                build_offer(ContentId::from_bytes(&bundle.header)),
-                blobs.collect(),
-            ));
-        }
+        let layout = &codec.program.get_dealer_layout(parameters);
         let mut omitted_bytes = 0;
         let derive_values = |keys: &PrssDealer, random: &mut _| {
-            self.program
+            codec
+                .program
                 .build_dealer_parts(parameters, random, |_, integers| {
                     keys.add_secret_elements(Field::Prime, 0, 0, integers);
                     omitted_bytes = integers.len();
@@ -90,59 +129,93 @@ impl BundleCodec {
         )?;
         bundle.parts[0].advance(omitted_bytes);
         let (id, blob) = join_blob(&bundle.encode_header(), &bundle.parts);
-        Ok((build_offer(id), vec![(id, blob)]))
+        Ok((id, vec![(id, blob)]))
     }
 
-    /// Returns this party's shares of each part in its `blob` of the bundle of `offer`.
-    pub(crate) fn open_bundle(
+    fn open_parts(
         &self,
+        codec: &BundleCodec,
         offer: &Offer,
-        mut blob: Bytes,
+        header: Bytes,
+        mut body: Bytes,
     ) -> Result<Vec<Arc<InputShares>>, BundleError> {
-        let length = blob.first_chunk().ok_or(BundleError::Malformed)?;
-        let header_bytes = u32::from_le_bytes(*length) as usize;
-        let sent_bytes = blob.len().saturating_sub(LENGTH_BYTES + header_bytes);
-        let mut take_bytes = |size_bytes: usize| {
-            (size_bytes <= blob.len())
-                .then(|| blob.split_to(size_bytes))
-                .ok_or(BundleError::WrongLayout)
-        };
-        let header = take_bytes(LENGTH_BYTES + header_bytes)?.slice(LENGTH_BYTES..);
-        let parameters = self.roster.get_parameters();
-        if parameters.is_dealt {
-            if ContentId::from_bytes(&header) != offer.content {
-                return Err(BundleError::WrongBinding);
-            }
-            let parts = DealtHeader::decode_parts(&header, parameters, self.party)?;
-            return Result::from_iter(parts.iter().map(|part| {
-                let correction = part.correction.map(|_| take_bytes(part.get_size_bytes()));
-                let share = part.decrypt_share(&self.keys, correction.transpose()?.as_deref())?;
-                Ok(Arc::new(InputShares::from_explicit(share)))
-            }));
-        }
-        let layout = self.program.get_dealer_layout(parameters);
+        let parameters = codec.roster.get_parameters();
+        let layout = codec.program.get_dealer_layout(parameters);
         let bundle = VerifiedHeader::decode_header(
             &header,
-            &self.roster,
+            &codec.roster,
             offer.dealer,
-            self.binding,
+            codec.binding,
             &layout,
         )?
-        .open_seeds(&self.roster, &self.identity, self.party)?;
+        .open_seeds(&codec.roster, &codec.identity, codec.party)?;
         let size_bytes: usize = layout.iter().map(InputPart::get_size_bytes).sum();
         Result::from_iter(layout.iter().enumerate().map(|(index, part)| {
             let masked = match index {
                 0 => {
                     let zeros =
-                        vec![0; (size_bytes.saturating_sub(sent_bytes)).min(part.get_size_bytes())];
-                    let rest = take_bytes(part.get_size_bytes() - zeros.len())?;
+                        vec![0; (size_bytes.saturating_sub(body.len())).min(part.get_size_bytes())];
+                    let rest = take_bytes(&mut body, part.get_size_bytes() - zeros.len())?;
                     [&zeros[..], &rest].concat().into()
                 }
-                _ => take_bytes(part.get_size_bytes())?,
+                _ => take_bytes(&mut body, part.get_size_bytes())?,
             };
             Ok(Arc::new(bundle.open_part(index, masked)?.expand_integers()))
         }))
     }
+}
+
+/// The scheme with dealt randomness: an encrypted share for each party.
+pub(crate) struct DealtBundles;
+
+impl BundleScheme for DealtBundles {
+    fn has_private_blobs(&self) -> bool {
+        true
+    }
+
+    fn share_parts(
+        &self,
+        codec: &BundleCodec,
+        random: &mut ChaCha20Rng,
+    ) -> Result<(ContentId, Blobs), BundleError> {
+        let (roster, identity, party, binding) =
+            (&codec.roster, &codec.identity, codec.party, codec.binding);
+        let parameters = roster.get_parameters();
+        let layout = &codec.program.get_dealer_layout(parameters);
+        let values = &codec.program.draw_dealer_parts(parameters, random);
+        let bundle =
+            DealtBundle::share_values(roster, identity, party, binding, layout, values, random)?;
+        let corrections = bundle.corrections.into_iter();
+        let blobs = corrections.map(|parts| join_blob(&bundle.header, &parts));
+        Ok((ContentId::from_bytes(&bundle.header), blobs.collect()))
+    }
+
+    fn open_parts(
+        &self,
+        codec: &BundleCodec,
+        offer: &Offer,
+        header: Bytes,
+        mut body: Bytes,
+    ) -> Result<Vec<Arc<InputShares>>, BundleError> {
+        let parameters = codec.roster.get_parameters();
+        if ContentId::from_bytes(&header) != offer.content {
+            return Err(BundleError::WrongBinding);
+        }
+        let parts = DealtHeader::decode_parts(&header, parameters, codec.party)?;
+        Result::from_iter(parts.iter().map(|part| {
+            let correction = part
+                .correction
+                .map(|_| take_bytes(&mut body, part.get_size_bytes()));
+            let share = part.decrypt_share(&codec.keys, correction.transpose()?.as_deref())?;
+            Ok(Arc::new(InputShares::from_explicit(share)))
+        }))
+    }
+}
+
+fn take_bytes(blob: &mut Bytes, size_bytes: usize) -> Result<Bytes, BundleError> {
+    (size_bytes <= blob.len())
+        .then(|| blob.split_to(size_bytes))
+        .ok_or(BundleError::WrongLayout)
 }
 
 fn join_blob(header: &[u8], parts: &[Bytes]) -> (ContentId, Bytes) {
@@ -165,11 +238,12 @@ mod tests {
     #[test]
     fn integers_are_not_sent_and_are_the_uniform_ones_that_the_bit_planes_hold() {
         let parameters = SharingParameters::new(3, 1).unwrap();
-        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let random = &mut ChaCha20Rng::seed_from_u64(1);
         let (roster, identities) = Roster::generate_local(parameters, random);
         let roster = Arc::new(roster);
         let program = Arc::new(Program::Report(ReportParameters::new(ROW_COUNT, 10)));
         let create_codec = |(party, identity)| BundleCodec {
+            scheme: &MaskedBundles,
             keys: Arc::new(PairwiseKeys::new(&roster, &identity, party)),
             roster: roster.clone(),
             identity: Arc::new(identity),
@@ -188,7 +262,7 @@ mod tests {
         let (blob, layout) = (&blobs[0].1, program.get_dealer_layout(parameters));
         let header_bytes = u32::from_le_bytes(*blob.first_chunk().unwrap()) as usize;
         assert_eq!(
-            blob.len() - LENGTH_BYTES - header_bytes,
+            blob.len() - size_of::<u32>() - header_bytes,
             layout.iter().map(InputPart::get_size_bytes).sum::<usize>() - 8 * ROW_COUNT
         );
 

@@ -64,13 +64,13 @@ impl Claim {
         self.generation.key_epoch
     }
 
-    pub(super) fn compute_id(&self, is_dealt: bool) -> PreparationId {
+    pub(super) fn compute_id(&self, has_private_blobs: bool) -> PreparationId {
         PreparationId {
             digest: PlanDigest(Digest::from_value(
                 "quorate v2 preparation",
                 &(self.generation, &self.offers),
             )),
-            dealers: match is_dealt {
+            dealers: match has_private_blobs {
                 true => PartySet::with_all(self.offers.len()),
                 false => self.offers.iter().map(|offer| offer.dealer).collect(),
             },

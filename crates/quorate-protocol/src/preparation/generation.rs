@@ -174,7 +174,7 @@ impl Generation {
         Holding {
             offer: (own_bundle.filter(|_| !self.is_claimed)).map(|(offer, _)| offer.clone()),
             blobs: (self.blobs.get(&self.codec.party))
-                .filter(|_| self.codec.keys.parameters.is_dealt)
+                .filter(|_| self.codec.scheme.has_private_blobs())
                 .cloned()
                 .unwrap_or_default(),
             fingerprints: (self.bundles.values())
@@ -231,7 +231,7 @@ impl Generation {
                 if let Some((_, state)) = bundle.filter(|(offer, _)| *offer == opened) {
                     *state = BundleState::Held(parts);
                     // No peer can use a blob that was dealt to this party alone.
-                    if self.codec.keys.parameters.is_dealt
+                    if self.codec.scheme.has_private_blobs()
                         && opened.dealer != context.party
                         && let Some(blob) = get_blob(&self.blobs, opened.dealer, context.party)
                     {
@@ -279,7 +279,7 @@ impl Generation {
     /// Records this party's blob of `offer`. With dealt randomness, only the dealer can name it.
     fn locate_blob(&mut self, holdings: &Holdings, offer: &Offer) {
         if let btree_map::Entry::Vacant(entry) = self.blobs.entry(offer.dealer) {
-            if !self.codec.keys.parameters.is_dealt {
+            if !self.codec.scheme.has_private_blobs() {
                 entry.insert(vec![offer.content]);
             } else if let Some(holding) = holdings.get_holding(offer.dealer, self.codec.binding)
                 && holding.fingerprints.contains(&offer.get_fingerprint())
@@ -301,7 +301,7 @@ impl Generation {
         let Some((_, BundleState::Fetching)) = self.bundles.get(&offer.dealer) else {
             return true;
         };
-        let candidates = match self.codec.roster.get_parameters().is_dealt {
+        let candidates = match self.codec.scheme.has_private_blobs() {
             true => context.responsive_peers & PartySet::from_iter([offer.dealer]),
             false => context.responsive_peers,
         };

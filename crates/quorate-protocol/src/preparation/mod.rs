@@ -18,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::bundle::BundleCodec;
+pub(crate) use self::bundle::{BundleScheme, DealtBundles, MaskedBundles};
 use self::claim::GenerationId;
 pub(crate) use self::claim::{Claim, Preparation, PreparationId};
 pub(crate) use self::demand::{AttemptState, Demand, PreparedProgram};
@@ -78,6 +79,7 @@ struct JobState {
 
 /// The preparations of one party.
 pub(crate) struct Preparations {
+    scheme: &'static dyn BundleScheme,
     roster: Arc<Roster>,
     identity: Arc<Identity>,
     keys: Arc<PairwiseKeys>,
@@ -95,12 +97,14 @@ pub(crate) struct Preparations {
 impl Preparations {
     /// Creates the state of `party`, which holds nothing.
     pub(crate) fn new(
+        scheme: &'static dyn BundleScheme,
         party: PartyId,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
         entropy: Entropy,
     ) -> Self {
         Self {
+            scheme,
             entropy,
             keys: Arc::new(PairwiseKeys::new(&roster, &identity, party)),
             paused_until: Timestamp::default(),
@@ -223,11 +227,11 @@ impl Preparations {
         let Some(continuity) = pass.view.continuity else {
             return self.publish_preparation(demand.position.job, job, None);
         };
-        let is_dealt = self.roster.get_parameters().is_dealt;
+        let has_private_blobs = self.scheme.has_private_blobs();
         let usable = (demand.claim)
             .filter(|claim| claim.generation.continuity == continuity)
             .filter(|claim| claim.generation.key_epoch == demand.key_epoch)
-            .map(|claim| (claim, claim.compute_id(is_dealt)))
+            .map(|claim| (claim, claim.compute_id(has_private_blobs)))
             .filter(|(_, id)| !job.rejected.contains(id));
         let preparation = usable.map(|(claim, id)| self.complete_claim(pass, demand, claim, id));
         self.publish_preparation(demand.position.job, job, preparation);
@@ -239,7 +243,7 @@ impl Preparations {
             continuity,
         };
         let usable = usable.filter(|(claim, _)| !self.is_lost(pass.context, claim, next));
-        let is_incomplete = is_dealt
+        let is_incomplete = has_private_blobs
             && !demand.position.priority.is_due()
             && usable.is_some_and(|(claim, _)| self.has_excluded_party(pass.context, claim));
         let is_optional = job.replacement_timer.poll_expiry(
@@ -335,6 +339,7 @@ impl Preparations {
     fn take_generation(&mut self, pass: &mut Pass, demand: &Demand, binding: Digest) -> Generation {
         pass.unused_generations.remove(&binding).unwrap_or_else(|| {
             let codec = BundleCodec {
+                scheme: self.scheme,
                 roster: self.roster.clone(),
                 identity: self.identity.clone(),
                 party: pass.context.party,
@@ -378,7 +383,7 @@ impl Preparations {
             let holders = self.holdings.find_holders(responsive, binding, offer)
                 | self.holdings.find_unknown(context.responsive_peers);
             // With PRSS, one of so many holders is in every quorum, so no slow link is waited for.
-            let has_source = match parameters.is_dealt {
+            let has_source = match self.scheme.has_private_blobs() {
                 true => holders.contains(offer.dealer),
                 false => holders.len() + quorum_size > parameters.party_count,
             };
@@ -418,4 +423,61 @@ struct Pass<'a, 'b> {
     unused_generations: BTreeMap<Digest, Generation>,
     /// The size of the preparations so far that have no claim.
     unclaimed_bytes: usize,
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::Program;
+    use quorate_circuit::report::ReportParameters;
+
+    use super::*;
+    use crate::action::{Action, Outbox};
+    use crate::directory::fixture::{create_context, create_resources};
+    use crate::job_order::JobPosition;
+
+    /// Advances one job twice, and returns the number of bundles that party 0 starts to deal.
+    fn count_dealing_tasks(continuity: Option<ContinuityValue>, is_restoring: bool) -> usize {
+        let mut outbox = Outbox::default();
+        let context = &mut create_context(&mut outbox);
+        let mut resources = create_resources(context);
+        let (preparations, content) = (&mut resources.preparations, &mut resources.content);
+        let program = Arc::new(Program::Report(ReportParameters::new(1024, 10)));
+        let program =
+            &PreparedProgram::new(&program, preparations.roster.get_parameters()).unwrap();
+        let position = JobPosition {
+            priority: Priority::Due(context.now),
+            job: JobDigest(Digest([1; 32])),
+        };
+        let demands = [Demand {
+            program,
+            position,
+            key_epoch: 0,
+            claim: None,
+            state: AttemptState {
+                is_restoring,
+                ..Default::default()
+            },
+        }];
+        let view = ClusterView {
+            continuity,
+            preferred_dealers: PartySet::from_iter([context.party]),
+        };
+        for _ in 0..2 {
+            preparations.advance_jobs(context, content, &view, &demands);
+        }
+        // No peer holds a bundle, so no claim is proposed.
+        assert!(preparations.poll_event().is_none());
+        let actions = std::iter::from_fn(|| context.outbox.poll_action());
+        actions
+            .filter(|action| matches!(action, Action::Compute(_)))
+            .count()
+    }
+
+    #[test]
+    fn dealer_deals_once_unless_it_restores_or_lacks_the_continuity_value() {
+        let continuity = Some(ContinuityValue::from_bytes([1; 16]));
+        assert_eq!(count_dealing_tasks(continuity, false), 1);
+        assert_eq!(count_dealing_tasks(continuity, true), 0);
+        assert_eq!(count_dealing_tasks(None, false), 0);
+    }
 }

@@ -77,7 +77,7 @@ impl Randomness {
             let suppliers = job.instance.get_specification().suppliers.iter();
             let banks = suppliers.map(|bank| bank.to_index());
 
-            engine.open_stock(OpenJob {
+            engine.open_job_pool(OpenJob {
                 job: job.digest,
                 opening_time: job.instance.get_opening_time(),
                 deadline: job.instance.get_deadline() + job.get_rank_offset(),
@@ -105,7 +105,7 @@ impl Randomness {
             && let Some(job) = resources.directory.get_job(id)
             && jobs.remove(&job.digest).is_some()
         {
-            resources.engine.discard_stock(context, job.digest);
+            resources.engine.discard_job_pool(context, job.digest);
         }
     }
 

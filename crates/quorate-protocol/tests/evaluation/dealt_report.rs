@@ -69,7 +69,12 @@ impl DealtParties {
         for (party, segment) in cluster.parties.iter_mut().zip(&segments) {
             let segment = Some((SegmentLayout::new(stage), segment.clone()));
             let masks = self.masks[party.index].clone();
-            party.randomness = Arc::new(JobRandomness::with_dealt_shares(plan, 0, masks, segment));
+            party.randomness = Arc::new(JobRandomness::with_dealt_shares(
+                plan,
+                Attempt(0),
+                masks,
+                segment,
+            ));
         }
         let check_shares = cluster.run_stage(stage, &NoHooks);
         let mut state_shares = Vec::new();
@@ -88,7 +93,7 @@ impl DealtParties {
             state_shares.extend(masks.compute_state_share(stage.field, plan.0));
             party.randomness = Arc::new(JobRandomness::with_dealt_shares(
                 plan,
-                0,
+                Attempt(0),
                 masks.clone(),
                 None,
             ));

@@ -270,7 +270,7 @@ impl RandomnessMode for DealtMode {
             let (plan, masks) = (assignment.plan, base.masks.clone());
             let segment = segment.release_value(decided_plan);
             let shares = Some((SegmentLayout::new(stage), segment));
-            let randomness = JobRandomness::with_dealt_shares(plan, job.attempt.0, masks, shares);
+            let randomness = JobRandomness::with_dealt_shares(plan, job.attempt, masks, shares);
             executor.set_randomness(id, randomness);
             tracing::debug!(?plan, stage_index, id.generation, "segment consumed");
             supply.consumed_segment = Some(id);

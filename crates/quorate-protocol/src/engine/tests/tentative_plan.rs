@@ -129,7 +129,7 @@ impl Cluster {
             };
             let assignment = build_assignment(mode, randomness);
             if mode == Mode::Dealt {
-                engine.open_stock(OpenJob {
+                engine.open_job_pool(OpenJob {
                     job: JOB,
                     opening_time: Timestamp::default(),
                     deadline: Timestamp::default(),

@@ -110,7 +110,7 @@ impl Engine {
 
     /// Creates the pool of a job, which is filled before the job is due if memory allows. With
     /// dealt randomness, one call must precede [`Self::start_job`].
-    pub(crate) fn open_stock(&mut self, open_job: OpenJob) {
+    pub(crate) fn open_job_pool(&mut self, open_job: OpenJob) {
         let mut pool = SegmentPool::new(open_job.job, open_job.keys.clone());
         pool.consumer.limit_bytes = Some(0);
         pool.continuity.set_value(self.open_jobs.continuity);
@@ -118,7 +118,7 @@ impl Engine {
     }
 
     /// Discards the pool of a job that has no plan in the engine and will get none.
-    pub(crate) fn discard_stock(&mut self, context: &mut Context, job: JobDigest) {
+    pub(crate) fn discard_job_pool(&mut self, context: &mut Context, job: JobDigest) {
         if let Some((_, mut pool)) = self.open_jobs.pools.remove(&job) {
             pool.clear(context);
         }
