@@ -126,7 +126,7 @@ impl SubmitCommand {
             async |client, job, file, deadline| {
                 let job = self.approval.apply_to(job);
                 let (values, summary) = read_values(client, &job, file)?;
-                let started_at = client.compute_deadline(Duration::ZERO);
+                let started_at = client.get_wall_time();
                 let receipt = client
                     .submit_input(&job, values, self.replace, deadline)
                     .await?;
