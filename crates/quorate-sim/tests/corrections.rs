@@ -4,6 +4,14 @@ use quorate_sim::history::EventKind;
 use quorate_sim::{FIRST_DEALT_SEED, Scenario};
 use rayon::prelude::*;
 
+/// In the seed, a party that was frozen learns the closing of an occurrence before its amendments.
+#[test]
+fn an_occurrence_with_a_closing_waits_for_its_amendments() {
+    Scenario::from_seed(FIRST_DEALT_SEED + 176)
+        .run_simulation()
+        .unwrap();
+}
+
 #[test]
 fn amended_and_restated_series_keep_the_promises_in_both_modes() {
     for first_seed in [1000, FIRST_DEALT_SEED + 1000] {

@@ -339,6 +339,8 @@ impl Directory {
             let closing = job.get_decided_closing();
             let is_consistent = match job.get_plan() {
                 Some(plan) => plan.decision.is_some() && closing == Some(plan.value.closing),
+                // Decisions arrive in any order, so the closing can precede the end of the amendments.
+                None if self.get_input_owner(job).is_amendable => job.is_collecting(),
                 None => closing.is_none() || job.is_closing(),
             };
             if !is_consistent {
