@@ -107,6 +107,7 @@ struct SlotRecord {
     started_inputs: BTreeSet<InputSeed>,
     is_saved: bool,
     is_refused: bool,
+    is_carried: bool,
 }
 
 /// A bank that only ever sends one input is refused only after the deadline, never once that input
@@ -118,6 +119,9 @@ fn check_refusals(history: &History) -> Vec<String> {
     for event in &history.events {
         match &event.kind {
             EventKind::JobCreated { job, deadline, .. } => drop(deadlines.insert(job, *deadline)),
+            EventKind::InputCarried { job, bank, .. } => {
+                slots.entry((job, *bank)).or_default().is_carried = true
+            }
             EventKind::SubmitStarted(submission) => {
                 let slot = slots.entry((&submission.job, submission.bank)).or_default();
                 slot.started_inputs.insert(submission.input);
@@ -143,7 +147,8 @@ fn check_refusals(history: &History) -> Vec<String> {
                 ..
             } => {
                 for &bank in included_banks {
-                    slots.entry((job, bank)).or_default().is_saved = true;
+                    let slot = slots.entry((job, bank)).or_default();
+                    slot.is_saved |= !slot.is_carried;
                 }
             }
             _ => {}
