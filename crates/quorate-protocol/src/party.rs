@@ -326,7 +326,7 @@ impl Party {
         }
     }
 
-    /// Returns the outcomes of the single jobs and of each series that is not cancelled.
+    /// Returns the outcomes of the single jobs and of each series.
     pub fn summarize_outcomes(&self) -> Vec<SeriesOutcomes> {
         (self.components.resources.directory.get_history()).summarize_outcomes()
     }

@@ -46,10 +46,9 @@ struct OutcomeIndex {
 pub(crate) struct History {
     /// In the order of a page.
     jobs: BTreeSet<(Reverse<Timestamp>, Option<JobId>)>,
-    /// By series, without the cancelled ones.
+    /// By series.
     outcomes: BTreeMap<Option<JobId>, OutcomeIndex>,
-    /// The last occurrence of each cancelled series.
-    final_occurrences: BTreeSet<JobId>,
+
     /// The ended jobs that are not archived, with the earliest time at which they can be.
     candidate_times: BTreeMap<JobId, Timestamp>,
     candidates: BTreeSet<(Timestamp, JobId)>,
@@ -72,14 +71,7 @@ impl History {
         has_failed: bool,
     ) {
         let (series, key) = (get_series(id), (summary.due_at, id.clone()));
-        if closing.is_end_of_series() {
-            self.final_occurrences.insert(id.clone());
-            self.outcomes.remove(&series);
-        }
-        let next_final = self.final_occurrences.range(id..).next();
-        if matches!(closing, Closing::Cancelled { .. })
-            || next_final.is_some_and(|last| get_series(last) == series)
-        {
+        if matches!(closing, Closing::Cancelled { .. }) {
             return;
         }
         let index = self.outcomes.entry(series).or_default();
@@ -107,7 +99,7 @@ impl History {
     /// Removes a deleted job. The jobs that became due before it are expected to be deleted too.
     pub(super) fn remove_job(&mut self, id: &JobId, opened_at: Timestamp) {
         self.jobs.remove(&(Reverse(opened_at), Some(id.clone())));
-        self.final_occurrences.remove(id);
+
         self.remove_candidate(id);
         let Some(index) = self.outcomes.get_mut(&get_series(id)) else {
             return;
@@ -153,7 +145,7 @@ impl History {
             .map_while(|(time, id)| id.as_ref().filter(|id| filter.is_in_range(time.0, id)))
     }
 
-    /// Returns the outcomes of the single jobs and of each series that is not cancelled.
+    /// Returns the outcomes of the single jobs and of each series.
     pub(crate) fn summarize_outcomes(&self) -> Vec<SeriesOutcomes> {
         let summarize_index = |(series, index): (&Option<JobId>, &OutcomeIndex)| {
             let banks = (index.latest.as_ref()).map(|&(_, stale, absent)| (stale, absent));
@@ -210,16 +202,6 @@ mod tests {
             }
             assert_eq!(get_counts(&history), (None, 1, 1));
         }
-    }
-
-    #[test]
-    fn a_cancelled_series_has_no_outcomes() {
-        let mut history = History::default();
-        let closing = Closing::Cancelled { ends_series: true };
-        record_occurrence(&mut history, 1, RUN, false);
-        record_occurrence(&mut history, 3, closing, true);
-        record_occurrence(&mut history, 2, RUN, false);
-        assert_eq!(history.summarize_outcomes(), []);
     }
 
     #[test]
