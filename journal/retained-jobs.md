@@ -27,5 +27,35 @@ Release 0.1.0 wrote the first two data sets, and the current version the third.
   active for the 3 s of its cache, and every completed write scanned the active jobs. Evicting it once it is stored gave 12.4 s.
 - A first design released a job on any peer's report. Two wiped parties would then release each other's jobs without
   bound, so a job leaves the window early only when 2t peers report it as unfinished.
-- What remains is linear and has a flat profile: every retained job keeps its registers, plan, blob entries and an idle engine
-  job in memory, and a party is ready only after it has read all registers. A year of results needs an archive on disk.
+- What remained was linear: every retained job kept its registers, plan, blob entries and an idle engine job in memory.
+
+## The archive
+
+A year is 270,000 results. At 20 to 40 KB each that was 5 to 11 GB of memory, and 1.1 TB of inputs. Only the last option was built.
+
+| option | result |
+| --- | --- |
+| Drop the inputs and the engine's job, and keep the registers. | At 11 banks a job has 25 registers, in two maps, and a wiped party reads them all before it votes. |
+| One register value with the whole plan. | 3.8 KB per job in memory, and 1 GB to sync before a vote. |
+| An embedded database. | The state machine reads only asynchronously, and the register sync would still need one entry per job. |
+| An entry in the register log, and the plan in a blob. | 220 bytes to sync per job at 4 banks. Blobs are already repaired and scrubbed. A loaded job takes the path of a restart. |
+
+A deletion takes t+1 announcements, but archiving takes 2t+1, since it gives up recomputation. The reports of a set share one entry and one tombstone.
+
+| 4 parties | memory, MB | restart, s | wiped: ready, s | wiped: repaired, s | idle event loop |
+| --- | --- | --- | --- | --- | --- |
+| 5,000, before | 120 | 0.7 | 1.5 | 4.1 | |
+| 5,000 | 60 | 0.4 | 0.4 | 4.7 | 0.7% |
+| 50,000, before | 1,033 | 17.0 | 17.1 | 79.7 | |
+| 50,000 | 208 | 4.1 | 3.3 | 83.9 | 0.4% |
+| 270,000 | 661 | 14.4 (6.7 of CPU) | 17.4 | | 0.7 to 1.3% |
+
+The load average was 110 to 190 for the new rows. At 270,000, `/metrics` took 5 ms and `job list` 0.18 s, and the wiped party's cluster served an old result in 0.13 s.
+
+- Running 270,000 jobs takes 40 minutes, since each costs about 8 ms of every event loop. A sum instead of a report was no cheaper.
+  So 220,000 of them are copies, whose results do not verify and cannot be repaired.
+- The repair is no faster than before. Its profile is flat, and led by the verification of certificates.
+- A full-size result is 374 KB, because the certified checkpoint keeps every shuffled row and the release selects from them.
+  A final stage that keeps only the top rows would make it a few KB, at the cost of a layer.
+- The record log is rewritten whole on its one thread. With a year of jobs that is 90 MB, during which the party does not vote. This pause was not measured.
+- Omitting cancelled series from the metrics broke a test that expects them, so they stay until their jobs expire.
