@@ -112,9 +112,9 @@ fn bare_quorum_needs_a_lagging_party_while_holders_of_the_snapshot_become_slow()
     })
 }
 
-/// Requires P3 for a report of one layer while any one of 4 parties has a fault of `kind`. The fault
-/// starts at each tenth of a second between the job's creation and its result.
-fn check_short_report(committee_size: usize, kind: FaultKind) -> TestResult {
+/// Requires P3 for a report of one layer whose banks submit after `submission_delay`. Each of 4 parties
+/// freezes in turn, at each tenth of a second from then until the result.
+fn check_short_report(committee_size: usize, submission_delay: Duration) -> TestResult {
     let cases = Vec::from_iter((0..4).flat_map(|party| (0..6).map(move |step| (party, step))));
     cases.into_par_iter().try_for_each(|(party, step)| {
         let mut config =
@@ -125,15 +125,18 @@ fn check_short_report(committee_size: usize, kind: FaultKind) -> TestResult {
             top_count: 10,
         };
         let mut job = JobScript::new("job", shape, PartySet::with_all(4).iter());
+        for submission in &mut job.submissions {
+            submission.delay = submission_delay;
+        }
         for has_fault in [false, true] {
             let mut simulation = start_cluster(config.clone(), 1)?;
             simulation.start_job(job.clone());
             simulation.run_until("the job is created", TIMEOUT, |simulation| {
                 simulation.count_events(|kind| matches!(kind, EventKind::JobCreated { .. })) == 1
             })?;
-            simulation.run_for(Duration::from_millis(100 * step));
+            simulation.run_for(submission_delay + Duration::from_millis(100 * step));
             if has_fault {
-                simulation.start_fault(kind, select_parties([party]));
+                simulation.start_fault(FaultKind::Freeze, select_parties([party]));
             }
             job.no_fault_time = Some(measure_job_times(&simulation.finish_run()?)["job"]);
         }
@@ -143,10 +146,10 @@ fn check_short_report(committee_size: usize, kind: FaultKind) -> TestResult {
 
 #[test]
 fn recipient_of_a_short_report_waits_for_no_party_that_stops() -> TestResult {
-    check_short_report(4, FaultKind::Freeze)
+    check_short_report(4, Duration::ZERO)
 }
 
 #[test]
 fn short_report_needs_no_handoff_with_a_small_committee() -> TestResult {
-    check_short_report(3, FaultKind::Freeze)
+    check_short_report(3, Duration::from_secs(2))
 }

@@ -16,7 +16,7 @@ use super::health::select_healthy_parties;
 use super::queueing_delay::QueueingDelay;
 use super::timeouts::{
     FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INITIAL_ROUND_TRIP_TIME, MAX_SILENCE_EXTENSION,
-    MIN_HEARTBEAT_INTERVAL, RELAY_DELAY, REPORT_ORDER_LIFETIME,
+    MIN_HEARTBEAT_INTERVAL, RECENT_PEER_DURATION, RELAY_DELAY, REPORT_ORDER_LIFETIME,
 };
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -45,6 +45,7 @@ struct Peer {
     queueing_delay: QueueingDelay,
     /// When the peer last had a direct route, or last lost an indirect one.
     reached_at: Timestamp,
+    recent_until: Timestamp,
     /// The latest report and the local time of its arrival.
     report: Option<(LinkReport, Timestamp)>,
     /// The offset of the peer's wall clock according to that report.
@@ -80,6 +81,8 @@ pub(crate) struct Router {
 pub(crate) struct PeerView<'a> {
     /// The peers whose messages arrive without a relay.
     pub direct_peers: PartySet,
+    /// The peers that were responsive within [`RECENT_PEER_DURATION`].
+    pub recent_peers: PartySet,
     /// The responsive parties, with this one, that are not faulty, and that neither they themselves nor
     /// t+1 others find slow.
     pub healthy_parties: PartySet,
@@ -394,9 +397,13 @@ impl Router {
             }
             if next_hop.is_some() {
                 self.responsive_peers.insert(party);
+                peer.recent_until = now + RECENT_PEER_DURATION;
             }
         }
         changes.returned_peers = self.responsive_peers - previous_peers;
+        let is_recent = |peer: &PartyId| now < self.peers[peer.to_index()].recent_until;
+        let peers = self.view.recent_peers | self.responsive_peers;
+        self.view.recent_peers = peers.iter().filter(is_recent).collect();
         self.view.direct_peers = self.get_heard_parties(now);
         self.view.relaying = self.get_relaying(now);
         changes

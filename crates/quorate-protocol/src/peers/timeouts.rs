@@ -15,6 +15,8 @@ pub(super) const RELAY_DELAY: Duration = Duration::from_millis(600);
 pub(super) const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
 /// A peer may be silent for twice the queueing delay of its last heartbeat longer, up to this much.
 pub(super) const MAX_SILENCE_EXTENSION: Duration = Duration::from_secs(4);
+/// Packet loss on a saturated link delays heartbeats, so uploads keep a silent peer for this long.
+pub(super) const RECENT_PEER_DURATION: Duration = Duration::from_secs(4);
 /// A longer gap between two events means that this process was frozen.
 pub(super) const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 /// A party stays suspect for this long after it was last late, so that it does not flap.
@@ -106,6 +108,8 @@ pub(crate) const ARCHIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const ARCHIVE_FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 /// The time until a result that no reporting peer has is requested again.
 pub(crate) const LOSS_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// How long a party announces a loss before it abandons the job, so that all know the cause.
+pub(crate) const LOSS_ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
 
 // Jobs
 
@@ -131,6 +135,12 @@ pub(crate) const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// parties report. The time doubles with each epoch.
 pub(crate) const STALLED_EPOCH_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_secs(15)..=Duration::from_secs(960);
+/// Changes are announced at once. Everything is repeated at the first interval while a generation
+/// lacks a claim, and at the second otherwise.
+pub(crate) const DEALING_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const IDLE_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// A dealer that is late for a claim has this long to deliver its other dealings of the job.
+pub(crate) const LATE_DEALING_TIMEOUT: Duration = Duration::from_secs(2);
 
 // Registers and keys
 
@@ -149,6 +159,10 @@ pub(crate) const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const RENEWAL_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Until a step of the key setup is repeated.
 pub(crate) const KEY_SETUP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A quorum of responsive peers decides within this time, also under load.
+pub(crate) const SPARE_VOTE_DELAY: Duration = Duration::from_secs(2);
+/// Applies while too few peers respond. A saturated link can cause that for a moment.
+pub(crate) const NEEDED_VOTE_DELAY: Duration = Duration::from_millis(600);
 
 // Uploads
 
@@ -162,6 +176,9 @@ pub(crate) const STALLED_LIST_TIMEOUT: Duration = Duration::from_secs(8);
 pub(crate) const TRANSFER_TURN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A transfer without progress for this long gives up its memory when another needs it.
 pub(crate) const TRANSFER_EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// Another client uploads after this time. It doubles with each such client.
+pub(crate) const LIST_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const MAX_LIST_UPLOAD_TIMEOUT: Duration = Duration::from_secs(8);
 
 // Disk failures
 

@@ -1,7 +1,6 @@
 //! Which party holds which bundles. It guides claims and fetches, and never affects safety.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,12 +9,9 @@ use crate::action::Delivery;
 use crate::content::ContentId;
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PartySet};
+use crate::peers::timeouts::{DEALING_REPEAT_INTERVAL, IDLE_REPEAT_INTERVAL};
 use crate::time::{Timestamp, scale_timeout};
 
-/// Changes are announced at once. Everything is repeated at the first interval while a generation
-/// lacks a claim, and at the second otherwise.
-const DEALING_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
-const IDLE_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// The most generations that are recorded for one peer.
 const MAX_GENERATION_COUNT: usize = 4096;
 

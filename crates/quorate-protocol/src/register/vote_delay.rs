@@ -6,12 +6,8 @@ use std::time::Duration;
 use super::key::RegisterKey;
 use crate::context::Context;
 use crate::ids::PartySet;
+use crate::peers::timeouts::{NEEDED_VOTE_DELAY, SPARE_VOTE_DELAY};
 use crate::time::Timestamp;
-
-/// A quorum of responsive peers decides within this time, also under load.
-const SPARE_VOTE_DELAY: Duration = Duration::from_secs(2);
-/// Applies while too few peers respond. A saturated link can cause that for a moment.
-const NEEDED_VOTE_DELAY: Duration = Duration::from_millis(600);
 
 /// What a standby adds to its timeouts. The others decide without it, and their votes reach it late.
 const STANDBY_DELAY: Duration = Duration::from_secs(4);

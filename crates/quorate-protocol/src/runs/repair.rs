@@ -16,14 +16,13 @@ use crate::action::Delivery;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
 use crate::ids::{Digest, PartySet};
+use crate::peers::timeouts::LOSS_ANNOUNCEMENT_DURATION;
 use crate::roster::Roster;
 use crate::time::Timestamp;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// A party with an empty disk sees every retained job as unended, so a scan has a bound.
 const MAX_SCANNED_JOB_COUNT: usize = 1024;
-/// How long a party announces a loss before it abandons the job, so that all know the cause.
-const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
 
 /// The sender has found that the inputs of these banks to a due job are lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,13 +88,13 @@ impl RepairOrder {
         }
     }
 
-    /// Returns whether the job's inputs have been lost for [`ANNOUNCEMENT_DURATION`].
+    /// Returns whether the job's inputs have been lost for [`LOSS_ANNOUNCEMENT_DURATION`].
     fn update_loss(&mut self, now: Timestamp, id: &JobId, lost_banks: PartySet) -> bool {
         self.jobs.get_mut(id).is_some_and(|job| {
             job.reported_banks = job.reported_banks | lost_banks;
             job.lost_since = (!lost_banks.is_empty()).then(|| job.lost_since.unwrap_or(now));
             job.lost_since
-                .is_some_and(|time| now - time >= ANNOUNCEMENT_DURATION)
+                .is_some_and(|time| now - time >= LOSS_ANNOUNCEMENT_DURATION)
         })
     }
 
@@ -264,7 +263,7 @@ mod tests {
         let (mut order, lost) = (RepairOrder::default(), PartySet::from_iter([PartyId(1)]));
         order.update_job(resources, &id);
         let verdicts = [lost, PartySet::default(), lost, lost].map(|banks| {
-            context.now = context.now + ANNOUNCEMENT_DURATION;
+            context.now = context.now + LOSS_ANNOUNCEMENT_DURATION;
             order.update_loss(context.now, &id, banks)
         });
         assert_eq!(verdicts, [false, false, false, true]);

@@ -27,8 +27,6 @@ const MAX_RESERVED_BYTES_PER_BANK: u64 = 64 << 20;
 const MAX_TRANSFER_COUNT_PER_BANK: usize = 2048;
 /// A bank's clients are admitted while they have less to send than this, or than in the last second.
 const MIN_ALLOWANCE_BYTES: u64 = 512 << 10;
-/// A saturated link delays heartbeats, so a peer counts as reachable for this long after it responded.
-const REACHABILITY_DURATION: Duration = Duration::from_secs(4);
 
 /// The sender of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +71,6 @@ pub(crate) struct Receiver {
     foreign_sender: Sender,
     /// The peers, nearest first.
     peer_order: Vec<PartyId>,
-    /// Indexed by party.
-    reachable_until: Vec<Timestamp>,
     complete_bundles: VecDeque<(TransferId, BundleData)>,
     next_sweep_at: Timestamp,
     uploaded_bytes: u64,
@@ -94,7 +90,6 @@ impl Receiver {
             }),
             foreign_sender: Sender::new(Strategy::Direct),
             peer_order: parties.without_party(party).iter().collect(),
-            reachable_until: vec![Timestamp::default(); parameters.party_count],
             complete_bundles: VecDeque::new(),
             next_sweep_at: Timestamp::default(),
             uploaded_bytes: 0,
@@ -238,9 +233,6 @@ impl Receiver {
         context: &mut Context,
         round_trip_times: &[Option<Duration>],
     ) {
-        for peer in context.responsive_peers.iter() {
-            self.reachable_until[peer.to_index()] = context.now + REACHABILITY_DURATION;
-        }
         if context.now >= self.next_sweep_at {
             self.next_sweep_at = context.now + SWEEP_INTERVAL;
             // Among equally near peers each party prefers its successors, which spreads the load.
@@ -490,7 +482,7 @@ impl Receiver {
     fn list_reachable_peers(&self, context: &Context) -> Vec<PartyId> {
         let (mut peers, silent_peers): (Vec<_>, Vec<_>) =
             (self.peer_order.iter()).partition(|&&peer| context.responsive_peers.contains(peer));
-        let is_reachable = |peer: &PartyId| context.now < self.reachable_until[peer.to_index()];
+        let is_reachable = |peer: &PartyId| context.peer_view.recent_peers.contains(*peer);
         peers.extend(silent_peers.into_iter().filter(is_reachable));
         peers
     }

@@ -286,3 +286,14 @@ fn peer_behind_a_growing_queue_stays_responsive_until_it_stops() {
         );
     }
 }
+
+#[test]
+fn silent_peer_stays_recent_for_a_limited_time() {
+    for (duration_ms, recent_count) in [(4000, 3), (7000, 2)] {
+        let (routers, _) = run_routers_for(duration_ms, |elapsed_ms, sender, _| {
+            sender != 3 || elapsed_ms < 1000
+        });
+        assert_eq!(routers[0].get_responsive_peers().len(), 2);
+        assert_eq!(routers[0].view.recent_peers.len(), recent_count);
+    }
+}

@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ids::Digest;
+use crate::peers::timeouts::{LIST_UPLOAD_TIMEOUT, MAX_LIST_UPLOAD_TIMEOUT};
 use crate::time::Timestamp;
 
 /// An older copy is uploaded again, because it may have been corrupted on disk.
 const MAX_COPY_AGE: Duration = Duration::from_secs(300);
-/// Another client uploads after this time. It doubles with each such client.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_UPLOAD_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_LIST_COUNT: usize = 1024;
 
 /// What a client that offers a list has to do.
@@ -52,7 +50,7 @@ impl ListUploads {
             None if self.lists.len() >= MAX_LIST_COUNT => return OfferOutcome::Upload,
             None => now,
         };
-        let timeout = (UPLOAD_TIMEOUT + (now - offered_at)).min(MAX_UPLOAD_TIMEOUT);
+        let timeout = (LIST_UPLOAD_TIMEOUT + (now - offered_at)).min(MAX_LIST_UPLOAD_TIMEOUT);
         let upload = ListUpload {
             offered_at,
             timeout_at: Some(now + timeout),

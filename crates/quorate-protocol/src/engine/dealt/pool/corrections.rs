@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -13,13 +12,8 @@ use crate::context::Context;
 use crate::dealing::{PartId, SegmentId};
 use crate::engine::resources::JobContext;
 use crate::ids::{Digest, PartyId, PartySet};
-use crate::peers::timeouts::CORRECTION_TIMEOUT;
+use crate::peers::timeouts::{CORRECTION_TIMEOUT, LATE_DEALING_TIMEOUT, MAX_RETRY_INTERVAL};
 use crate::retry::Backoff;
-
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(12);
-
-/// A dealer that is late for a claim has this long to deliver its other dealings of the job.
-const LATE_DEALING_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl SegmentPool {
     /// Asks `peer` for the corrections that may have been lost on its link.
@@ -256,7 +250,7 @@ impl SegmentPool {
             let is_new = selection.waiting_since.is_none();
             let waiting_since = *selection.waiting_since.get_or_insert(now);
             let timeout = Backoff::from_failure_count(selection.request_count).get_delay(
-                context.engine.health.get_timeout(CORRECTION_TIMEOUT)..=MAX_REQUEST_INTERVAL,
+                context.engine.health.get_timeout(CORRECTION_TIMEOUT)..=MAX_RETRY_INTERVAL,
             );
             let is_overdue = is_missed || now - self.active_at.max(waiting_since) >= timeout;
             if is_overdue {
