@@ -188,6 +188,6 @@ fn format_job(status: &JobStatus) -> [String; 6] {
         format_time(status.opened_at),
         status.submitted_banks.len().to_string(),
         format_list(&status.stale_banks),
-        escape_terminal_text(&failure),
+        escape_terminal_text(failure),
     ]
 }
