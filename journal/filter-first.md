@@ -45,6 +45,28 @@ The carry-save tree had added three planes whenever a column had them. A column 
 The mean number of survivors is under 40% of the bound that the segments are dealt for, so the first comparison stage usually affords about 30 pivots. In 2,000 simulated selections, 194
 took at most one stage, 1,721 two, 84 three and one four.
 
+## Measurements
+
+On a 32-thread EPYC that compilers and tests kept at a load of over 100 for the release builds, so the counts mean more than the times. Figures are per party.
+Up to 31 parties they are from three runs of `quorate-bench hourly --jobs 1`, and at 100 from single runs of `hundred --variants healthy`.
+
+| parties | build | median job time, s | hops | CPU after due, s | traffic, MB |
+| --- | --- | --- | --- | --- | --- |
+| 16 | tournament, development | 6.27 | 52 | 0.85 | 133 |
+| 16 | filter, development | 4.85 | 40 | 0.72 | 113 |
+| 16 | filter, release | 4.41 | 40 | 0.82 | 123 |
+| 31 | tournament, release, idle machine | 9.19 | 76 | | 165 |
+| 31 | filter, release | 6.05 | 45 | 0.93 | 107 |
+| 100 | tournament, release, idle machine | 11.8 | about 80 | 2.7 | 266 |
+| 100 | filter, release, load 200 | 14.1 | 52 | 1.46 | 257 |
+| 100 | filter, release, load 240 | 30.2 | 53 | 1.80 | 258 |
+
+The first two rows show the filter's own gain. Its release builds also extract segments from more dealers. One of their runs at 16 parties waited 9.5 s instead of 5.3 s, for an unknown
+reason. At 100 parties the floors fell to 5.5 s for hops and 4.5 to 5.6 s for CPU, but the job was not timed on an idle machine.
+
+In a profile of the first of those two runs, the circuit crate had 6% of the samples after due, and the kernel that combines vectors, which openings and dealing share, another 6%. Most of the rest was messages
+and allocation. The circuit's largest function, at 1.5%, built the compaction's index lists. It now reads slices of a table, which was not measured alone.
+
 ## Privacy
 
 Let T be a coalition of t parties. The published value, the random bits, the tags and the occupied cells are those of the [tournament](tournament.md#privacy).

@@ -23,6 +23,12 @@ bundles. So the bundles are needed until then, and no earlier snapshot is writte
 **Where the choice is recorded.** A bank approves the digest of the encoded program, and specifications, policies and input terms name it. A new operation or a new variant would change
 it, and would leave existing files slow. So the specification has the flag, in a new variant of its encoding. Stored specifications lack it, and keep their digests and stages.
 
+## Measurements
+
+The sum of 11 banks' heavy-tailed inputs and its top 200, on local clusters with links of 20 to 150 ms and 1 Gbit/s, on a machine under load. From the start of all submissions to the
+result, release 0.1.0 took 21.6, 17.9 and 18.6 s, and alternating runs with the filter 4.9, 4.7 and 4.9 s. The comparison includes all other changes since that release. Both printed the
+same digest for the program. After an upgrade of the first cluster, its stored result and a job with three saved inputs were correct.
+
 ## Privacy
 
 The selection reveals what a [report](filter-first.md#privacy) does. The parties always sort the top elements, and only the masked sums leave the table, so a recipient

@@ -111,3 +111,54 @@ impl From<EncodedSpecification> for Specification {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::Program;
+    use quorate_circuit::custom::{Input, ProgramBuilder};
+    use quorate_circuit::report::ReportParameters;
+    use quorate_math::SharingParameters;
+    use quorate_types::ids::encode_value;
+
+    use super::*;
+
+    #[test]
+    fn only_the_specification_says_whether_a_program_filters_first() {
+        let mut builder = ProgramBuilder::new(["bank-01"]);
+        let input = Input::new("amount", [1000], 0..=1 << 40).with_bank("bank-01");
+        let amounts = builder.declare_input(input).unwrap();
+        let mask = builder.mark_top_k(amounts, 5).unwrap();
+        builder.declare_output("mask", mask, ["risk-desk"]).unwrap();
+        let program = Program::Custom(builder.build_program().unwrap());
+        let [stored, filtered] = [false, true].map(|is_filtered_first| Specification {
+            id: "job".parse().unwrap(),
+            program: ContentId::from_bytes(&encode_value(&program)),
+            is_filtered_first,
+            counterparties: None,
+            recipients: Vec::new(),
+            suppliers: PartySet::with_all(1),
+            deadline: Duration::from_secs(1),
+            min_bank_count: 1,
+            currency: None,
+            as_of: None,
+            series: None,
+            waits_for_deadline: false,
+            origin: Origin::Creation,
+        });
+        let cluster = SharingParameters::new(4, 1).unwrap();
+        for (specification, expected_dealer_count) in [(&stored, 0), (&filtered, 2)] {
+            let decoded: Specification =
+                postcard::from_bytes(&encode_value(specification)).unwrap();
+            assert_eq!(&decoded, specification);
+            let selected = decoded.select_stages(program.clone()).unwrap();
+            assert_eq!(selected.get_dealer_count(cluster), expected_dealer_count);
+            assert_eq!(
+                ContentId::from_bytes(&encode_value(&selected)),
+                stored.program
+            );
+        }
+        assert!(stored.is_repeated_by(&filtered));
+        let report = Program::Report(ReportParameters::new(1000, 5));
+        assert!(filtered.select_stages(report).is_err());
+    }
+}
