@@ -163,7 +163,8 @@ impl KeySetup {
         let Some(collection) = &mut self.collection else {
             return;
         };
-        let delay = PROPOSER_DELAY.compute_delay(responsive_peers, self.party, 0);
+        let delay =
+            PROPOSER_DELAY.compute_delay((responsive_peers, responsive_peers), self.party, 0);
         if collection.contributions.len() > threshold
             || responsive_peers.len() < 2 * threshold
             || now < collection.next_request_at

@@ -9,11 +9,23 @@ use crate::ids::{PartyId, PartySet};
 pub(crate) struct ProposerDelay(pub(crate) Duration);
 
 impl ProposerDelay {
-    /// Returns how long `party` waits for the `candidates` before it. `seed` rotates their order.
-    pub(crate) fn compute_delay(self, candidates: PartySet, party: PartyId, seed: u64) -> Duration {
-        let candidate_count = candidates.without_party(party).len() as u64 + 1;
-        let index = candidates.iter().filter(|&other| other < party).count() as u64;
-        self.0 * ((index + seed % candidate_count) % candidate_count) as u32
+    /// Returns how long `party` waits for the `candidates` before it, in an order that depends only
+    /// on `seed`. It waits half a turn more if one of `possible_candidates` may turn out to be before it.
+    pub(crate) fn compute_delay(
+        self,
+        (candidates, possible_candidates): (PartySet, PartySet),
+        party: PartyId,
+        seed: u64,
+    ) -> Duration {
+        let get_rank = |party: PartyId| party.0 ^ seed as u8;
+        let count_earlier = |parties: PartySet| {
+            (parties
+                .iter()
+                .filter(|&other| get_rank(other) < get_rank(party)))
+            .count() as u32
+        };
+        self.0 * count_earlier(candidates)
+            + self.0 / 2 * count_earlier(possible_candidates - candidates).min(1)
     }
 }
 
@@ -21,19 +33,27 @@ impl ProposerDelay {
 mod tests {
     use super::*;
 
+    fn compute_delay_ms(candidates: PartySet, party: PartyId, seed: u64) -> u128 {
+        let parties = (candidates, PartySet::with_all(4));
+        (ProposerDelay(Duration::from_secs(1)).compute_delay(parties, party, seed)).as_millis()
+    }
+
     #[test]
-    fn each_candidate_has_its_own_turn() {
-        let (delay, parties) = (
-            ProposerDelay(Duration::from_secs(1)),
-            [1, 4, 6].map(PartyId),
-        );
-        let list_delays = |seed| {
-            parties.map(|party| {
-                delay
-                    .compute_delay(PartySet::from_iter(parties), party, seed)
-                    .as_secs()
-            })
-        };
-        assert_eq!([0, 4].map(list_delays), [[0, 1, 2], [1, 2, 0]]);
+    fn each_candidate_has_its_own_turn_and_is_first_for_some_seed() {
+        let (parties, mut first_parties) = (PartySet::with_all(4), PartySet::default());
+        for seed in 0..16 {
+            let get_turn = |party| (compute_delay_ms(parties, party, seed), party);
+            let mut turns = Vec::from_iter(parties.iter().map(get_turn));
+            turns.sort_unstable();
+            assert!(turns.iter().map(|turn| turn.0).eq([0, 1000, 2000, 3000]));
+            first_parties.insert(turns[0].1);
+        }
+        assert_eq!(first_parties, parties);
+    }
+
+    #[test]
+    fn only_one_party_proposes_at_once_if_none_knows_the_other_candidates() {
+        let is_first = |&party: &PartyId| compute_delay_ms(PartySet::default(), party, 7) == 0;
+        assert_eq!(PartySet::with_all(4).iter().filter(is_first).count(), 1);
     }
 }

@@ -254,10 +254,10 @@ impl Epochs {
         let is_holder = |party: &Progress| {
             position.is_none_or(|base| party.list_positions().any(|own| own == base))
         };
-        let proposers = reporters & job.reports.find_parties(context, own, is_holder);
+        let holders = job.reports.find_parties(context, own, is_holder);
         let seed = job.assignment.plan.0.to_prefix() ^ u64::from(attempt.0);
         let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
-            .compute_delay(proposers, context.party, seed);
+            .compute_delay((reporters & holders, holders), context.party, seed);
         // Equal proposals do not compete, and save a hop.
         let is_unanimous = job.list_all_positions(context).next().is_none();
         if (now - *reported_since.get_or_insert(now) >= delay || is_unanimous)

@@ -33,6 +33,8 @@ pub(super) struct Selection {
     progress: Option<(usize, Timestamp)>,
     /// Since when the dealers of a possible claim have had a quorum of holders.
     viable_since: Option<Timestamp>,
+    /// Since when the first proposer could have proposed it.
+    due_since: Option<Timestamp>,
     is_proposed: bool,
     /// Since when this party has needed the segment, or when it last asked for corrections.
     pub waiting_since: Option<Timestamp>,
@@ -271,10 +273,12 @@ impl SegmentPool {
             };
             let seed = self.job.0.to_prefix() ^ u64::from(id.stage_index);
             let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
-                .compute_delay(reporters, context.party, seed);
-            if now - *selection.viable_since.get_or_insert(now) >= slack_delay + delay
-                && is_claimable
-            {
+                .compute_delay((reporters, members), context.party, seed);
+            // The turns start only now, or several would end together with `slack_delay`.
+            let is_due =
+                now - *selection.viable_since.get_or_insert(now) >= slack_delay && is_claimable;
+            selection.due_since = is_due.then(|| selection.due_since.unwrap_or(now));
+            if selection.due_since.is_some_and(|time| now - time >= delay) {
                 selection.is_proposed = true;
                 let decision = Decision::Claim {
                     stage_index: id.stage_index,
