@@ -308,7 +308,7 @@ impl Party {
     pub fn has_unreserved_quorum(&self, now: Timestamp, reserving_peers: PartySet) -> bool {
         let own_party = PartySet::from_iter(self.is_link_reserved(now).then_some(self.party));
         let roster = self.components.resources.directory.get_roster();
-        let parties = self.router.get_responsive_peers() | PartySet::from_iter([self.party]);
+        let parties = self.router.get_present_peers(now) | PartySet::from_iter([self.party]);
         (parties - reserving_peers - own_party).len() >= roster.get_parameters().get_quorum_size()
     }
 

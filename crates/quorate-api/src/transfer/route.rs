@@ -324,6 +324,10 @@ impl RouteSelector {
         };
         let silent_parties: PartySet = parties.iter().filter(is_silent).collect();
         if !silent_parties.is_empty() {
+            // The missing samples do not mean that the link has become free.
+            if matches!(self.mode, Mode::Forwarding(_)) && now < self.saturated_until {
+                self.saturated_until = now + SATURATION_HOLD_DURATION;
+            }
             self.silent_parties = self.silent_parties | silent_parties;
             self.silence_timeout = (self.silence_timeout * 2).min(MAX_SILENCE_TIMEOUT);
         }

@@ -15,8 +15,9 @@ use super::ClockOffset;
 use super::health::select_healthy_parties;
 use super::queueing_delay::QueueingDelay;
 use super::timeouts::{
-    FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY, INITIAL_ROUND_TRIP_TIME, MAX_SILENCE_EXTENSION,
-    MIN_HEARTBEAT_INTERVAL, RECENT_PEER_DURATION, RELAY_DELAY, REPORT_ORDER_LIFETIME,
+    BRIEF_ABSENCE_DURATION, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY,
+    INITIAL_ROUND_TRIP_TIME, MAX_SILENCE_EXTENSION, MIN_HEARTBEAT_INTERVAL, RECENT_PEER_DURATION,
+    RELAY_DELAY, REPORT_ORDER_LIFETIME,
 };
 use crate::ids::{PartyId, PartySet};
 use crate::time::Timestamp;
@@ -151,6 +152,15 @@ impl Router {
     /// Returns the peers that report their links and that a path leads to.
     pub(crate) fn get_responsive_peers(&self) -> PartySet {
         self.responsive_peers
+    }
+
+    /// Returns the peers that were responsive within [`BRIEF_ABSENCE_DURATION`].
+    pub(crate) fn get_present_peers(&self, now: Timestamp) -> PartySet {
+        let is_present = |peer: &PartyId| {
+            (now + RECENT_PEER_DURATION) - self.peers[peer.to_index()].recent_until
+                < BRIEF_ABSENCE_DURATION
+        };
+        self.responsive_peers | self.view.recent_peers.iter().filter(is_present).collect()
     }
 
     /// Returns the links as of the last [`Self::update_routes`].

@@ -17,6 +17,8 @@ pub(super) const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
 pub(super) const MAX_SILENCE_EXTENSION: Duration = Duration::from_secs(4);
 /// Packet loss on a saturated link delays heartbeats, so uploads keep a silent peer for this long.
 pub(super) const RECENT_PEER_DURATION: Duration = Duration::from_secs(4);
+/// A shorter absence of a peer does not end the reservations of links.
+pub(super) const BRIEF_ABSENCE_DURATION: Duration = Duration::from_secs(1);
 /// A longer gap between two events means that this process was frozen.
 pub(super) const FREEZE_THRESHOLD: Duration = Duration::from_millis(200);
 /// A party stays suspect for this long after it was last late, so that it does not flap.

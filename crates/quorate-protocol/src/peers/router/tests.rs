@@ -297,3 +297,14 @@ fn silent_peer_stays_recent_for_a_limited_time() {
         assert_eq!(routers[0].view.recent_peers.len(), recent_count);
     }
 }
+
+#[test]
+fn peer_is_present_during_a_brief_absence() {
+    for (duration_ms, present_count) in [(2000, 3), (3000, 2)] {
+        let (routers, now) = run_routers_for(duration_ms, |elapsed_ms, sender, _| {
+            sender != 3 || elapsed_ms < 1000
+        });
+        assert_eq!(routers[0].get_responsive_peers().len(), 2);
+        assert_eq!(routers[0].get_present_peers(now).len(), present_count);
+    }
+}
