@@ -147,7 +147,12 @@ impl EventLoop {
                     self.endpoint.send_response(client, response.to_frame());
                 }
                 Action::WriteRecords { id, records } => self.storage.write_records(id, records),
-                Action::WriteBlob { id, name, data } => self.storage.write_blob(id, name, data),
+                Action::WriteBlob {
+                    id,
+                    name,
+                    data,
+                    priority,
+                } => self.storage.write_blob(id, name, data, priority),
                 Action::ReadBlob(name) => self.storage.read_blob(name),
                 Action::DeleteBlob(name) => self.storage.delete_blob(name),
                 Action::MarkDiskIntact => self.storage.mark_intact(),

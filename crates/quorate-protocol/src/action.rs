@@ -68,6 +68,8 @@ pub enum Action {
         name: BlobName,
         /// Its content.
         data: Bytes,
+        /// Among the queued writes of different blobs, the lowest value starts first.
+        priority: u8,
     },
     /// Reads a blob for `Party::handle_read`.
     ReadBlob(BlobName),
@@ -145,8 +147,23 @@ impl Outbox {
 
     /// Queues a blob write and returns its ID.
     pub(crate) fn write_blob(&mut self, name: BlobName, data: Bytes) -> WriteId {
+        self.write_blob_with_priority(name, data, 0)
+    }
+
+    /// Like [`Self::write_blob`], after the queued writes with a lower `priority` value.
+    pub(crate) fn write_blob_with_priority(
+        &mut self,
+        name: BlobName,
+        data: Bytes,
+        priority: u8,
+    ) -> WriteId {
         let id = self.allocate_write_id();
-        self.push_action(Action::WriteBlob { id, name, data });
+        self.push_action(Action::WriteBlob {
+            id,
+            name,
+            data,
+            priority,
+        });
         id
     }
 

@@ -31,7 +31,7 @@ impl ActionDigest {
                 encode_value(&("respond", format!("{client:?}"), response))
             }
             Action::WriteRecords { id, records } => encode_value(&("records", id.0, records)),
-            Action::WriteBlob { id, name, data } => {
+            Action::WriteBlob { id, name, data, .. } => {
                 encode_value(&("blob", id.0, format!("{name:?}"), data))
             }
             Action::ReadBlob(name) => encode_value(&("read", format!("{name:?}"))),

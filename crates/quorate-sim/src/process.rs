@@ -258,7 +258,7 @@ impl Simulation {
                 }
                 self.access_disk(party, DiskOperation::WriteRecords(id, records))
             }
-            Action::WriteBlob { id, name, data } => {
+            Action::WriteBlob { id, name, data, .. } => {
                 self.search_cleartext("blob", &data);
                 self.access_disk(party, DiskOperation::WriteBlob(id, name, data))
             }

@@ -24,7 +24,11 @@ const MAX_QUEUED_BYTES: usize = 2 << 30;
 
 /// An operation on one blob.
 pub(super) enum BlobOperation {
-    Write(WriteId, Bytes),
+    Write {
+        id: WriteId,
+        data: Bytes,
+        priority: u8,
+    },
     Read,
     Delete,
 }
@@ -67,7 +71,7 @@ impl BlobQueue {
 
     /// Runs `operation` after the earlier operations on `name`.
     pub(super) fn submit_operation(self: &Arc<Self>, name: BlobName, operation: BlobOperation) {
-        if let BlobOperation::Write(id, data) = &operation {
+        if let BlobOperation::Write { id, data, .. } = &operation {
             let queued_bytes = &self.get_writers(name).queued_bytes;
             if queued_bytes.load(Ordering::Relaxed) > MAX_QUEUED_BYTES {
                 let cause = format!("more than {MAX_QUEUED_BYTES} bytes wait for the disk");
@@ -95,7 +99,9 @@ impl BlobQueue {
             BlobOperation::Read => (&self.readers, 0),
             // Deletions go first, because they free the space that writes may need.
             BlobOperation::Delete => (&self.get_writers(name).pool, 0),
-            BlobOperation::Write(..) => (&self.get_writers(name).pool, 1),
+            BlobOperation::Write { priority, .. } => {
+                (&self.get_writers(name).pool, 1 + u64::from(priority))
+            }
         };
         let queue = Arc::clone(self);
         pool.spawn_task(priority, move || {
@@ -110,7 +116,7 @@ impl BlobQueue {
 
     fn run_operation(&self, name: BlobName, operation: BlobOperation) {
         match operation {
-            BlobOperation::Write(id, data) => {
+            BlobOperation::Write { id, data, .. } => {
                 let result = self.files.write_blob(name, &data);
                 self.get_writers(name)
                     .queued_bytes

@@ -170,9 +170,9 @@ impl Storage {
     }
 
     /// Creates or atomically replaces a blob.
-    pub fn write_blob(&self, id: WriteId, name: BlobName, data: Bytes) {
+    pub fn write_blob(&self, id: WriteId, name: BlobName, data: Bytes, priority: u8) {
         self.blobs
-            .submit_operation(name, BlobOperation::Write(id, data));
+            .submit_operation(name, BlobOperation::Write { id, data, priority });
     }
 
     /// Reads and verifies a blob.

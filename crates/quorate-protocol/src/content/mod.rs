@@ -224,6 +224,18 @@ impl Content {
         data: Bytes,
         pinned_until: Timestamp,
     ) {
+        self.store_blob_with_priority(context, digest, data, pinned_until, 0);
+    }
+
+    /// Like [`Self::store_blob`], after the queued writes with a lower `priority` value.
+    pub(crate) fn store_blob_with_priority(
+        &mut self,
+        context: &mut Context,
+        digest: Digest,
+        data: Bytes,
+        pinned_until: Timestamp,
+        priority: u8,
+    ) {
         self.sweep_candidates.insert(digest);
         let entry = self.entries.entry(digest).or_default();
         entry.pinned_until = entry.pinned_until.max(pinned_until);
@@ -235,7 +247,10 @@ impl Content {
         }
         self.unwritten_bytes += data.len();
         entry.unwritten_data = Some(data.clone());
-        let write = context.outbox.write_blob(BlobName::Content(digest), data);
+        let write =
+            context
+                .outbox
+                .write_blob_with_priority(BlobName::Content(digest), data, priority);
         self.writes.insert(write, digest);
         self.fetcher.remove_blob(context, digest);
     }

@@ -18,6 +18,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
 use quorate_circuit::report::MAX_REPORT_COUNT;
+use quorate_math::SharingParameters;
 
 use self::link_reservation::LinkReservation;
 use self::list_prefetch::ListPrefetch;
@@ -240,9 +241,15 @@ impl Uploads {
             Ok(receipt) if !upload.blobs.is_empty() => receipt,
             result => return self.finish_upload(context, upload.uploader, result),
         };
+        let priority = match &upload.uploader {
+            Uploader::Transfer(id) => {
+                compute_write_priority(self.roster.get_parameters(), id.bank, context.party)
+            }
+            Uploader::Client(_) => 0,
+        };
         let mut remaining_blobs = BTreeSet::new();
         for (digest, data) in upload.blobs {
-            content.store_blob(context, digest, data, upload.pinned_until);
+            content.store_blob_with_priority(context, digest, data, upload.pinned_until, priority);
             remaining_blobs.insert(digest);
         }
         self.unwritten.push(UnwrittenUpload {
@@ -422,6 +429,14 @@ impl Uploads {
     }
 }
 
+/// Lets a busy disk first write the bundles whose quorum `party` belongs to. That of `bank` consists of its
+/// party and the next 2t, so all banks have their receipts after (2t+1)/n of the writes.
+fn compute_write_priority(parameters: SharingParameters, bank: PartyId, party: PartyId) -> u8 {
+    let party_count = parameters.party_count;
+    let distance = (party.to_index() + party_count - bank.to_index()) % party_count;
+    distance.saturating_sub(2 * parameters.threshold) as u8
+}
+
 fn check_size(blobs: &[Bytes], max_count: usize, max_bytes: u64) -> Result<(), Refusal> {
     let size_bytes: u64 = blobs.iter().map(|data| data.len() as u64).sum();
     if blobs.len() <= max_count && size_bytes <= max_bytes {
@@ -507,5 +522,16 @@ mod tests {
     fn bank_cannot_store_content() {
         let outcome = upload_content(MemberId(1), [Ok(()), Ok(())]);
         assert_eq!(outcome.err(), Some(Refusal::BankAsCreator));
+    }
+
+    #[test]
+    fn every_bank_has_a_quorum_of_first_writes_and_every_party_an_equal_share() {
+        let parameters = SharingParameters::new(11, 3).unwrap();
+        let is_first =
+            |bank, party| compute_write_priority(parameters, PartyId(bank), PartyId(party)) == 0;
+        for index in 0..11 {
+            assert_eq!((0..11).filter(|&party| is_first(index, party)).count(), 7);
+            assert_eq!((0..11).filter(|&bank| is_first(bank, index)).count(), 7);
+        }
     }
 }

@@ -162,7 +162,7 @@ impl World {
                 Action::WriteBlob { id, .. } if node.is_disk_full => {
                     party.handle_written(now, id, Err(WriteError::DiskFull))
                 }
-                Action::WriteBlob { id, name, data } => {
+                Action::WriteBlob { id, name, data, .. } => {
                     node.blobs.insert(name, data);
                     party.handle_written(now, id, Ok(()));
                 }

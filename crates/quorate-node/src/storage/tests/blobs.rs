@@ -13,7 +13,7 @@ const CHECKPOINT: BlobName = BlobName::Checkpoint(PlanDigest(Digest([1; 32])));
 impl OpenDisk {
     fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
         self.storage
-            .write_blob(WriteId(2), name, Bytes::copy_from_slice(data));
+            .write_blob(WriteId(2), name, Bytes::copy_from_slice(data), 0);
         match self.receive_event() {
             StorageEvent::Written(WriteId(2), result) => result,
             event => panic!("unexpected {event:?}"),
@@ -67,7 +67,7 @@ fn operations_on_one_name_apply_in_order() {
     for index in 0..10 {
         let data = Bytes::from(index.to_string());
         run.storage
-            .write_blob(WriteId(index), CHECKPOINT, data.clone());
+            .write_blob(WriteId(index), CHECKPOINT, data.clone(), 0);
         let is_deleted = index % 3 == 0;
         if is_deleted {
             run.storage.delete_blob(CHECKPOINT);
