@@ -216,7 +216,9 @@ impl Preparations {
         }
         let generations = self.generations.iter();
         let holdings = generations.map(|(id, generation)| (*id, generation.build_holding()));
-        let is_dealing = !self.generations.values().all(Generation::is_claimed);
+        // The others form a claim without a standby, whose link may be slow.
+        let is_dealing = !self.generations.values().all(Generation::is_claimed)
+            && !context.peer_view.standbys.contains(context.party);
         if let Some(message) = (self.holdings).set_own(context.now, holdings.collect(), is_dealing)
         {
             message.send_to(context, context.peers);
