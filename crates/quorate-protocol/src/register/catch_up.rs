@@ -61,6 +61,9 @@ impl Registers {
 
     /// Answers the requests, those of a sync only after the requester's incarnation is durable.
     pub(super) fn answer_pull_requests(&mut self, context: &mut Context) {
+        // Only the peers of a standby are known to be a quorum that answers.
+        let is_left_to_peers = self.vote_delay.is_active(context.now)
+            && context.peer_view.standbys.contains(context.party);
         for (peer, request) in std::mem::take(&mut self.catch_up.unanswered_requests) {
             let Some(&requester) = self.incarnations.get_vector().get(&peer) else {
                 continue;
@@ -68,7 +71,7 @@ impl Registers {
             let is_answerable = match request.first_vote {
                 Some(_) => self.writer.is_recorded(peer, requester),
                 // The log of a recovering party differs from all others, and holds nothing new.
-                None => self.is_source && !self.vote_delay.is_active(context.now),
+                None => self.is_source && !is_left_to_peers,
             };
             if !is_answerable {
                 self.catch_up.unanswered_requests.insert(peer, request);

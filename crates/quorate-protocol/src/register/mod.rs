@@ -323,7 +323,7 @@ impl Registers {
         (self.continuity).handle_tick(context, self.incarnations.get_vector());
     }
 
-    /// Until `time`, sends a vote only if its register stays undecided, and leaves the peers'
+    /// Until `time`, sends a vote only if its register stays undecided. A standby also leaves the peers'
     /// background pulls to the other parties.
     pub(crate) fn delay_votes_until(&mut self, time: crate::time::Timestamp) {
         self.vote_delay.activate_until(time);

@@ -58,6 +58,7 @@ pub(crate) struct Cluster {
     /// The probability of a loss, and independently of a duplicate and of a long delay.
     pub fault_probability: f64,
     pub max_message_bytes: usize,
+    pub standbys: PartySet,
     /// The first decision that any party reported for each register.
     pub decisions: BTreeMap<RegisterKey, Bytes>,
     threshold: usize,
@@ -77,6 +78,7 @@ impl Cluster {
             write_ms: WRITE_MS..=WRITE_MS,
             fault_probability: 0.0,
             max_message_bytes: 0,
+            standbys: PartySet::default(),
             decisions: BTreeMap::new(),
             threshold,
             queue: BTreeMap::new(),
@@ -284,7 +286,10 @@ impl Cluster {
             party: id,
             peers,
             responsive_peers,
-            peer_view: Default::default(),
+            peer_view: crate::peers::PeerView {
+                standbys: self.standbys,
+                ..Default::default()
+            },
             outbox: &mut node.outbox,
         };
         handler(&mut node.registers, &mut context);

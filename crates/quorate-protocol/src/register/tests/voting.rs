@@ -251,6 +251,7 @@ fn a_party_that_delays_votes_sends_no_value_in_a_retry_or_a_pull() {
     const VALUE_BYTES: usize = 10_000;
     let mut cluster = Cluster::start_cluster(11, 3);
     cluster.latency_ms = 700..=700;
+    cluster.standbys.insert(crate::ids::PartyId(0));
     let registers = cluster.nodes[0].registers.as_mut().unwrap();
     registers.delay_votes_until(crate::time::Timestamp(u64::MAX));
     cluster.propose_value(0..11, 0, vec![0; VALUE_BYTES].into());
@@ -259,4 +260,17 @@ fn a_party_that_delays_votes_sends_no_value_in_a_retry_or_a_pull() {
     // It only answers the retry of each peer with the outcome.
     let value_count = cluster.nodes[0].sent_bytes / VALUE_BYTES;
     assert!(value_count <= 10, "{value_count}");
+}
+
+#[test]
+fn a_lagging_party_catches_up_while_all_parties_delay_votes() {
+    let mut cluster = Cluster::start_cluster(4, 1);
+    cluster.partition_network([3]);
+    cluster.propose_value(0..3, 0, INPUT);
+    cluster.run_for(1000);
+    cluster.call_parties(0..4, |registers| {
+        registers.delay_votes_until(crate::time::Timestamp(u64::MAX))
+    });
+    cluster.heal_links();
+    assert!(cluster.wait_for_decision(0) < 1000);
 }
