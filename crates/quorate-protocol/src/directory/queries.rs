@@ -328,8 +328,15 @@ impl Directory {
         is_final.then_some(instance.definition)
     }
 
-    /// Returns whether `digest` names the list of a carried input or a blob of an amendment of the job `id`.
-    pub(crate) fn is_retained_blob(&self, id: &JobId, digest: Digest) -> bool {
-        self.retained_blobs.contains_blob(id, digest)
+    /// Returns whether `digest` names a program or a list that the occurrence `id` has had, or carries an
+    /// input for. An amendment can replace a definition while a client downloads its content.
+    pub(crate) fn is_series_blob(&self, id: &JobId, digest: Digest) -> bool {
+        let earlier_jobs = self
+            .jobs
+            .range(id.with_occurrence(None)..=id.with_report(None))
+            .rev();
+        let mut blobs =
+            earlier_jobs.flat_map(|(_, job)| job.instance.get_specification().iter_content());
+        self.retained_blobs.contains_blob(id, digest) || blobs.any(|blob| blob.digest == digest)
     }
 }

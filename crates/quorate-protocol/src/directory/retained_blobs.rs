@@ -35,10 +35,13 @@ impl RetainedBlobs {
         }
     }
 
-    pub(crate) fn contains_blob(&self, id: &JobId, digest: Digest) -> bool {
-        self.0
-            .get(id)
-            .is_some_and(|digests| digests.contains(&digest))
+    /// Returns whether `id` or an earlier occurrence of its series keeps the blob.
+    pub(super) fn contains_blob(&self, id: &JobId, digest: Digest) -> bool {
+        (self
+            .0
+            .range(id.with_occurrence(None)..=id.with_report(None))
+            .rev())
+        .any(|(_, digests)| digests.contains(&digest))
     }
 
     /// Releases the blobs of the deleted job `id`, or of all occurrences of the deleted series `id`.

@@ -60,7 +60,7 @@ pub(super) fn load_content(
         (_, job) => job.map(|job| job.get_program_blob()),
     };
     if !(instance.get_specification().iter_content().chain(table)).any(|blob| blob.digest == digest)
-        && !directory.is_retained_blob(id, digest)
+        && !directory.is_series_blob(id, digest)
     {
         // The party may not have learned an amendment yet.
         if !is_final {

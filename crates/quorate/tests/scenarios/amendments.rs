@@ -540,3 +540,19 @@ async fn concurrent_restatements_of_one_occurrence_stay_within_the_limit_across_
     cluster.start_parties(0..4);
     assert_eq!(get_refusal(restate("f").await), refusal);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_list_can_still_be_downloaded_after_an_amendment_has_replaced_it() {
+    let cluster = &Cluster::start_default().await;
+    let first = create_series(cluster, None).await;
+    let second = amend_list(cluster, 0..101).await;
+    amend_list(cluster, 0..102).await;
+    for (job, id) in [(first, "hourly@2"), (second, "hourly@3")] {
+        let list = job.instance.get_specification().counterparties.unwrap();
+        let request = RequestBody::GetContent(parse_id(id), list.digest);
+        assert!(matches!(
+            cluster.send_request(4, request).await,
+            ResponseBody::Content(_)
+        ));
+    }
+}
