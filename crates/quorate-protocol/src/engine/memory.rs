@@ -2,17 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use super::EngineConfig;
 use crate::evaluation::PreparedMasks;
 use crate::ids::JobDigest;
 use crate::job_order::{JobPosition, Priority};
+use crate::time::Timestamp;
 
 /// Work starts only within this limit, so that it is rarely discarded at the full budget.
 const START_PERCENT: usize = 88;
-/// The limit for bundles and prepared values, and that at which an earlier job displaces them.
+/// The limit for bundles and prepared values, and the part of it that open jobs may fill.
 const PREPARATION_PERCENT: usize = 50;
-const DISPLACEMENT_PERCENT: usize = 56;
+const OPEN_PREPARATION_PERCENT: usize = 44;
+/// Earlier jobs wait this long for the memory of a preparation. Jobs become due in another order than
+/// that of their deadlines, and those that are prepared then run first.
+const DISPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 /// The stage that prepares an open job starts only while all stages stay within this limit.
 const BACKGROUND_PERCENT: usize = 20;
 const PREPARED_MASK_PERCENT: usize = 17;
@@ -26,8 +31,9 @@ pub(crate) struct MemoryBudget {
     buffer_budget_bytes: usize,
     /// The size of the retained pieces, values and corrections.
     buffered_bytes: usize,
-    /// For each job that needs a preparation, whether it may have one.
-    preparations: BTreeMap<JobDigest, bool>,
+    /// For each job that needs a preparation, when it last fitted with all earlier ones. `None` while
+    /// it may have none.
+    preparations: BTreeMap<JobDigest, Option<Timestamp>>,
     /// The size of those preparations, and of the input shares that were derived early.
     prepared_bytes: usize,
     /// The size of the segments of open jobs.
@@ -70,16 +76,20 @@ impl MemoryBudget {
     /// first always may. `input_bytes` is the size of the input shares that were derived early.
     pub(crate) fn admit_preparations(
         &mut self,
+        now: Timestamp,
         demands: &[(JobPosition, usize)],
         input_bytes: usize,
     ) {
         let previous = std::mem::take(&mut self.preparations);
-        let is_started = |position: &JobPosition| previous.get(&position.job) == Some(&true);
-        let started = demands.iter().filter(|(position, _)| is_started(position));
+        let get_fit_time = |position: JobPosition| previous.get(&position.job).copied().flatten();
+        let started = (demands.iter()).filter(|demand| get_fit_time(demand.0).is_some());
         self.prepared_bytes = input_bytes + started.map(|(_, bytes)| bytes).sum::<usize>();
-        let mut total_bytes = 0;
+        let limit_bytes = self.get_share_bytes(PREPARATION_PERCENT);
+        let (mut total_bytes, mut admitted_bytes) = (0, 0);
         for &(position, size_bytes) in demands {
             total_bytes += size_bytes;
+            let fits = total_bytes <= self.get_share_bytes(OPEN_PREPARATION_PERCENT)
+                || (total_bytes <= limit_bytes && position.priority.is_due());
             // Waiting stages take all memory that becomes free, so an earlier job uses the headroom.
             let limit_percent = match (position.priority, self.admission.first_waiting) {
                 (Priority::Upcoming(_), _) if demands[0].0.priority.is_due() => 0,
@@ -88,23 +98,26 @@ impl MemoryBudget {
                 }
                 _ => START_PERCENT,
             };
-            let is_admitted = match is_started(&position) {
-                _ if self.preparations.is_empty() => true,
-                true => total_bytes <= self.get_share_bytes(DISPLACEMENT_PERCENT),
-                false => {
-                    total_bytes <= self.get_share_bytes(PREPARATION_PERCENT)
-                        && self.get_used_bytes() + size_bytes <= self.get_share_bytes(limit_percent)
-                }
+            let has_room = self.prepared_bytes - input_bytes + size_bytes <= limit_bytes
+                && self.get_used_bytes() + size_bytes <= self.get_share_bytes(limit_percent);
+            let fit_time = match get_fit_time(position) {
+                _ if self.preparations.is_empty() => Some(now),
+                Some(_) if fits => Some(now),
+                Some(time) => (now - time < DISPLACEMENT_DELAY
+                    && admitted_bytes + size_bytes <= limit_bytes)
+                    .then_some(time),
+                None => (fits && has_room).then_some(now),
             };
-            self.prepared_bytes += size_bytes * usize::from(is_admitted);
-            self.prepared_bytes -= size_bytes * usize::from(is_started(&position));
-            self.preparations.insert(position.job, is_admitted);
+            admitted_bytes += fit_time.map_or(0, |_| size_bytes);
+            self.prepared_bytes += fit_time.map_or(0, |_| size_bytes);
+            self.prepared_bytes -= get_fit_time(position).map_or(0, |_| size_bytes);
+            self.preparations.insert(position.job, fit_time);
         }
     }
 
     /// Returns whether `job` needs a preparation and has no memory for it.
     pub(crate) fn is_preparation_waiting(&self, job: JobDigest) -> bool {
-        self.preparations.get(&job) == Some(&false)
+        self.preparations.get(&job) == Some(&None)
     }
 
     /// Starts a pass. `held_bytes` is the size of the checkpoints and segments of all jobs.
@@ -201,7 +214,6 @@ impl MemoryBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::time::Timestamp;
 
     fn create_budget() -> MemoryBudget {
         MemoryBudget {
@@ -232,7 +244,7 @@ mod tests {
         demands: [(u8, usize); N],
     ) -> [bool; N] {
         let demands = demands.map(|(index, bytes)| (JobPosition::from_index(index), bytes));
-        budget.admit_preparations(&demands, 0);
+        budget.admit_preparations(Timestamp(0), &demands, 0);
         demands.map(|(position, _)| !budget.is_preparation_waiting(position.job))
     }
 
@@ -250,7 +262,7 @@ mod tests {
     #[test]
     fn stages_get_what_preparations_inputs_stock_and_checkpoints_leave() {
         let mut budget = create_budget();
-        budget.admit_preparations(&[(JobPosition::from_index(0), 40)], 10);
+        budget.admit_preparations(Timestamp(0), &[(JobPosition::from_index(0), 40)], 10);
         assert_eq!(budget.update_stock(10), 25);
         let stages = [(0, 10, false), (1, 8, false), (2, 1, false)];
         assert_eq!(admit_stages(&mut budget, 10, stages), [true, true, false]);
@@ -291,18 +303,32 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_job_displaces_a_preparation_only_above_the_limit() {
-        for (size_bytes, is_kept) in [(6, true), (7, false)] {
-            let mut budget = create_budget();
-            admit_preparations(&mut budget, [(1, 25), (2, 25)]);
-            let demands = [(0, size_bytes), (1, 25), (2, 25)];
-            assert_eq!(
-                admit_preparations(&mut budget, demands),
-                [true, true, is_kept]
-            );
-            let expected_bytes = size_bytes + 25 + 25 * usize::from(is_kept);
-            assert_eq!(budget.get_used_bytes(), expected_bytes);
-        }
+    fn earlier_jobs_displace_a_preparation_only_after_a_delay() {
+        let mut budget = create_budget();
+        admit_preparations(&mut budget, [(2, 20), (3, 20)]);
+        let demands = [(0, 10), (1, 10), (2, 20), (3, 20)];
+        assert_eq!(
+            admit_preparations(&mut budget, demands),
+            [true, false, true, true]
+        );
+        let positions = demands.map(|(index, bytes)| (JobPosition::from_index(index), bytes));
+        budget.admit_preparations(Timestamp(0) + DISPLACEMENT_DELAY, &positions, 0);
+        assert_eq!(
+            admit_preparations(&mut budget, demands),
+            [true, true, true, false]
+        );
+        assert_eq!(budget.get_used_bytes(), 40);
+    }
+
+    #[test]
+    fn the_first_job_displaces_a_preparation_at_once() {
+        let mut budget = create_budget();
+        admit_preparations(&mut budget, [(1, 25), (2, 25)]);
+        let demands = [(0, 1), (1, 25), (2, 25)];
+        assert_eq!(
+            admit_preparations(&mut budget, demands),
+            [true, true, false]
+        );
     }
 
     #[test]
@@ -320,7 +346,7 @@ mod tests {
             })
         });
         assert_eq!(admissions, [true, true, false]);
-        budget.admit_preparations(&positions.map(|position| (position, 10)), 0);
+        budget.admit_preparations(Timestamp(0), &positions.map(|position| (position, 10)), 0);
         assert!(!budget.is_preparation_waiting(positions[3].job));
     }
 
@@ -334,9 +360,9 @@ mod tests {
             create_budget(),
             [(JobPosition::from_index(0), 1), (upcoming, 1)],
         );
-        budget.admit_preparations(&demands, 0);
+        budget.admit_preparations(Timestamp(0), &demands, 0);
         assert!(budget.is_preparation_waiting(upcoming.job));
-        budget.admit_preparations(&demands[1..], 0);
+        budget.admit_preparations(Timestamp(0), &demands[1..], 0);
         assert!(!budget.is_preparation_waiting(upcoming.job));
     }
 }

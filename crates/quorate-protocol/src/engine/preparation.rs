@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
 use crate::ids::{Attempt, PlanDigest};
 use crate::preparation::{AttemptState, Demand, Preparation, PreparationId};
+use crate::time::Timestamp;
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
@@ -67,11 +68,16 @@ impl Engine {
 
     /// Sorts `demands`, and removes those that do not fit the memory budget. `input_bytes` is the size
     /// of the input shares that were derived early.
-    pub(crate) fn admit_preparations(&mut self, demands: &mut Vec<Demand>, input_bytes: usize) {
+    pub(crate) fn admit_preparations(
+        &mut self,
+        now: Timestamp,
+        demands: &mut Vec<Demand>,
+        input_bytes: usize,
+    ) {
         demands.sort_by_key(|demand| demand.position);
         let sizes = (demands.iter()).map(|demand| (demand.position, demand.program.size_bytes));
         let memory = &mut self.resources.memory;
-        memory.admit_preparations(&Vec::from_iter(sizes), input_bytes);
+        memory.admit_preparations(now, &Vec::from_iter(sizes), input_bytes);
         demands.retain(|demand| !memory.is_preparation_waiting(demand.position.job));
     }
 

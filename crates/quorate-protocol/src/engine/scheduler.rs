@@ -243,7 +243,10 @@ mod tests {
         run_jobs(1 << 30, |scheduler, context| {
             assert_eq!(list_admitted_jobs(scheduler), [0, 1, 2]);
             let demands = [0, 1].map(|index| (JobPosition::from_index(index), 300 << 20));
-            context.engine.memory.admit_preparations(&demands, 0);
+            context
+                .engine
+                .memory
+                .admit_preparations(Timestamp(0), &demands, 0);
             scheduler.update_admission(context);
             assert_eq!(list_admitted_jobs(scheduler), [0, 2]);
         });

@@ -23,7 +23,7 @@ use crate::roster::Roster;
 use crate::time::Timestamp;
 
 /// The shares that are derived early take at most this fraction of the memory budget.
-const EXPANSION_BUDGET_DIVISOR: usize = 8;
+const EXPANSION_BUDGET_DIVISOR: usize = 10;
 /// They are derived after all other work.
 const EXPANSION_PRIORITY: u64 = u64::MAX;
 

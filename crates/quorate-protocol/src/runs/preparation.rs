@@ -91,7 +91,11 @@ impl Runs {
             let now = context.get_wall_time();
             demands.extend(build_demand(job, plan, now, key_epoch, state));
         }
-        (resources.engine).admit_preparations(&mut demands, resources.inputs.get_early_bytes());
+        (resources.engine).admit_preparations(
+            context.now,
+            &mut demands,
+            resources.inputs.get_early_bytes(),
+        );
         let view = ClusterView {
             continuity: resources.directory.get_registers().get_continuity(),
             preferred_dealers: context.peer_view.healthy_parties,
