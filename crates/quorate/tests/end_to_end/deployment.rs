@@ -187,7 +187,7 @@ fn a_series_reports_through_a_rolling_restart_and_key_rotations_and_frees_its_di
     let mut consortium = Consortium::create_members();
     for bank in BANKS {
         let path = format!("{bank}/party.toml");
-        consortium.edit_file(&path, "\"7days\"", "\"15s\"");
+        consortium.edit_file(&path, "\"1year\"", "\"15s\"");
         consortium.edit_file(&path, "\"1day\"", "\"5s\"");
     }
     consortium.start_parties();
