@@ -90,3 +90,37 @@ fn groups_that_share_a_prefix_are_independent() {
         assert_eq!(registers.iter_tombstones(b"i").count(), 0);
     });
 }
+
+#[test]
+fn an_archive_entry_replaces_a_group_with_its_subgroups_until_the_tombstone() {
+    let mut cluster = Cluster::start_cluster(4, 1);
+    let initial_record_count = cluster.nodes[3].disk.records.len();
+    let keys = ["job", "job/0", "job-2", "job0"].map(|group| RegisterKey::new(group.as_bytes(), 0));
+    for key in &keys {
+        cluster.call_parties([0], |registers| {
+            registers.propose_value(key.clone(), INPUT).unwrap()
+        });
+        cluster.wait_until(|registers| registers.get_decision(key).is_some());
+    }
+    let archive_job =
+        |registers: &mut Registers| registers.archive_group("job".into(), INPUT).unwrap();
+    for (change, entry_count) in [
+        (archive_job as fn(&mut Registers), 1),
+        (delete_job, 0),
+        (archive_job, 0),
+    ] {
+        cluster.call_parties([0], change);
+        cluster.wait_until(|registers| registers.iter_archive_entries().count() == entry_count);
+        cluster.run_for(100);
+        assert_eq!(
+            cluster.nodes[3].disk.records.len(),
+            initial_record_count + 3
+        );
+        cluster.call_parties(0..4, |registers| {
+            let outcomes = keys
+                .clone()
+                .map(|key| registers.propose_value(key, OTHER_INPUT).is_ok());
+            assert_eq!(outcomes, [false, false, true, true]);
+        });
+    }
+}
