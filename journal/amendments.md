@@ -57,3 +57,12 @@ repeat it over the same inputs, and 200 of them would show all 40,000 totals. So
 bounds the rows at 5k. A count at each party would not do: one party can get a definition decided. The totals remain sums over all other banks, of
 which the source had at least t+1 fresh ones.
 Every member sees each restatement in `job list`.
+
+## Under random faults
+
+Amendments and restatements were added to the simulator and to `chaos` after they were built. About 1,000 seeds, of which a tenth have them, found no wrong result and two faults:
+
+- A client read a definition, an amendment replaced it, and the parties then refused the old list. They now serve every list that the occurrence has had.
+- An invariant assumed that a party learns an occurrence's amendments before its closing. The product did not assume it.
+
+The first workload lacked the bank's consent, so every correction was refused and all seeds passed. A test now requires a restatement with a result in each mode.
