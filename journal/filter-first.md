@@ -60,11 +60,12 @@ Up to 31 parties they are from three runs of `quorate-bench hourly --jobs 1`, an
 | 100 | tournament, release, idle machine | 11.8 | about 80 | 2.7 | 266 |
 | 100 | filter, release, load 200 | 14.1 | 52 | 1.46 | 257 |
 | 100 | filter, release, load 240 | 30.2 | 53 | 1.80 | 258 |
+| 100 | the same build, load 130, with a third comparison stage | 15.9 | 59 | 1.44 | 204 |
 
 The first two rows show the filter's own gain. Its release builds also extract segments from more dealers. One of their runs at 16 parties waited 9.5 s instead of 5.3 s, for an unknown
-reason. At 100 parties the floors fell to 5.5 s for hops and 4.5 to 5.6 s for CPU, but the job was not timed on an idle machine.
+reason. At 100 parties the floors fell to 5.5 to 6.2 s for hops and 4.5 to 5.6 s for CPU, but the job was not timed on an idle machine.
 
-In a profile of the first of those two runs, the circuit crate had 6% of the samples after due, and the kernel that combines vectors, which openings and dealing share, another 6%. Most of the rest was messages
+In a profile of the first run at 100 parties, the circuit crate had 6% of the samples after due, and the kernel that combines vectors, which openings and dealing share, another 6%. Most of the rest was messages
 and allocation. The circuit's largest function, at 1.5%, built the compaction's index lists. It now reads slices of a table, which was not measured alone.
 
 ## Privacy
