@@ -38,7 +38,7 @@ pub(crate) const FINDING_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
 
 /// A member whose reported layer trails by more than this many does not keep up.
-pub(crate) const MAX_LAG_LAYER_COUNT: u32 = 3;
+pub(crate) const MAX_LAG_LAYER_COUNT: u32 = 2;
 
 /// A number of milliseconds plus a number of typical hops, so that it grows with the load.
 #[derive(Clone, Copy)]

@@ -164,8 +164,9 @@ impl Committee {
         let members = self.get_members(now, Duration::ZERO);
         let established_members =
             self.get_members(now, context.engine.health.get_timeout(HANDOFF_TIMEOUT));
+        // A handoff cannot be undone, so a member is replaced one layer after it starts to lag.
         let lagging_members = job.reports.find_peers(established_members, |peer| {
-            peer.attempt > job.channel.attempt || peer.is_lagging(leading_layer)
+            peer.attempt > job.channel.attempt || peer.is_lagging(leading_layer.saturating_sub(1))
         });
         self.suspect_late_members(context, job, layers, established_members);
         let serving_members = (members & context.peer_view.healthy_parties) - lagging_members;
