@@ -24,7 +24,7 @@ pub(super) struct Holding {
     pub blobs: Vec<ContentId>,
     /// The fingerprints of the bundles that it has opened.
     pub fingerprints: Vec<u64>,
-    /// Whether it would do without the generation if the job became due.
+    /// Whether the bundles of an earlier generation are still usable in its own view.
     pub is_optional: bool,
 }
 

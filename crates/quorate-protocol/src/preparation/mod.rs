@@ -244,27 +244,33 @@ impl Preparations {
             key_epoch: demand.key_epoch,
             continuity,
         };
-        let usable = usable.filter(|(claim, _)| !self.is_lost(pass.context, claim, next));
+        let usable = usable.filter(|&(claim, id)| {
+            let is_reusable = claim.attempt >= demand.state.first_reusable_attempt
+                && next.attempt == demand.state.attempt;
+            (demand.accepts_claim(claim, id) || is_reusable)
+                && !self.is_lost(pass.context, claim, PartySet::default())
+        });
         let is_incomplete = has_private_blobs
             && !demand.position.priority.is_due()
             && usable.is_some_and(|(claim, _)| self.has_excluded_party(pass.context, claim));
-        let is_optional = job.replacement_timer.poll_expiry(
+        let is_replaced = job.replacement_timer.poll_expiry(
             pass.context.now,
             is_incomplete,
             demand.state.attempt,
             pass.context.peers.len() + 1,
         );
-        let proposal = match usable.filter(|_| !is_optional) {
+        // Only the peers that need `next` themselves count, or parties would follow each other in a circle.
+        let leavers =
+            (self.holdings).find_members(pass.context.responsive_peers, next.compute_digest());
+        let kept =
+            usable.filter(|(claim, _)| !is_replaced && !self.is_lost(pass.context, claim, leavers));
+        let proposal = match kept {
             Some((claim, id)) if demand.accepts_claim(claim, id) => None,
-            Some((claim, _))
-                if claim.attempt >= demand.state.first_reusable_attempt
-                    && next.attempt == demand.state.attempt =>
-            {
+            Some((claim, _)) => {
                 (!demand.state.is_restoring).then(|| (claim.generation, claim.offers.clone()))
             }
-            _ => {
-                (self.collect_offers(pass, demand, next, is_optional)).map(|offers| (next, offers))
-            }
+            _ => (self.collect_offers(pass, demand, next, usable.is_some()))
+                .map(|offers| (next, offers)),
         };
         if let Some((generation, offers)) = proposal
             && job.proposed.replace(next) != Some(next)
@@ -358,11 +364,10 @@ impl Preparations {
         })
     }
 
-    /// Returns whether a quorum responds, but cannot count on getting the bundles of `claim`.
-    fn is_lost(&self, context: &Context, claim: &Claim, next: GenerationId) -> bool {
+    /// Returns whether a quorum responds, but without `leavers` cannot count on the bundles of `claim`.
+    fn is_lost(&self, context: &Context, claim: &Claim, leavers: PartySet) -> bool {
         let quorum_size = self.roster.get_parameters().get_quorum_size();
-        let users = self.find_users(context, claim)
-            - (self.holdings).find_members(context.responsive_peers, next.compute_digest());
+        let users = self.find_users(context, claim) - leavers;
         context.responsive_peers.len() + 1 >= quorum_size && users.len() < quorum_size
     }
 

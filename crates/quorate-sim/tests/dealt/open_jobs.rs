@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::history::{EventKind, FaultKind};
-use quorate_sim::{JobScript, Scenario, Simulation};
+use quorate_sim::{FIRST_DEALT_SEED, JobScript, Scenario, Simulation};
 use quorate_types::ids::PartySet;
 use rayon::prelude::*;
 
@@ -85,4 +85,10 @@ fn sixteen_parties_keep_p3_if_five_fail_and_others_restart_while_the_job_is_open
             panic!("seed {seed}: {error}");
         }
     });
+}
+
+/// In the seed, one party finds the bundles lost for a moment, and the others follow it.
+#[test]
+fn parties_do_not_follow_each_other_into_and_out_of_a_generation() -> TestResult {
+    (Scenario::from_seed(FIRST_DEALT_SEED + 47).run_simulation()).map(drop)
 }

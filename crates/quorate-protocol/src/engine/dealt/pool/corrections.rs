@@ -257,11 +257,16 @@ impl SegmentPool {
                 selection.waiting_since = Some(now);
                 selection.request_count += 1;
             }
+            // A party that has just started finds its peers one after another.
+            let new_peers = context.responsive_peers - entry.seen_peers;
+            entry.seen_peers = entry.seen_peers | new_peers;
             for (id, dealers) in missing {
                 if is_overdue {
                     requests.push((PoolBody::RequestCorrection(id), dealers));
                 } else if is_new && now - entry.received_at >= timeout {
                     requests.push((PoolBody::RequestOldCorrection(id), dealers));
+                } else if !is_new && !(dealers & new_peers).is_empty() {
+                    requests.push((PoolBody::RequestOldCorrection(id), dealers & new_peers));
                 }
                 let part = &mut entry.parts[id.index];
                 if dealers.contains(context.party) && !part.served.contains(context.party) {

@@ -21,6 +21,8 @@ pub(crate) struct Entry {
     pub(super) active_part_count: usize,
     /// When the last correction of a peer arrived.
     pub(super) received_at: Timestamp,
+    /// The peers that have been responsive while the segment was needed.
+    pub(super) seen_peers: PartySet,
     /// The times at which this party got the first correction, and had the first part of 2t+1 dealings.
     pub(super) collection: Option<Range<Timestamp>>,
     pub(super) is_extracted: bool,
@@ -66,6 +68,7 @@ impl Entry {
             parts: dealer_counts.enumerate().map(create_part).collect(),
             active_part_count: 1,
             received_at: Timestamp::default(),
+            seen_peers: PartySet::default(),
             collection: None,
             is_extracted: false,
             is_counted: false,
