@@ -51,10 +51,51 @@ killed, the slow bank's 30 clients finished in turn between 2.5 and 14.2 s over 
   bundles ahead of its own, and returns when the party answers.
 - Allocator settings did not lower a command's 0.06 CPU s by more than the noise. Zeroing new pages takes 28% of it, and the masks 8%.
 
+## Every byte on the slow link
+
+At `e289a75`, `hourly-faults` took 14.0 to 16.6 s, and the slow bank's uploads about 11.8 s. A temporary patch logged every message
+of its party. The times below are single runs of release builds with that patch, on a quiet machine of 32 threads, with a lead time of 11 or 12 s.
+
+| queued on the uplink, kB, seed 2 | `e289a75` | after | change |
+| --- | --- | --- | --- |
+| ranges, cancelled ones included; the amounts have 9,600 | 12,995 | 10,875 | 61 bits per amount (450 kB by count), and the handling of a frozen forwarder |
+| holdings of preparations | 420 | 144 | A standby repeats them every 5 s instead of 0.5 s. |
+| progress and latencies | 205 | about 85 | A standby repeats them every 5 s instead of 1 s. |
+| votes and answers to pulls | 65 | under 5 | Retries are delayed like first votes, for 2 s. A standby leaves pulls to its peers. On an overloaded machine this row was 2,000 kB. |
+| relayed commits and their answers | 226 | 219 | |
+| heartbeats | 120 | 107 | |
+
+**A frozen forwarder** cost a timeout of 0.55 s, a probe, and a second copy of every bundle without receipts. But it
+keeps what is in its socket, and forwards that after the freeze. So the sender now moves on after 0.25 s, without a probe, and sends *new*
+bundles. It repeats the others only once the link is idle, or after 3 s. In a unit test, three freezes cost under two copies in all.
+
+| longest wait (slowest submission), s | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| `e289a75` | | 14.6 (11.7) | 16.2 (12.7) |
+| 61 bits, the frozen forwarder, votes and pulls | | 13.1 (9.9) | 16.9 (14.1) |
+| and no foreign copies, rarer announcements, a reservation that survives short silences | 12.5 (9.5) | 12.9 (9.7) | 13.7 (10.5) |
+
+The changes of one row were not timed separately, and other changes landed between the rows. The first two runs of seed 3 had a busy host.
+
+- **The short timeout first made seed 3 worse.** Two parties were frozen at the start, so their 60 clients sent a copy to every party.
+  The slow party then changed its forwarder five times, probably because the confirmations waited in its downlink. Clients now omit
+  a party that reports a saturated link, and the same seed had one change, at a real freeze.
+- **Leaving all pulls unanswered was a fault.** With dealt randomness and two parties down, every party counted its link as saturated,
+  and a returning party never learned the job. Now only a standby does so, and unreachable receivers do not count as saturation.
+
+On 11 separate machines over TCP, with the optimized development build and one run each, one job took 3.37 s, and 3.96 s with a bank at
+10 Mbit/s. Thirty jobs with that bank took 13.8 s. An earlier release build had taken 3.44, 4.49 and 14.5 s on other machines.
+
 ## What remains
 
-On a 10 Mbit/s link the sealed seeds take 7% of the bytes, and the announcements of preparations and jobs about 4%. Each
-freeze of the forwarder costs 1 to 1.7 s, so `hourly-faults` misses 14 s whenever one occurs. With dealt randomness a slow link still carries a share for each party.
+The link now carries 1.2 to 1.25 MB/s for most of the upload. Of 12.5 s, the bundles take 7.9 s, of which the sealed seeds are 0.6 s. The start, other traffic and the
+last receipts take 1.2 s, the commit 0.3 s, and the last job 3.1 s. With dealt randomness a slow link still carries a share for each party.
+
+| counted, not built | gain | why not |
+| --- | --- | --- |
+| one set of sealed seeds for all bundles of a bank | 0.55 s | Whoever holds the set can unmask all of the bank's stored inputs. |
+| receipts broadcast to all parties, with the commit sent ahead | one hop | A submission that timed out during its upload could still be saved. |
+| the commit relayed through the forwarder | 0.1 s of bytes | It adds a hop to the last commit. |
 
 ## The upload limit
 

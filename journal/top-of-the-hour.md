@@ -108,3 +108,21 @@ The tag [`baseline`](baseline.md) and commit `fd0c78a` ran alternately, with see
 `hourly --rounds 10 --lead-time 12s` at `b018ccb`, while the virtual CPUs waited 39 s in all for the host. The longest waits were
 7.28, 6.46, 6.34, 6.46, 6.20, 6.25, 6.82, 6.60, 6.68 and 6.30 s: p50 6.09 s and p99 7.19 s, which misses 7 s. Only the first round,
 on a newly started machine, exceeded it. The job time's p99 was 3.80 s. A party received 39.9 MB per job and peaked at 1,216 MB.
+
+## The submissions wait for the disk
+
+In `hourly` the clients have handed over all 330 bundles after 0.6 to 1.0 s, but the last receipts came after 1.9 to 2.5 s. The 11 parties
+write 1.25 GB to the machine's one disk. A script that only writes these files took 1.5 to 1.8 s with 4, 16 or 64 threads per party, and also without
+syncing the directory. Single runs on a quiet machine, with a lead time of 11 s:
+
+| seconds: last commit, longest wait | seed 1 | seed 2 |
+| --- | --- | --- |
+| writes in order of arrival | 1.85, 6.07 | 2.22, 6.04 |
+| **a bank's party and the next 2t write its bundles first** | 1.94, 6.08 | 1.68, 5.52 |
+| order of arrival, with the data in memory | | 1.33, 5.10 |
+
+By count the order gives every bank its receipts after 7/11 of the writes. It gained 0.5 s on one seed and nothing on the other.
+
+Client commands now run without huge pages. That lowered a submission's anonymous memory from 15 to 5.5 MB when set through
+the allocator's option. Zeroing pages was a third of the clients' CPU time on an overloaded machine. On a quiet one the
+change gained nothing: 0.065 against 0.064 CPU s per submission.
