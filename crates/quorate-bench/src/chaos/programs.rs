@@ -76,6 +76,14 @@ impl JobShape {
         };
         let counterparty_count = (size as f64 * scale).ceil() as usize;
         let top_count = TOP_COUNTS[random.random_range(0..TOP_COUNTS.len())];
+        // A report of all rows selects nothing, and is no reference for the others of its size.
+        let top_count = get_required_due_cause(number)
+            .and(
+                TOP_COUNTS
+                    .into_iter()
+                    .rfind(|&count| count < counterparty_count),
+            )
+            .unwrap_or(top_count);
         match size {
             SET_COUNTERPARTY_COUNT => Self::Set(GeneratedSet {
                 report_count: 3,
