@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::entry::Entry;
-use super::{Claim, Decision, PoolBody, SegmentPool};
+use super::{Claim, Consumer, Decision, PoolBody, SegmentPool};
 use crate::dealing::SegmentId;
 use crate::engine::attempt::AttemptNumbering;
 use crate::engine::resources::JobContext;
@@ -35,6 +35,8 @@ pub(super) struct Selection {
     viable_since: Option<Timestamp>,
     /// Since when the first proposer could have proposed it.
     due_since: Option<Timestamp>,
+    /// When enough dealers were last responsive for the active parts.
+    had_dealers_at: Timestamp,
     is_proposed: bool,
     /// Since when this party has needed the segment, or when it last asked for corrections.
     pub waiting_since: Option<Timestamp>,
@@ -149,34 +151,51 @@ fn choose_claim(
     .filter(is_viable)
 }
 
-impl SegmentPool {
-    /// Returns the responsive parties without those that a claim should leave out.
-    fn find_preferred_dealers(&self, context: &JobContext) -> PartySet {
-        let candidates = context.get_responsive_parties();
-        select_preferred_dealers(
-            candidates,
-            context.engine.faults.select_excluded_parties(candidates),
-            AttemptNumbering::WITH_EPOCHS.count_retries(self.consumer.attempt) as usize,
-            context.parameters.get_quorum_size(),
-        )
-    }
+/// Returns the responsive parties without those that a claim should leave out.
+fn find_preferred_dealers(context: &JobContext, consumer: &Consumer) -> PartySet {
+    let candidates = context.get_responsive_parties();
+    select_preferred_dealers(
+        candidates,
+        context.engine.faults.select_excluded_parties(candidates),
+        AttemptNumbering::WITH_EPOCHS.count_retries(consumer.attempt) as usize,
+        context.parameters.get_quorum_size(),
+    )
+}
 
-    /// Activates as many parts of each unclaimed segment as the preferred dealers need to fill it.
+/// Returns how long `entry` waits for missing dealers before it needs a further part. Under load, they
+/// take about as long as the first 2t+1.
+fn compute_dealer_wait(entry: &Entry, consumer: &Consumer) -> Duration {
+    let collection_time =
+        (entry.collection.as_ref()).map_or(Duration::ZERO, |times| times.end - times.start);
+    collection_time.min(MAX_DEALER_WAIT)
+        + OPEN_JOB_DEALER_WAIT * u32::from(consumer.limit_bytes.is_some())
+}
+
+impl SegmentPool {
+    /// Activates as many parts of each segment that is being dealt as the preferred dealers need to fill it.
     pub(super) fn activate_needed_parts(&mut self, context: &JobContext) {
-        let is_extensible = |entry: &Entry| entry.active_part_count < entry.parts.len();
         // Behind a slow link, peers only seem to be absent.
-        if !self.entries.values().any(is_extensible)
-            || context.peer_view.standbys.contains(context.party)
-        {
+        if context.peer_view.standbys.contains(context.party) {
             return;
         }
-        let dealers = self.find_preferred_dealers(context);
+        let (now, mut preferred_count) = (context.now, None);
         for entry in self.entries.values_mut() {
-            let part_count = entry.count_needed_parts(dealers.len());
-            if context.is_quorum(dealers) && part_count > entry.active_part_count {
-                entry.active_part_count = part_count;
+            if entry.active_part_count == entry.parts.len() || entry.parts[0].served.is_empty() {
+                continue;
+            }
+            let dealer_count = *preferred_count
+                .get_or_insert_with(|| find_preferred_dealers(context, &self.consumer).len());
+            let part_count = entry.count_needed_parts(dealer_count);
+            if dealer_count < context.parameters.get_quorum_size()
+                || part_count <= entry.active_part_count
+            {
+                entry.selection.had_dealers_at = now;
+            } else if now - entry.selection.had_dealers_at
+                >= compute_dealer_wait(entry, &self.consumer)
+            {
                 tracing::debug!(part_count, "dealers are absent");
-                (self.active_at, self.is_changed) = (context.now, true);
+                entry.active_part_count = part_count;
+                (self.active_at, self.is_changed) = (now, true);
             }
         }
     }
@@ -203,7 +222,7 @@ impl SegmentPool {
     pub(super) fn select_dealers(&mut self, context: &mut JobContext) {
         let (now, consumer) = (context.now, &self.consumer);
         let quorum_size = context.parameters.get_quorum_size();
-        let preferred_dealers = self.find_preferred_dealers(context);
+        let preferred_dealers = find_preferred_dealers(context, consumer);
         let candidates = context.get_responsive_parties();
         let members = consumer.members & context.responsive_peers;
         let mut announcements = Vec::new();
@@ -240,12 +259,8 @@ impl SegmentPool {
             let Some((dealers, holder_count)) = claim else {
                 let progress = count_quorum_holdings(&holdings, quorum_size);
                 let first_parts = select_part(&holdings, 0);
-                // Under load, the remaining dealers take about as long as the first 2t+1.
-                let collection_time = (entry.collection.as_ref())
-                    .map_or(Duration::ZERO, |times| times.end - times.start);
                 let timeout = context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT)
-                    + collection_time.min(MAX_DEALER_WAIT)
-                    + OPEN_JOB_DEALER_WAIT * u32::from(consumer.limit_bytes.is_some());
+                    + compute_dealer_wait(entry, consumer);
                 entry.selection.viable_since = None;
                 if entry.active_part_count < entry.parts.len()
                     && entry.selection.poll_stall(now, progress, timeout)
