@@ -7,6 +7,7 @@ mod dealers;
 mod epochs;
 mod filter_first;
 mod open_jobs;
+mod overload;
 mod stalls;
 
 use std::time::Duration;
