@@ -41,7 +41,8 @@ added 342, counted over `src/` with comments and blank lines, and without test m
 ## Digests
 
 `quorate-sim digest` hashes every action of every party. It was compared before and after a step, on 6 seeds of each of
-the 4 seed ranges. All 24 digests were equal for 00681d9, for b4d23a4 to 7522643, and for 063db79.
+the 4 seed ranges. All 24 digests were equal for fe1ff53 to 76219ae, for 00681d9, for a64eb87 to 6045164,
+for b4d23a4 to 7522643, and for 063db79.
 
 ## What did not work
 
