@@ -68,3 +68,27 @@ with the wait for spare holders. The order is now fixed, and the turns start aft
 | 1 row, others restart in the last 4 s before it is due | 2.42 | 1.47 |
 
 The medians did not change. Unrelated commits lie between the columns, among them another top-k for the first row.
+
+## Parties that followed each other
+
+With the new schedule, seed 1000000047 never got new bundles. One party had found them lost for a moment, and the others joined its next
+generation. Each left when its predecessor did, and joined again on the echo. Only a party that finds the bundles lost itself is followed now.
+
+## The reference times of `chaos`
+
+A job is now compared with those that became due in the same way. The first version reported false misses twice. A report whose k covers all rows has
+one layer, and was the only sample for others with 16 or more. And a short job can end before its last submission returns, which gave a
+no-fault time of zero. Such a sample now counts as three hops, or as the time after a deadline if that is less.
+
+## Runs on real processes
+
+One run each, of development builds, on a shared machine at a load average of 100 to 200. No result was wrong, and no run stalled.
+
+| run | outcome |
+| --- | --- |
+| `chaos`, 7 parties, before the change of the proposers | One of 596 jobs missed P3, at 3.8 times: one row, due 1.5 s after two parties returned. |
+| the same seed afterwards | none of 588 |
+| `chaos`, 16 parties, seed 101, `--jobs 15 --duration 45s`, before that change | One of 144 missed P3, at 3.1 times. It was not explained. |
+| seed 103, afterwards | none of 138 |
+| `chaos`, 31 parties, `--scale 0.1 --jobs 6 --duration 40s` | none of 64 |
+| `hundred`, with the tournament | 23.7 s without faults, and 28.2 s with 33 parties down after a third of that |

@@ -6,7 +6,10 @@ use quorate_sim::checker::DueCause;
 
 use super::programs::FIRST_PROGRAM_CLASS;
 
-/// A short program can end before its last submission returns, so one sample can be zero.
+/// A job starts up to three hops of 150 ms before its last submission returns. A shorter sample
+/// measures only how early that was, and can be zero.
+const MAX_HEAD_START: Duration = Duration::from_millis(450);
+/// Programs with equally many rounds differ in their sizes.
 const MIN_PROGRAM_SAMPLE_COUNT: usize = 3;
 
 struct Sample {
@@ -48,7 +51,8 @@ impl NoFaultTimes {
                     && (class < FIRST_PROGRAM_CLASS
                         || samples.len() >= MIN_PROGRAM_SAMPLE_COUNT) =>
             {
-                slowest
+                let deadline_time = self.find_time(class, DueCause::Deadline);
+                Some(slowest?.max(MAX_HEAD_START.min(deadline_time.unwrap_or(MAX_HEAD_START))))
             }
             DueCause::LastInput => self.find_time(class, DueCause::Deadline),
         }
@@ -74,13 +78,21 @@ mod tests {
     fn a_report_is_compared_with_those_of_its_size_and_due_cause() {
         let samples = [
             (1, LastInput, 200),
-            (1, LastInput, 300),
+            (1, LastInput, 500),
             (1, Deadline, 700),
             (40, Deadline, 2000),
         ];
-        assert_eq!(find_times_ms(&samples, 1), [Some(300), Some(700)]);
+        assert_eq!(find_times_ms(&samples, 1), [Some(500), Some(700)]);
         assert_eq!(find_times_ms(&samples, 40), [Some(2000); 2]);
         assert_eq!(find_times_ms(&samples, 300), [None; 2]);
+    }
+
+    #[test]
+    fn a_job_that_ends_before_its_last_submission_returns_counts_as_its_head_start() {
+        for (deadline_ms, expected_ms) in [(400, 400), (900, 450)] {
+            let samples = [(1, LastInput, 0), (1, Deadline, deadline_ms)];
+            assert_eq!(find_times_ms(&samples, 1)[0], Some(expected_ms));
+        }
     }
 
     #[test]
@@ -89,12 +101,12 @@ mod tests {
         let samples = [
             (1, Deadline, 9000),
             (short, LastInput, 0),
-            (short, LastInput, 150),
+            (short, LastInput, 460),
             (short, Deadline, 500),
             (long, LastInput, 100),
         ];
         assert_eq!(find_times_ms(&samples, short), [Some(500); 2]);
-        assert_eq!(find_times_ms(&samples, long), [Some(150), Some(500)]);
+        assert_eq!(find_times_ms(&samples, long), [Some(460), Some(500)]);
         assert_eq!(find_times_ms(&samples, long + 1), [None; 2]);
     }
 }
