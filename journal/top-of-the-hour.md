@@ -126,3 +126,18 @@ By count the order gives every bank its receipts after 7/11 of the writes. It ga
 Client commands now run without huge pages. That lowered a submission's anonymous memory from 15 to 5.5 MB when set through
 the allocator's option. Zeroing pages was a third of the clients' CPU time on an overloaded machine. On a quiet one the
 change gained nothing: 0.065 against 0.064 CPU s per submission.
+
+## The hops of a lone job
+
+After a deadline, the first opening follows two hops: one to endorse the closing, and one to accept it and bind the plan. Release 0.1.0 ran its first layers
+during them. A prepared mask forbids that, and a decision in one hop would need a fast quorum and a new argument for recovery, so both hops stay.
+
+A trace of `late-bank` showed 8 coded layers. Six of them had 275 to 335 kB, and each paid a hop of about 100 ms to save 18 ms on idle links.
+A report that runs alone now has twice the [traffic limit](wire-forms.md), which costs about 14 MB per party. Bursts are unaffected.
+
+| slowest job, s, seeds 1 to 3, alternately | 0.1.0 | `93270cf` | ratios |
+| --- | --- | --- | --- |
+| `late-bank`, lead time 1 s | 3.06, 2.64, 2.99 | 2.94, 2.37, 2.67 | 0.96, 0.90, 0.89 |
+| `burst-faults`, lead time 8 s | 4.36, 3.83, 4.87 | 4.67, 4.20, 5.62 | 1.07, 1.10, **1.15** |
+
+`burst-faults` is still slower on every seed. Its jobs count one to two more hops, and no layer overlaps the closing.
