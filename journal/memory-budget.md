@@ -65,7 +65,7 @@ Counting received frames by type gave 37.4 of 38.9 MB. The guess that direct lay
 | No spare dealer starts while the bundles of earlier jobs arrive. One loaded run had fetched 17.1 MB instead of 9.5. | -1.3 |
 
 With uploads of 61 bits and coded preparations, `hourly` received 36.3 MB, and 36.1 MB at a peak of 986 MB with seed 2. **That still misses 36 MB.**
-In the first run about 1.2 MB were large layers in the direct form, which lagging parties cause. A run in which 20 jobs became due unprepared, for
+In the first run about 1.2 MB were large layers in the direct form, and in the second 1.0 MB were further blobs and snapshots. Both probably come from the load. A run in which 20 jobs became due unprepared, for
 lack of CPU time, received 43.2 MB.
 
 `hourly-cold` received 41.9 MB, of which 14.8 were fetched blobs instead of 8.7. The cause was not isolated. Starting no dealer while a claim is
