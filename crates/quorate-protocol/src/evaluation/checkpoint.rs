@@ -71,6 +71,14 @@ impl Checkpoint {
         Digest::from_value("quorate checkpoint v1", &(variables, &self.revealed))
     }
 
+    /// Returns the digest of the variable that the mask with `label` covers. A mask without a variable
+    /// belongs to this checkpoint alone, and has its digest.
+    pub(crate) fn get_masked_digest(&self, label: Label) -> Digest {
+        (self.variables.values())
+            .find(|variable| variable.label == label)
+            .map_or_else(|| self.get_digest(), |variable| variable.get_digest())
+    }
+
     /// Converts the result of a preparation to the state before the first stage of its plan.
     pub fn to_prepared_state(&self) -> Self {
         let variables = self.variables.iter().map(|(&id, variable)| {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::machine::Buffer;
-use quorate_math::Field;
+use quorate_math::{Field, SharingParameters};
 use serde::{Deserialize, Serialize};
 
 use super::pool::SegmentPool;
@@ -22,8 +22,8 @@ use crate::engine::resources::JobContext;
 use crate::engine::round::build_earlier_stage;
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::JobOutput;
-use crate::evaluation::{Label, MaskShares, SegmentLayout};
-use crate::ids::{PartyId, PartySet};
+use crate::evaluation::{Checkpoint, Label, MaskShares, SegmentLayout};
+use crate::ids::{Digest, PartyId, PartySet, PlanDigest};
 use crate::register::ContinuityValue;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -36,18 +36,23 @@ pub(crate) struct MaskChunk {
     index: u32,
     /// That of the receiver. After a rollback `label` can name another mask, which needs other pads.
     continuity: ContinuityValue,
+    /// See [`Checkpoint::get_masked_digest`].
+    masked_digest: Digest,
 }
 
 impl MaskChunk {
     fn list_chunks(
         continuity: ContinuityValue,
+        checkpoint: &Checkpoint,
         label: Label,
         size_bytes: usize,
     ) -> impl Iterator<Item = Self> {
+        let masked_digest = checkpoint.get_masked_digest(label);
         (0..size_bytes.div_ceil(CHUNK_BYTES) as u32).map(move |index| Self {
             label,
             index,
             continuity,
+            masked_digest,
         })
     }
 
@@ -62,6 +67,26 @@ impl MaskChunk {
 pub struct MaskRequest {
     chunk: MaskChunk,
     helpers: PartySet,
+}
+
+impl MaskRequest {
+    /// Returns the recovery for a helper that holds the masks of `checkpoint`.
+    ///
+    /// After a rollback, helpers can hold different masks under one label, and the sum of their pieces
+    /// would disclose the difference. The pads depend on the helper's masked value, so they then do not cancel.
+    fn create_helper_recovery(
+        self,
+        parameters: SharingParameters,
+        (plan, checkpoint): (PlanDigest, &Checkpoint),
+        field: Field,
+        receiver: PartyId,
+    ) -> Option<ShareRecovery> {
+        let chunk = MaskChunk {
+            masked_digest: checkpoint.get_masked_digest(self.chunk.label),
+            ..self.chunk
+        };
+        ShareRecovery::new(parameters, &(plan, chunk), field, receiver, self.helpers)
+    }
 }
 
 /// A message about the recovery of masks.
@@ -226,7 +251,9 @@ impl MaskCollector {
                     .push(label);
             } else if let Some(continuity) = pool.get_continuity().filter(|_| !is_awaited) {
                 let pieces = sources.shares.entry(label).or_default();
-                for chunk in MaskChunk::list_chunks(continuity, label, size_bytes) {
+                for chunk in
+                    MaskChunk::list_chunks(continuity, &snapshot.checkpoint, label, size_bytes)
+                {
                     match self.recovered.get(&chunk) {
                         Some(piece) => pieces.push(piece.clone()),
                         None => sources
@@ -274,8 +301,12 @@ impl MaskServer {
             if let Some(certified) = &certified
                 && let Some(share) = certified.snapshot.masks.0.get(&chunk.label)
                 && let field = certified.certificate.claim.field
-                && let Some(recovery) =
-                    ShareRecovery::new(context.parameters, &(plan, chunk), field, receiver, helpers)
+                && let Some(recovery) = request.create_helper_recovery(
+                    context.parameters,
+                    (plan, &certified.snapshot.checkpoint),
+                    field,
+                    receiver,
+                )
                 && helpers.contains(context.party)
             {
                 let (keys, share) = (keys.clone(), share.slice(chunk.get_range(share.len())));
@@ -310,4 +341,98 @@ pub(crate) fn add_mask_piece(
         JobOutput::Recovery(RecoveryOutput::Share(request, share))
     });
     Some(request.chunk)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::InputKind;
+    use quorate_circuit::machine::WireVector;
+    use quorate_circuit::stage::VariableId;
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::ids::encode_value;
+    use crate::roster::Roster;
+
+    const LABEL: Label = Label {
+        attempt: crate::engine::Attempt(0),
+        stage_index: 0,
+        opening_index: 0,
+    };
+
+    /// Variable `i` has the opening index `i`, and repeats byte `i` of `masked_bytes`.
+    fn build_checkpoint(masked_bytes: [u8; 2]) -> Checkpoint {
+        let build_variable = |index: u8| {
+            let label = Label {
+                opening_index: index.into(),
+                ..LABEL
+            };
+            let data = vec![masked_bytes[usize::from(index)]; 8].into();
+            let encoded = encode_value(&(label, WireVector::from_input(InputKind::Bits, data)));
+            (
+                VariableId(index.into()),
+                postcard::from_bytes(&encoded).unwrap(),
+            )
+        };
+        Checkpoint {
+            variables: (0..2).map(build_variable).collect(),
+            revealed: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn pads_cancel_only_if_all_helpers_have_the_same_masked_value() {
+        let (parameters, field) = (SharingParameters::new(4, 1).unwrap(), Field::Binary);
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (roster, identities) = Roster::generate_local(parameters, random);
+        let derive_keys =
+            |party: PartyId| PairwiseKeys::new(&roster, &identities[party.to_index()], party);
+        let (plan, continuity) = (
+            PlanDigest(Digest([1; 32])),
+            ContinuityValue::from_bytes([1; 16]),
+        );
+        let (receiver, helpers) = (PartyId(0), PartySet::from_iter([1, 2].map(PartyId)));
+        // Every party has this share of a constant polynomial.
+        let share = [7; 64];
+        let checkpoint = build_checkpoint([1, 1]);
+        // No variable has the opening index 2.
+        for (opening_index, masked_bytes, is_recovered) in [
+            (0, [1, 2], true),
+            (0, [2, 1], false),
+            (2, [1, 1], true),
+            (2, [1, 2], false),
+        ] {
+            let label = Label {
+                opening_index,
+                ..LABEL
+            };
+            let mut chunks = MaskChunk::list_chunks(continuity, &checkpoint, label, share.len());
+            let chunk = chunks.next().unwrap();
+            let compute_piece = |(helper, checkpoint)| {
+                let recovery = MaskRequest { chunk, helpers }.create_helper_recovery(
+                    parameters,
+                    (plan, checkpoint),
+                    field,
+                    receiver,
+                );
+                (
+                    helper,
+                    recovery
+                        .unwrap()
+                        .compute_piece(&derive_keys(helper), &share),
+                )
+            };
+            let checkpoints = [&checkpoint, &build_checkpoint(masked_bytes)];
+            let pieces = helpers.iter().zip(checkpoints).map(compute_piece).collect();
+            let recovery = ShareRecovery::new(parameters, &(plan, chunk), field, receiver, helpers);
+            let sum = recovery
+                .unwrap()
+                .combine_pieces(&derive_keys(receiver), &pieces);
+            assert_eq!(
+                sum[..] == share,
+                is_recovered,
+                "{label:?}, {masked_bytes:?}"
+            );
+        }
+    }
 }
