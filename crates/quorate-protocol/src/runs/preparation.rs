@@ -60,17 +60,8 @@ impl Runs {
                     .get_program()
                     .is_some_and(|program| program.get_dealer_count(parameters) > 0)
         };
-        let open_jobs =
-            (resources.directory.iter_open_jobs().filter(is_waiting)).map(|(id, job)| {
-                let attempt = resources.engine.get_open_attempt(job.digest).0;
-                (
-                    id,
-                    AttemptState {
-                        attempt,
-                        ..AttemptState::default()
-                    },
-                )
-            });
+        let open_jobs = (resources.directory.iter_open_jobs().filter(is_waiting))
+            .map(|(id, job)| (id, resources.engine.get_open_attempt_state(job.digest)));
         let due_jobs = (resources.engine.list_unshuffled_plans(context).into_iter())
             .filter_map(|(plan, state)| Some((self.get_job_id(plan)?, state)));
         let mut ids: BTreeMap<JobDigest, JobId> = BTreeMap::new();

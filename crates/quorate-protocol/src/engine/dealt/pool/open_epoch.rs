@@ -10,8 +10,9 @@ use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::ReplacementTimer;
-use crate::engine::attempt::Attempt;
+use crate::engine::attempt::{Attempt, AttemptNumbering};
 use crate::ids::{PartyId, PartySet};
+use crate::preparation::AttemptState;
 use crate::time::{Timestamp, scale_timeout};
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,6 +70,16 @@ pub(super) struct OpenEpoch {
 impl OpenEpoch {
     pub(super) fn get_attempt(&self) -> Attempt {
         self.attempt
+    }
+
+    /// Returns what the attempt asks of the preparations. A party that has missed the plan can follow a
+    /// claim into a retry, which must not get the bundles of the failed attempt.
+    pub(super) fn get_attempt_state(&self) -> AttemptState {
+        AttemptState {
+            attempt: self.attempt.0,
+            first_reusable_attempt: (AttemptNumbering::WITH_EPOCHS.get_first_epoch(self.attempt)).0,
+            ..AttemptState::default()
+        }
     }
 
     /// Returns whether a quorum is known to be in the attempt.
@@ -213,6 +224,16 @@ mod tests {
     #[test]
     fn one_party_that_lacks_a_dealing_moves_all_to_the_next_attempt() {
         assert_eq!(list_proposals(3, 0), [Some(Attempt(1)); 3]);
+    }
+
+    #[test]
+    fn bundles_are_reusable_only_within_one_retry() {
+        let mut epoch = OpenEpoch::default();
+        let retry = AttemptNumbering::WITH_EPOCHS.get_next_retry(Attempt(0));
+        for (attempt, expected) in [(Attempt(1), 0), (retry, retry.0)] {
+            epoch.follow_attempt(attempt);
+            assert_eq!(epoch.get_attempt_state().first_reusable_attempt, expected);
+        }
     }
 
     #[test]

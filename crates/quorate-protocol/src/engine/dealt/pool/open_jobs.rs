@@ -14,6 +14,7 @@ use crate::engine::mode::ModeEvent;
 use crate::engine::resources::JobContext;
 use crate::engine::{Attempt, Engine, OpenJob};
 use crate::ids::{JobDigest, PartyId, PlanDigest};
+use crate::preparation::AttemptState;
 use crate::register::ContinuityValue;
 
 /// Where the pool of each job is, by the digest of the job.
@@ -103,9 +104,11 @@ impl Engine {
     }
 
     /// Returns the attempt that `job`, which has no plan in the engine, will start in.
-    pub(crate) fn get_open_attempt(&self, job: JobDigest) -> Attempt {
+    pub(crate) fn get_open_attempt_state(&self, job: JobDigest) -> AttemptState {
         let pool = self.open_jobs.pools.get(&job);
-        pool.map_or_else(Attempt::default, |(_, pool)| pool.get_open_attempt())
+        pool.map_or_else(AttemptState::default, |(_, pool)| {
+            pool.open_epoch.get_attempt_state()
+        })
     }
 
     /// Creates the pool of a job, which is filled before the job is due if memory allows. With
