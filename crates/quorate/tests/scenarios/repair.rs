@@ -154,6 +154,21 @@ async fn a_job_waits_for_the_only_holder_of_an_input() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_whose_program_list_and_inputs_are_lost_fails() {
+    let cluster = start_cluster(false).await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    cluster.submit_inputs(&job, 1..PARTY_COUNT, 1).await;
+    cluster.stop_parties(0..PARTY_COUNT);
+    (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.blobs.clear());
+    cluster.start_parties(0..PARTY_COUNT);
+    let error = cluster.wait_for_result(&job).await.unwrap_err().to_string();
+    assert!(error.contains("the program of the job is lost"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_whose_program_is_lost_fails_for_good_unless_it_has_a_result() {
     let cluster = start_cluster(false).await;
     let finished = cluster
