@@ -93,6 +93,16 @@ enum Step {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn from_seed(seed: u64) -> Self {
+        Self::draw_scenario(seed, true)
+    }
+
+    /// Like [`Self::from_seed`], without amendments, restatements, early archiving and
+    /// [`Self::with_changing_outages`]. They would alter the run that a regression test pins.
+    pub fn from_basic_seed(seed: u64) -> Self {
+        Self::draw_scenario(seed, false)
+    }
+
+    fn draw_scenario(seed: u64, is_extended: bool) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         let (party_count, threshold) = choose_item(random, &CLUSTER_SIZES);
         let parameters = match seed >= FIRST_DEALT_SEED {
@@ -161,8 +171,10 @@ impl Scenario {
         if focus == Focus::Mixed {
             add_corrections(&mut jobs, seed);
         }
-        add_series_corrections(&mut jobs, seed);
-        let archive_delay = draw_archive_delay(seed).filter(|_| !is_timed);
+        if is_extended {
+            add_series_corrections(&mut jobs, seed);
+        }
+        let archive_delay = draw_archive_delay(seed).filter(|_| is_extended && !is_timed);
         config.directory.archive_delay = archive_delay.unwrap_or(config.directory.archive_delay);
         let (start_seconds, end_seconds) = match focus {
             Focus::Timing | Focus::Corruption => (3, 9),
@@ -200,7 +212,7 @@ impl Scenario {
             repeats_faults: archive_delay.is_some(),
             rollbacks,
         };
-        match is_timed && parameters.is_dealt && random.random_bool(0.5) {
+        match is_extended && is_timed && parameters.is_dealt && random.random_bool(0.5) {
             true => scenario.with_changing_outages(),
             false => scenario,
         }

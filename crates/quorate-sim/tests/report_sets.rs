@@ -24,7 +24,7 @@ fn sets_keep_the_promises_with_dealt_randomness() -> Result<(), RunError> {
 /// The seed has dealt randomness, and a memory budget that fits one report.
 #[test]
 fn preparations_and_the_engine_take_reports_in_the_same_order() -> Result<(), RunError> {
-    let mut scenario = Scenario::from_seed(FIRST_DEALT_SEED + 1050);
+    let mut scenario = Scenario::from_basic_seed(FIRST_DEALT_SEED + 1050);
     scenario
         .jobs
         .iter_mut()

@@ -11,6 +11,14 @@ fn run_seed(seed: u64) -> Vec<EventKind> {
     }
 }
 
+/// Runs both scenarios of a seed that has found a fault.
+fn run_regression_seed(seed: u64) {
+    if let Err(error) = Scenario::from_basic_seed(seed).run_simulation() {
+        panic!("basic seed {seed}: {error}");
+    }
+    run_seed(seed);
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_faults_of_dealers() {
     let seeds = (0..100)
@@ -44,27 +52,27 @@ fn random_programs_keep_every_promise() {
 /// The seed has 5 Mbit/s links, and a cut link whose corrections are requested several times.
 #[test]
 fn repeated_corrections_do_not_accumulate_on_the_link_to_a_relay() {
-    run_seed(FIRST_DEALT_SEED + 14_944);
+    run_regression_seed(FIRST_DEALT_SEED + 14_944);
 }
 
 /// In each seed, the committee size is 2t+1, and a party stalls as a short program becomes due.
 #[test]
 fn a_program_of_one_stage_waits_for_no_handoff() {
     for seed in [2571, 2727] {
-        run_seed(FIRST_PROGRAM_SEED + seed);
+        run_regression_seed(FIRST_PROGRAM_SEED + seed);
     }
 }
 
 /// In the seed, a party with a small catch-up window returns after its peers dropped a preparation.
 #[test]
 fn requests_for_a_dropped_preparation_do_not_block_a_result() {
-    run_seed(245);
+    run_regression_seed(245);
 }
 
 /// In the seed, a party with faulty memory reads the program of a cancelled job.
 #[test]
 fn a_program_that_is_corrupted_in_memory_does_not_fail_its_job() {
-    run_seed(FIRST_DEALT_SEED + 5693);
+    run_regression_seed(FIRST_DEALT_SEED + 5693);
 }
 
 /// In each seed, a party's stored result becomes committed after it has started the next epoch.
@@ -72,25 +80,25 @@ fn a_program_that_is_corrupted_in_memory_does_not_fail_its_job() {
 fn a_running_job_with_a_committed_result_stays_scheduled() {
     [1_000_009_538, 1_500_002_956, 1_500_005_686, 1_500_009_378]
         .into_par_iter()
-        .for_each(|seed| drop(run_seed(seed)));
+        .for_each(run_regression_seed);
 }
 
 /// The seed has memory for one of two jobs. Only two parties have the preparation of the second.
 #[test]
 fn a_job_without_a_prepared_quorum_does_not_block_the_first_prepared_job() {
-    run_seed(6981);
+    run_regression_seed(6981);
 }
 
 /// In the seed, a job beyond the preparations' budget needs a new generation.
 #[test]
 fn an_admitted_job_keeps_its_bundles_through_an_epoch_change() {
-    run_seed(FIRST_DEALT_SEED + 4662);
+    run_regression_seed(FIRST_DEALT_SEED + 4662);
 }
 
 /// In the seed, one party keeps a snapshot whose position the restored parties reach again.
 #[test]
 fn an_epoch_continues_from_only_one_of_two_snapshots_at_a_position() {
-    run_seed(FIRST_DEALT_SEED + 8697);
+    run_regression_seed(FIRST_DEALT_SEED + 8697);
 }
 
 #[test]
