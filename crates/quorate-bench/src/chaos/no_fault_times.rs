@@ -24,7 +24,10 @@ pub struct NoFaultTimes(Vec<Sample>);
 
 impl NoFaultTimes {
     pub fn add_sample(&mut self, class: usize, cause: DueCause, time: Duration) {
-        self.0.push(Sample { class, cause, time });
+        // A job that ended before its deadline got its last input from a client that died.
+        if cause == DueCause::LastInput || !time.is_zero() {
+            self.0.push(Sample { class, cause, time });
+        }
     }
 
     pub fn iter_times(&self) -> impl Iterator<Item = Duration> {
@@ -81,6 +84,7 @@ mod tests {
             (1, LastInput, 500),
             (1, Deadline, 700),
             (40, Deadline, 2000),
+            (300, Deadline, 0),
         ];
         assert_eq!(find_times_ms(&samples, 1), [Some(500), Some(700)]);
         assert_eq!(find_times_ms(&samples, 40), [Some(2000); 2]);
