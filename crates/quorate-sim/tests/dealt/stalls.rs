@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_protocol::engine;
-use quorate_protocol::message::Message;
+use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_sim::history::{EventKind, FaultKind};
-use quorate_sim::{ClusterConfig, JobScript, Rollback};
+use quorate_sim::{JobScript, Rollback};
 use quorate_types::ids::{PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
@@ -20,36 +20,46 @@ fn a_party_that_expects_a_result_repairs_the_inputs_that_the_job_waits_for() -> 
     simulation.run_for(Duration::from_secs(3));
     simulation.start_fault(FaultKind::Kill, select_parties([0]));
     let loss = simulation.start_fault(FaultKind::LostDisk, select_parties([6]));
-    simulation.run_for(Duration::from_millis(2700));
-    simulation.start_fault(FaultKind::Kill, select_parties([1]));
-    simulation.run_for(Duration::from_secs(12));
-    let mut hidden_count = 0;
-    simulation.set_message_filter(move |sender, message| {
+    simulation.run_until("the job starts", TIMEOUT, |simulation| {
+        simulation.count_events(|kind| matches!(kind, EventKind::SegmentConsumed { .. })) > 0
+    })?;
+    simulation.start_fault(FaultKind::PowerLoss, select_parties([1]));
+    simulation.run_for(Duration::from_secs(15));
+    simulation.set_message_filter(|sender, message| {
         if let Message::Engine(engine::Message::Progress { jobs, .. }) = message
             && sender == PartyId(2)
-            && hidden_count < 8
         {
-            hidden_count += 1;
             jobs.clear();
         }
     });
     simulation.end_fault(loss);
+    simulation.run_for(Duration::from_secs(8));
+    simulation.set_message_filter(|_, _| {});
     expect_results(&mut simulation).map(drop)
 }
 
 #[test]
 fn delayed_duplicates_of_reports_start_no_epoch_in_a_bare_quorum() {
     let sweep = sweep_delays(0, |seed, _| {
-        let config = ClusterConfig {
-            duplicate_probability: 0.2,
-            ..build_config(PARTY_COUNT)
-        };
-        let mut simulation = start_cluster(config, seed)?;
+        let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
         simulation.start_fault(FaultKind::Kill, select_parties(0..2));
         simulation.run_for(Duration::from_secs(5));
+        // From about 2 to 4 s, some heartbeats are replaced by their sender's first announcement.
+        let mut senders = vec![(None, 0); PARTY_COUNT];
+        simulation.set_message_filter(move |sender, message| {
+            let (first, heartbeat_count) = &mut senders[sender.to_index()];
+            if let Message::Directory(DirectoryMessage::Preparation(_)) = message {
+                first.get_or_insert_with(|| message.clone());
+            } else if let (Message::Heartbeat(_), Some(first)) = (&message, first) {
+                *heartbeat_count += 1;
+                if (90..210).contains(heartbeat_count) && *heartbeat_count % 7 == 0 {
+                    *message = first.clone();
+                }
+            }
+        });
         simulation.start_job(JobScript {
             algorithm: TopKAlgorithm::Shuffle,
-            ..build_open_job(Duration::from_secs(4))
+            ..build_open_job(Duration::from_secs(8))
         });
         Ok(simulation)
     });
