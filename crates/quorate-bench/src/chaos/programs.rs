@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use quorate::dataset::Dataset;
 use quorate_api::job_id::JobId;
-use quorate_circuit::{Program, ProgramContext};
-use quorate_client::{JobParameters, JobResult, ReportOptions};
+use quorate_circuit::Program;
+use quorate_client::{JobParameters, JobResult, ProgramSummary, ReportOptions};
 use quorate_files::CounterpartyList;
 use quorate_sim::checker::{DueCause, Oracle};
 use quorate_sim::history::InputSeed;
@@ -106,9 +106,8 @@ impl JobShape {
             } => counterparty_count,
             Self::Set(set) => set.counterparty_count,
             Self::Custom(program) => {
-                let context = ProgramContext::with_banks(1, 0..program.bank_count);
-                let cost = Program::Custom(program.build_program()).estimate_cost(&context);
-                FIRST_PROGRAM_CLASS + cost.unwrap_or_default().round_count
+                let summary = ProgramSummary::new(&program.build_program());
+                FIRST_PROGRAM_CLASS + summary.map_or(0, |summary| summary.round_count)
             }
         }
     }
@@ -206,4 +205,30 @@ impl Oracle for ShapeOracle<'_> {
 
 fn compute_rows_digest(rows: impl Iterator<Item = (String, Option<i128>)>) -> Digest {
     Digest::from_value("quorate-bench report", &Vec::from_iter(rows))
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::SharingParameters;
+
+    use super::*;
+
+    #[test]
+    fn a_program_that_filters_first_has_the_class_of_its_filtered_stages() {
+        let bank_count = 4;
+        let (program, filtered) = (0..)
+            .map(|seed| RandomProgram { seed, bank_count })
+            .find_map(|program| {
+                Some((
+                    program,
+                    Program::Custom(program.build_program().to_filtered()?),
+                ))
+            })
+            .unwrap();
+        let context = filtered.create_context(SharingParameters::new(bank_count, 1).unwrap());
+        assert_eq!(
+            JobShape::Custom(program).get_class(),
+            FIRST_PROGRAM_CLASS + filtered.estimate_cost(&context).unwrap().round_count
+        );
+    }
 }
