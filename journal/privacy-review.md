@@ -229,3 +229,64 @@ Each new opening, label and policy rule was traced in the code, with a client an
 - The arithmetic of the adders and of the extraction is left to their tests. The guards of the pitfalls were not removed again.
 - The fixes of findings 15, 17 and 19, which the reviewing model wrote.
 - The client's half of amendments, the transfer's sender, the HTTP server, the Python package and the file parser.
+
+## Fifth review: 5f41163 to 5275be8
+
+This review is model-labelled too, by a model that wrote none of the changes. It found one leak, which needs a rollback of many disks, and fixed it.
+
+### Method
+
+Each new opening, label and register was traced in the code, with a client and a creator that choose their bytes freely, through retries, epochs and restored disks.
+
+| change | why it is sound |
+| --- | --- |
+| the sample's order | keys end in their index and padding ranks last, so the ranks of the draws depend only on N, for ties and for any field elements |
+| mask products, masked counts | each count but the last has its own uniform factor; their product gives only the pivot's rank |
+| a second sample | that rank alone causes it, and it draws new indices, masks and cells |
+| a failed band check | its hash depends on the survivors' positions, but it fails with probability 2^-40; a count that wraps around misses every band but the first, whichever rows survive |
+| an attempt from any snapshot | the stage that fixes the keys and the indices also fixes the counter's masks, and the one that fixes the survivors draws the cells |
+| top-k in programs | each operation of a polynomial operand lowers to sums, products and public gathers; sorted results are a function of it and of the bundles; all of stage 0 waits for the binding, in both modes |
+| `is_filtered_first` | the job's digest and the cache of decoded programs cover it; each party refuses it for any other program |
+| segments in parts | each part has its own streams; d dealers yield d-t outputs of an MDS code; one register fixes the dealers, and with them the parts |
+| epochs of open jobs, probable bases | only a decided base is adopted, and only the bound plan consumes |
+| sharing proof | the challenge covers all shares and masks; 2t+1 receipts suffice for the claim about bits; the masks have their own streams and make the tags uniform; a header with proofs is larger than any of version 1 |
+| dealers' integers from seeds | a coalition without the dealer lacks its own subset's seed; the bits and the checksum have other keystream positions |
+| 61 bits per amount | only masked bytes are packed, so the length says nothing |
+| archive | the entry ends voting in the job's group and its reports' groups, so no ID, claim or restatement is decided again; a loaded job checks its recipients as before |
+| four restatements | the source must equal the occurrence's own ID, so a report's ID gives no further registers; a set discloses up to 5k rows per report |
+
+### Findings
+
+| | finding | effect | change |
+| --- | --- | --- | --- |
+| 21 | After a rollback of many disks, two dealt snapshots can have one position and equal labels. A mask recovery could mix helpers of both, and their pads cancelled. | t parties that saw both runs get the difference of the two masks, and so of two values, such as two shuffled tables. Found by reading; no amount was reconstructed. | Each helper's pads depend on its own masked value. Two masked values of b bits still coincide with probability 2^-b. |
+| 22 | A party that had missed the plan could follow a claim into a retry, and propose the failed attempt's bundles for it. | A conversion mask was used again after a failed check, which needs corrupted data. Found by reading. | Open jobs reuse bundles only within one retry. |
+| 23 | The threat model said that no operation of a program opens an unmasked value, and that 2t+1 parties deal. | Both were outdated. | Corrected. |
+
+Findings 21 and 22 have unit tests. The simulator's observer does not inspect the pieces of a recovery, so it cannot find the first.
+
+### Changes to fault tests
+
+| change | is it as strict? |
+| --- | --- |
+| P3 starts two hops after the deadline if only a fault made the job wait for it. | Two hops looser, and the original was wrong. Three times the no-fault time of a job with the same inputs would allow at least six. |
+| `chaos` compares jobs by their due cause. | Stricter, unless a size has no sample that was due by its deadline. Such jobs are then not checked. |
+| Its first two reports of a size have the largest k below that size. | Yes: the reference was the slowest of the size already. A report of all rows is still compared with longer ones. |
+| Its reference is at least 450 ms, or the time after a deadline. | No looser than before the due causes. A shorter job may take 1.35 s, which is more than three times its own time; only the simulator checks those exactly. |
+| Its programs filter first. | No: their class counted the rounds of the radix select. It now counts their own. |
+| A carried input does not count as saved; an amendable job may have a closing. | Yes: both states are correct, and only new workloads reach them. Such a job must now be collecting. |
+| `hundred` starts its outages after a third of the healthy time. | Stricter: a job could end before them. Without a healthy round they start at due. |
+| Seeds draw amendments, archiving and changing outages. | No: seven pinned seeds got other workloads, and half of the timed dealt seeds other faults. The pinned seeds run their old workloads again. 120 of the others passed once with their old faults. |
+| A forwarded piece is not attributed to its sender after a rollback. | Yes: only if its transcript was checked at a party that sent its own shares. The check of the keys is new. |
+| `is_repaired` does not require the inputs of an archived job. | Yes: it still requires the result, and a carry or a restatement without its input fails `durable_input`. |
+| A party with an inconsistent input share sends no share. | Stricter: it covers layer 0, the radix select and the result. |
+| The job whose program is lost keeps its other blobs. | No. The original test is restored beside it. |
+| Two tests of prepared masks no longer call `has_prepared_mask`. | Yes: the engine did not use it. They pin the same rounds, and `tentative_plan.rs` tests the wait. |
+| The stock of open jobs has a quarter of twice the budget. | Yes: the limit is 100 KiB as before. |
+| The snapshots of a dealt header and of the filter's stages. | Yes: the header gained its proofs, the digest of a dealing is unchanged, and the tournament was never released. |
+
+### Not covered
+
+- The arithmetic of the adders, the compaction and the extraction is left to their tests. No new statistical experiment ran.
+- The reviewing model wrote the fixes of findings 21 and 22, and the three changes that restore tests.
+- Routing, timeouts, scheduling, status, the transfer's sender, the HTTP server and the Python package were skimmed or not read.
