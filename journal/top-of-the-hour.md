@@ -141,3 +141,14 @@ A report that runs alone now has twice the [traffic limit](wire-forms.md), which
 | `burst-faults`, lead time 8 s | 4.36, 3.83, 4.87 | 4.67, 4.20, 5.62 | 1.07, 1.10, **1.15** |
 
 `burst-faults` is still slower on every seed. Its jobs count one to two more hops, and no layer overlaps the closing.
+
+One run each on a busy host, with a lead time of 8 s for reports:
+
+| median and slowest job, s | 0.1.0 | `93270cf` |
+| --- | --- | --- |
+| `handoff-storm` | 4.62, 4.78 | 4.79, 4.99 |
+| `multiply-burst` | 11.8, 14.0 | 12.5, 12.6 |
+| `mixed --jobs 90` | 1.88, 7.53 | **2.85**, 7.74 |
+| `resume` | stopped by the run's time limit | 6.63, 7.05 |
+
+The slowest small job of `mixed` rose from 3.16 to 4.26 s. The cause was not isolated. `rolling-restart` has no result.
