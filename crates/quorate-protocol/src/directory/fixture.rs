@@ -16,7 +16,7 @@ use crate::identity::Identity;
 use crate::ids::{PartyId, PartySet, encode_value};
 use crate::inputs::MaskedInputs;
 use crate::peers::WallClock;
-use crate::preparation::Preparations;
+use crate::preparation::{MaskedBundles, Preparations};
 use crate::register::Registers;
 use crate::roster::Roster;
 use crate::runs::Resources;
@@ -56,6 +56,7 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
         roster.clone(),
         registers,
         KeyEpochs::new(None, None),
+        &MaskedBundles,
     );
     let job = Job::new(context.now, &mut content, build_plan().job, 3);
     directory.jobs.insert(get_job_id(), job);
@@ -65,7 +66,7 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
         content,
         inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
         preparations: Preparations::new(
-            &crate::preparation::MaskedBundles,
+            &MaskedBundles,
             context.party,
             roster.clone(),
             identity.clone(),

@@ -58,7 +58,7 @@ use crate::content::Content;
 use crate::context::Context;
 use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::key_setup;
-use crate::preparation::PreparedProgram;
+use crate::preparation::{BundleScheme, PreparedProgram};
 use crate::register::{RegisterEvent, Registers};
 use crate::roster::Roster;
 use crate::time::Timestamp;
@@ -121,6 +121,7 @@ pub(crate) struct Directory {
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
     programs: ProgramLoads,
+    bundles: &'static dyn BundleScheme,
     list_changes: ListChanges,
     retained_blobs: RetainedBlobs,
     /// The jobs that must be removed, because an amendment or an archive entry replaces them.
@@ -135,6 +136,7 @@ impl Directory {
         roster: Arc<Roster>,
         registers: Registers,
         mut keys: KeyEpochs,
+        bundles: &'static dyn BundleScheme,
     ) -> Self {
         keys.restore_epochs(now, &registers);
         let decisions = registers.iter_decisions(GROUP_PREFIX);
@@ -154,6 +156,7 @@ impl Directory {
             roster,
             registers,
             keys,
+            bundles,
         }
     }
 
@@ -204,8 +207,9 @@ impl Directory {
     }
 
     pub(crate) fn install_program(&mut self, DecodedProgram(ids, program): DecodedProgram) {
-        let prepared_program = (program.as_ref().ok())
-            .and_then(|program| PreparedProgram::new(program, self.roster.get_parameters()));
+        let prepared_program = (program.as_ref().ok()).and_then(|program| {
+            PreparedProgram::new(program, self.roster.get_parameters(), self.bundles)
+        });
         for (id, digest) in ids {
             match (
                 self.jobs.get_mut(&id).filter(|job| job.digest == digest),

@@ -169,7 +169,7 @@ impl Engine {
     pub(crate) fn remove_job(&mut self, context: &mut Context, plan: PlanDigest) {
         self.stop_job(context, plan);
         (self.resources.mask_recovery).cancel_requests(|(other, _), _| *other == plan);
-        let slot_count = 1 + usize::from(self.resources.mode.has_private_masks);
+        let slot_count = self.resources.mode.snapshot_slot_count;
         for name in list_snapshot_names(plan).into_iter().take(slot_count) {
             self.stored_jobs.remove(&name);
             let keys = [get_summary_key(name), get_abandonment_key(name)];

@@ -19,9 +19,14 @@ use crate::ids::{PartyId, PartySet};
 
 /// The constants of a mode.
 pub(crate) struct ModeProperties {
-    /// Whether a party needs shares that it cannot derive, so that a job has epochs, a party stores
-    /// two snapshots, and a member may be unable to take part in a stage.
-    pub has_private_masks: bool,
+    /// Whether a job has epochs even if its plan needs no dealers.
+    pub always_has_epochs: bool,
+    /// How many snapshots of one job a party stores.
+    pub snapshot_slot_count: usize,
+    /// The smallest committee of a job with one stage, if the cluster has as many parties.
+    pub min_short_job_committee_size: usize,
+    /// Whether the pieces of a job are relayed even if a quorum of its members is directly connected.
+    pub always_relays: bool,
     /// Whether a later layer ranks later, so that jobs that are due together advance together.
     pub interleaves_jobs: bool,
     /// A change of only the layer is announced at most once in this time per party of the cluster.

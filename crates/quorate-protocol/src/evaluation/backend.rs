@@ -107,7 +107,7 @@ impl StageBackend {
     fn is_kept(&self, id: OpeningId) -> bool {
         let is_too_long = self.randomness.is_preparation()
             && self.stage.openings[id.0 as usize].get_mask_length() > MAX_PREPARED_MASK_LENGTH;
-        !self.randomness.is_dealt()
+        self.randomness.properties.caches_masks
             && !is_too_long
             && self.stage.outputs.iter().any(|&(_, opening)| opening == id)
     }
@@ -187,7 +187,7 @@ impl SecretSource for StageBackend {
         self.write_shares(secret, false, output);
         // No other identity shows that a dealer's bits of such a mask are bits.
         if let Secret::Mask(id) = secret
-            && self.randomness.is_dealt()
+            && self.randomness.properties.needs_bit_check
             && self.stage.openings[id.0 as usize].encoding == Encoding::BytesToBits
         {
             self.check.absorb_bits(id, output);
@@ -210,9 +210,9 @@ impl SecretSource for StageBackend {
 impl Backend for StageBackend {
     fn get_bit_shares(&self) -> BitShares {
         let mut inputs = self.inputs.values();
-        match self.randomness.is_dealt() || inputs.any(|input| !input.get_masked().is_packed) {
+        match inputs.any(|input| !input.get_masked().is_packed) {
             true => BitShares::Bytes,
-            false => BitShares::Subfield,
+            false => self.randomness.properties.bit_shares,
         }
     }
 

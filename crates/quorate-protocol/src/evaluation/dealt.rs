@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{Encoding, Stage};
-use quorate_math::{Field, LinearHash};
+use quorate_math::{Field, LinearHash, PrssKeys};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Checkpoint;
 use super::label::{Label, Purpose};
+use super::randomness::{ShareSource, Sharing, SourceProperties};
 use crate::dealing::{Demand, Segment, ShareParts};
 use crate::ids::{Attempt, Digest, encode_value};
 
@@ -146,18 +148,30 @@ pub(super) struct DealtShares {
     pub segment: Option<(SegmentLayout, Arc<Segment>)>,
 }
 
-impl DealtShares {
-    /// Panics if `label` belongs neither to the checkpoint nor to the stage.
-    pub(crate) fn get_shares(&self, label: Label, purpose: Purpose) -> ShareParts<'_> {
-        match (self.masks.0.get(&label), &self.segment) {
-            (Some(share), _) => share[..].into(),
-            (None, Some((layout, segment))) => layout.get_shares(segment, label, purpose),
-            (None, None) => unreachable!("{label:?} is not held"),
+impl ShareSource for DealtShares {
+    fn get_properties(&self) -> SourceProperties {
+        SourceProperties {
+            bit_shares: BitShares::Bytes,
+            // The masks are in memory already.
+            caches_masks: false,
+            needs_bit_check: true,
         }
     }
 
-    /// Returns the shares of the masks of `checkpoint`, which ends the stage.
-    pub(crate) fn select_masks(&self, checkpoint: &Checkpoint, attempt: Attempt) -> MaskShares {
+    fn get_plan_keys(&self) -> &PrssKeys {
+        unreachable!("no stage for dealt randomness reads the key of a subset")
+    }
+
+    /// Panics if `label` belongs neither to the checkpoint nor to the stage.
+    fn find_sharing(&self, label: Label, purpose: Purpose) -> Sharing<'_> {
+        Sharing::Shares(match (self.masks.0.get(&label), &self.segment) {
+            (Some(share), _) => share[..].into(),
+            (None, Some((layout, segment))) => layout.get_shares(segment, label, purpose),
+            (None, None) => unreachable!("{label:?} is not held"),
+        })
+    }
+
+    fn select_masks(&self, checkpoint: &Checkpoint, attempt: Attempt) -> MaskShares {
         let select = |label| {
             let (layout, segment) = self.segment.as_ref()?;
             let retained = self.masks.0.get(&label).cloned();

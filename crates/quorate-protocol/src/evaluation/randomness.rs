@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use quorate_circuit::machine::Buffer;
+use quorate_circuit::machine::{BitShares, Buffer};
 use quorate_circuit::stage::RandomVector;
 use quorate_math::{Field, PrssKeys, Subset};
 
@@ -20,7 +20,8 @@ use crate::ids::{Attempt, PlanDigest, encode_value};
 pub struct JobRandomness {
     plan: PlanDigest,
     attempt: Attempt,
-    source: Source,
+    source: Box<dyn ShareSource>,
+    pub(super) properties: SourceProperties,
     /// The digest and the keys of the preparation that this plan computes or names.
     preparation: Option<(PlanDigest, PrssKeys)>,
     /// The masks of the variables that the latest stage reads or outputs. A preparation adds its
@@ -31,12 +32,57 @@ pub struct JobRandomness {
     registry: Mutex<LabelRegistry>,
 }
 
-enum Source {
-    Prss {
-        plan_keys: PrssKeys,
-        attempt_keys: PrssKeys,
-    },
-    Dealt(DealtShares),
+/// The sharings of one attempt in one randomness mode.
+pub(super) trait ShareSource: Send + Sync {
+    fn get_properties(&self) -> SourceProperties;
+
+    /// A checkpoint may hold variables that an earlier attempt masked, so `label` may name one.
+    fn find_sharing(&self, label: Label, purpose: Purpose) -> Sharing<'_>;
+
+    /// Returns the masks of `checkpoint`, which ends a stage, that this party cannot derive again.
+    fn select_masks(&self, checkpoint: &Checkpoint, attempt: Attempt) -> MaskShares;
+
+    fn get_plan_keys(&self) -> &PrssKeys;
+}
+
+/// How the evaluator treats the shares of a [`ShareSource`].
+pub(super) struct SourceProperties {
+    pub bit_shares: BitShares,
+    /// Whether a mask is cached for the next stage.
+    pub caches_masks: bool,
+    /// Whether the check must prove that the random bits are bits.
+    pub needs_bit_check: bool,
+}
+
+struct PrssShares {
+    attempt: Attempt,
+    plan_keys: PrssKeys,
+    attempt_keys: PrssKeys,
+}
+
+impl ShareSource for PrssShares {
+    fn get_properties(&self) -> SourceProperties {
+        SourceProperties {
+            bit_shares: BitShares::Subfield,
+            caches_masks: true,
+            needs_bit_check: false,
+        }
+    }
+
+    fn find_sharing(&self, label: Label, _: Purpose) -> Sharing<'_> {
+        Sharing::Keys(match label.attempt == self.attempt {
+            true => Cow::Borrowed(&self.attempt_keys),
+            false => Cow::Owned(derive_attempt_keys(&self.plan_keys, label.attempt)),
+        })
+    }
+
+    fn select_masks(&self, _: &Checkpoint, _: Attempt) -> MaskShares {
+        MaskShares::default()
+    }
+
+    fn get_plan_keys(&self) -> &PrssKeys {
+        &self.plan_keys
+    }
 }
 
 impl JobRandomness {
@@ -44,14 +90,12 @@ impl JobRandomness {
     pub fn new(keys: &PrssKeys, plan: PlanDigest, attempt: Attempt) -> Self {
         let plan_keys = derive_plan_keys(keys, plan);
         let attempt_keys = derive_attempt_keys(&plan_keys, attempt);
-        Self::with_source(
-            plan,
+        let source = PrssShares {
             attempt,
-            Source::Prss {
-                plan_keys,
-                attempt_keys,
-            },
-        )
+            plan_keys,
+            attempt_keys,
+        };
+        Self::with_source(plan, attempt, Box::new(source))
     }
 
     /// Adds the randomness of the one attempt of `preparation`, from the `keys` of its key epoch.
@@ -94,26 +138,19 @@ impl JobRandomness {
         masks: MaskShares,
         segment: Option<(SegmentLayout, Arc<Segment>)>,
     ) -> Self {
-        Self::with_source(plan, attempt, Source::Dealt(DealtShares { masks, segment }))
-    }
-
-    /// Returns whether masks are held, so that caching them gains nothing.
-    pub(super) fn is_dealt(&self) -> bool {
-        matches!(self.source, Source::Dealt(_))
+        Self::with_source(plan, attempt, Box::new(DealtShares { masks, segment }))
     }
 
     /// Returns the masks of `checkpoint` that this party cannot derive again.
     pub(super) fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
-        match &self.source {
-            Source::Prss { .. } => MaskShares::default(),
-            Source::Dealt(shares) => shares.select_masks(checkpoint, self.attempt),
-        }
+        self.source.select_masks(checkpoint, self.attempt)
     }
 
-    fn with_source(plan: PlanDigest, attempt: Attempt, source: Source) -> Self {
+    fn with_source(plan: PlanDigest, attempt: Attempt, source: Box<dyn ShareSource>) -> Self {
         Self {
             plan,
             attempt,
+            properties: source.get_properties(),
             source,
             preparation: None,
             prepared_masks: OnceLock::new(),
@@ -137,7 +174,7 @@ impl JobRandomness {
 
     /// Returns whether the shares of `mask` are stored two to a byte, as PRSS shares of bits are.
     pub(super) fn is_compact(&self, mask: MaskKey) -> bool {
-        mask.is_bits && !self.is_dealt()
+        mask.is_bits && self.properties.bit_shares == BitShares::Subfield
     }
 
     /// Overwrites `output` with the degree-t shares of `mask`, in the form of [`Self::is_compact`].
@@ -164,7 +201,7 @@ impl JobRandomness {
             shares
         });
         visit(&shares);
-        if is_kept && !self.is_dealt() {
+        if is_kept && self.properties.caches_masks {
             self.mask_cache.insert_mask(mask, shares);
         }
     }
@@ -195,9 +232,7 @@ impl JobRandomness {
 
     /// Returns the keys for `purpose` of the preparation, or of the plan if it has none.
     fn derive_subset_keys(&self, purpose: &[u8]) -> PrssKeys {
-        let Source::Prss { plan_keys, .. } = &self.source else {
-            unreachable!("no stage for dealt randomness reads the key of a subset");
-        };
+        let plan_keys = self.source.get_plan_keys();
         let preparation = self.preparation.as_ref();
         (preparation.map_or(plan_keys, |(_, keys)| keys)).derive_keys(purpose)
     }
@@ -245,24 +280,15 @@ impl JobRandomness {
         }
     }
 
-    /// A checkpoint may hold variables that an earlier attempt masked.
     fn find_sharing(&self, label: Label, purpose: Purpose) -> Sharing<'_> {
-        match &self.source {
-            _ if label.attempt == Label::PREPARATION_ATTEMPT => {
-                Sharing::Keys(Cow::Borrowed(self.get_preparation_keys()))
-            }
-            Source::Prss { attempt_keys, .. } if label.attempt == self.attempt => {
-                Sharing::Keys(Cow::Borrowed(attempt_keys))
-            }
-            Source::Prss { plan_keys, .. } => {
-                Sharing::Keys(Cow::Owned(derive_attempt_keys(plan_keys, label.attempt)))
-            }
-            Source::Dealt(shares) => Sharing::Shares(shares.get_shares(label, purpose)),
+        match label.attempt {
+            Label::PREPARATION_ATTEMPT => Sharing::Keys(Cow::Borrowed(self.get_preparation_keys())),
+            _ => self.source.find_sharing(label, purpose),
         }
     }
 }
 
-enum Sharing<'a> {
+pub(super) enum Sharing<'a> {
     Keys(Cow<'a, PrssKeys>),
     Shares(ShareParts<'a>),
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use quorate_api::job_id::JobId;
 use quorate_api::request::RequestBody;
+use quorate_api::transfer::Strategy;
 
 use super::{InvariantViolation, PartyConfig};
 use crate::action::TaskOutput;
@@ -41,6 +42,7 @@ struct Mode {
     properties: &'static ModeProperties,
     inputs: Box<dyn InputStore>,
     bundles: &'static dyn BundleScheme,
+    upload_strategy: Strategy,
 }
 
 impl Mode {
@@ -55,6 +57,7 @@ impl Mode {
                 properties: &DEALT_PROPERTIES,
                 inputs: Box::new(DealtInputs::new(keys)),
                 bundles: &DealtBundles,
+                upload_strategy: Strategy::Direct,
             };
         }
         Self {
@@ -63,6 +66,7 @@ impl Mode {
             properties: &PRSS_PROPERTIES,
             inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
             bundles: &MaskedBundles,
+            upload_strategy: Strategy::Adaptive,
         }
     }
 }
@@ -81,7 +85,7 @@ impl Components {
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
         let mode = Mode::from_config(&config, setup);
         let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
-        let mut directory = Directory::new(context.now, roster(), registers, keys);
+        let mut directory = Directory::new(context.now, roster(), registers, keys, mode.bundles);
         let mut content = Content::new(context.now, stored);
         directory.restore_archive(context, &mut content);
         let preparations = Preparations::new(
@@ -105,7 +109,7 @@ impl Components {
         Self {
             resources,
             archiver: Archiver::new(config.directory.archive_delay),
-            service: Service::new(party, roster(), identity(), random),
+            service: Service::new(party, roster(), identity(), mode.upload_strategy, random),
             runs,
             retention: Retention::new(config.directory.retention, stored),
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use quorate_circuit::{InputPart, Program};
-use quorate_math::{Field, PrssDealer, SharingParameters};
+use quorate_math::{Field, PrssDealer};
 use rand_chacha::ChaCha20Rng;
 
 use super::claim::Offer;
@@ -27,6 +27,9 @@ pub(crate) trait BundleScheme: Sync {
     /// Returns whether each party gets a different blob, which only the dealer can send.
     fn has_private_blobs(&self) -> bool;
 
+    /// Returns about the memory that one bundle with `layout` takes at a party.
+    fn estimate_size_bytes(&self, layout: &[InputPart]) -> usize;
+
     /// Draws the parts. Returns the content of their offer, and the blobs.
     fn share_parts(
         &self,
@@ -42,18 +45,6 @@ pub(crate) trait BundleScheme: Sync {
         header: Bytes,
         body: Bytes,
     ) -> Result<Vec<Arc<InputShares>>, BundleError>;
-}
-
-/// Returns about the memory that one preparation of `program` takes at a party.
-pub(super) fn estimate_size_bytes(program: &Program, parameters: SharingParameters) -> usize {
-    let layout = program.get_dealer_layout(parameters);
-    let bundle_bytes = match parameters.is_dealt {
-        // A dealer also keeps the blobs of the other parties.
-        true => 2 * DealtBundle::get_upload_size_bytes(&layout),
-        false => layout.iter().map(InputPart::get_size_bytes).sum(),
-    };
-    program.get_mixed_dealer_count(parameters) * bundle_bytes
-        + program.estimate_preparation_bytes(parameters).unwrap_or(0)
 }
 
 /// Encodes and decodes the bundles of one generation at one party.
@@ -98,6 +89,10 @@ pub(crate) struct MaskedBundles;
 impl BundleScheme for MaskedBundles {
     fn has_private_blobs(&self) -> bool {
         false
+    }
+
+    fn estimate_size_bytes(&self, layout: &[InputPart]) -> usize {
+        layout.iter().map(InputPart::get_size_bytes).sum()
     }
 
     fn share_parts(
@@ -173,6 +168,11 @@ impl BundleScheme for DealtBundles {
         true
     }
 
+    fn estimate_size_bytes(&self, layout: &[InputPart]) -> usize {
+        // A dealer also keeps the blobs of the other parties.
+        2 * DealtBundle::get_upload_size_bytes(layout)
+    }
+
     fn share_parts(
         &self,
         codec: &BundleCodec,
@@ -228,7 +228,7 @@ fn join_blob(header: &[u8], parts: &[Bytes]) -> (ContentId, Bytes) {
 #[cfg(test)]
 mod tests {
     use quorate_circuit::report::ReportParameters;
-    use quorate_math::reconstruct_vector;
+    use quorate_math::{SharingParameters, reconstruct_vector};
     use rand::SeedableRng;
 
     use super::*;

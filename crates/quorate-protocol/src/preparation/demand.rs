@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quorate_circuit::Program;
 use quorate_math::SharingParameters;
 
-use super::bundle::estimate_size_bytes;
+use super::bundle::BundleScheme;
 use super::claim::{Claim, PreparationId};
 use crate::content::Urgency;
 use crate::job_order::{JobPosition, Priority};
@@ -33,9 +33,17 @@ pub(crate) struct PreparedProgram {
 
 impl PreparedProgram {
     /// Returns `None` if no plan of `program` needs dealers.
-    pub(crate) fn new(program: &Arc<Program>, parameters: SharingParameters) -> Option<Self> {
-        (program.get_mixed_dealer_count(parameters) > 0).then(|| Self {
-            size_bytes: estimate_size_bytes(program, parameters),
+    pub(crate) fn new(
+        program: &Arc<Program>,
+        parameters: SharingParameters,
+        scheme: &dyn BundleScheme,
+    ) -> Option<Self> {
+        let dealer_count = program.get_mixed_dealer_count(parameters);
+        let get_bundle_bytes =
+            || scheme.estimate_size_bytes(&program.get_dealer_layout(parameters));
+        (dealer_count > 0).then(|| Self {
+            size_bytes: dealer_count * get_bundle_bytes()
+                + program.estimate_preparation_bytes(parameters).unwrap_or(0),
             program: program.clone(),
         })
     }

@@ -449,8 +449,12 @@ mod tests {
         let mut resources = create_resources(context);
         let (preparations, content) = (&mut resources.preparations, &mut resources.content);
         let program = Arc::new(Program::Report(ReportParameters::new(1024, 10)));
-        let program =
-            &PreparedProgram::new(&program, preparations.roster.get_parameters()).unwrap();
+        let program = &PreparedProgram::new(
+            &program,
+            preparations.roster.get_parameters(),
+            &MaskedBundles,
+        )
+        .unwrap();
         let position = JobPosition {
             priority: Priority::Due(context.now),
             job: JobDigest(Digest([1; 32])),

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::transfer::Strategy;
 
 use self::corrections::amend_series;
 pub(crate) use self::pending::Requester;
@@ -61,12 +62,13 @@ impl Service {
         party: PartyId,
         roster: Arc<Roster>,
         identity: Arc<Identity>,
+        upload_strategy: Strategy,
         random: Entropy,
     ) -> Self {
         Self {
             requests: PendingRequests::default(),
             relay: Relay::new(roster.clone()),
-            uploads: Uploads::new(party, roster, identity.clone()),
+            uploads: Uploads::new(party, roster, identity.clone(), upload_strategy),
             releases: Releases::new(identity.clone(), random),
             host: HostStatus::default(),
             identity,

@@ -17,6 +17,7 @@ use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
+use quorate_api::transfer::Strategy;
 use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_math::SharingParameters;
 
@@ -85,9 +86,14 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub(super) fn new(party: PartyId, roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+    pub(super) fn new(
+        party: PartyId,
+        roster: Arc<Roster>,
+        identity: Arc<Identity>,
+        strategy: Strategy,
+    ) -> Self {
         Self {
-            transfers: transfer::Receiver::new(party, roster.get_parameters()),
+            transfers: transfer::Receiver::new(party, roster.get_parameters(), strategy),
             roster,
             identity,
             quotas: BTreeMap::new(),
@@ -467,7 +473,12 @@ mod tests {
         while context.outbox.poll_action().is_some() {}
         let roster = resources.directory.get_roster().clone();
         let identity = Identity::from_secret_bytes(&[1; 32]);
-        let mut uploads = Uploads::new(context.party, roster.into(), identity.into());
+        let mut uploads = Uploads::new(
+            context.party,
+            roster.into(),
+            identity.into(),
+            Strategy::Adaptive,
+        );
         let blobs = ["program", "list"].map(Bytes::from);
         let requester = Requester::new(
             ClientId {

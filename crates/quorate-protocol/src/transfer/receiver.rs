@@ -11,6 +11,7 @@ use quorate_api::transfer::{
     BundleData, Message, StorageOutcome, TransferId, TransferRange, TransferStatus,
 };
 use quorate_api::transfer::{Output, Sender};
+use quorate_math::SharingParameters;
 use quorate_types::delivery::RANGE_PRIORITY;
 
 use super::incoming::Incoming;
@@ -77,17 +78,14 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    /// Creates the receiver of `party`.
-    pub(crate) fn new(party: PartyId, parameters: quorate_math::SharingParameters) -> Self {
+    /// Creates the receiver of `party`, which forwards its own bank's bundles with `strategy`.
+    pub(crate) fn new(party: PartyId, parameters: SharingParameters, strategy: Strategy) -> Self {
         let parties = PartySet::with_all(parameters.party_count);
         Self {
             party,
             quorum_size: parameters.get_quorum_size(),
             banks: parties.iter().map(|_| BankTransfers::default()).collect(),
-            own_sender: Sender::new(match parameters.is_dealt {
-                true => Strategy::Direct,
-                false => Strategy::Adaptive,
-            }),
+            own_sender: Sender::new(strategy),
             foreign_sender: Sender::new(Strategy::Direct),
             peer_order: parties.without_party(party).iter().collect(),
             complete_bundles: VecDeque::new(),

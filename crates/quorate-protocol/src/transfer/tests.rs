@@ -69,7 +69,7 @@ impl Network {
     fn new(bank_mbit: u64) -> Self {
         let parameters = SharingParameters::new(PARTY_COUNT, 3).unwrap();
         let build_node = |party| Node {
-            receiver: Receiver::new(party, parameters),
+            receiver: Receiver::new(party, parameters, quorate_api::transfer::Strategy::Adaptive),
             outbox: Outbox::default(),
             bandwidth_mbit: if party == BANK { bank_mbit } else { FAST_MBIT },
             queues: vec![VecDeque::new(); PARTY_COUNT],

@@ -37,7 +37,11 @@ use crate::ids::{JobDigest, PartySet};
 use crate::time::TICK_INTERVAL;
 
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
-    has_private_masks: true,
+    always_has_epochs: true,
+    snapshot_slot_count: 2,
+    min_short_job_committee_size: 0,
+    // A member may lack the masks of a stage.
+    always_relays: true,
     // A job that yields keeps its segments in memory.
     interleaves_jobs: false,
     // This keeps the rate of messages constant as the cluster grows.

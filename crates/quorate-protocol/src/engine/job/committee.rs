@@ -44,14 +44,14 @@ impl Committee {
     pub(crate) fn new(context: &JobContext, assignment: &Assignment) -> Self {
         let party_count = context.parameters.party_count;
         let is_stale = context.get_wall_time() - assignment.due_at > STALE_JOB_AGE;
-        // A handoff would take several times as long as such a job.
         let has_one_stage = match &*assignment.program {
             Program::Custom(program) => program.get_stage_count() == 1,
             Program::Report(report) => !report.has_comparisons(),
             Program::ReportSet(_) => false,
         };
-        let size = match has_one_stage && !context.engine.mode.has_private_masks {
-            true => party_count,
+        let min_size = party_count.min(context.engine.mode.min_short_job_committee_size);
+        let size = match has_one_stage {
+            true => context.engine.committee_size.max(min_size),
             false => context.engine.committee_size,
         };
         Self {

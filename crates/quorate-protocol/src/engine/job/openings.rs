@@ -190,7 +190,7 @@ impl Openings {
             0 => job.receivers | PartySet::from_iter([context.party]),
             _ => job.serving_members,
         };
-        let has_direct_quorum = !context.engine.mode.has_private_masks
+        let has_direct_quorum = !context.engine.mode.always_relays
             && context.is_quorum(relaying.clique & context.peer_view.healthy_parties & members);
         let is_relayed = !relaying.relayed_peers.is_empty() && !has_direct_quorum;
         if !std::mem::replace(&mut self.is_relayed, is_relayed) && is_relayed {

@@ -101,7 +101,7 @@ impl JobState {
     /// Creates the state of a job that starts from its inputs.
     pub(crate) fn new(context: &mut JobContext, assignment: Assignment) -> Self {
         let (mode, attempt) = (context.engine.mode, Attempt::default());
-        let has_epochs = mode.has_private_masks || assignment.needs_dealers;
+        let has_epochs = mode.always_has_epochs || assignment.needs_dealers;
         let numbering = AttemptNumbering::new(has_epochs, !assignment.is_preparation());
         let layer_rank_us = u64::from(context.engine.config.layer_rank_ms) * 1000;
         Self {

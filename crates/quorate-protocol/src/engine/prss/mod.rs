@@ -17,7 +17,11 @@ use crate::context::Context;
 use crate::ids::PartySet;
 
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
-    has_private_masks: false,
+    always_has_epochs: false,
+    snapshot_slot_count: 1,
+    // A handoff would take several times as long as such a job.
+    min_short_job_committee_size: usize::MAX,
+    always_relays: false,
     interleaves_jobs: true,
     layer_announcement_interval: Duration::ZERO,
     bit_shares: BitShares::Subfield,
