@@ -138,3 +138,53 @@ impl ChainEnds {
         self.0.extend(result.ok().map(|()| key));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::Outbox;
+    use crate::directory::fixture::{create_context, create_resources, get_job_id};
+    use crate::register::MAX_UNDECIDED_COUNT;
+
+    #[test]
+    fn end_of_the_successors_chain_is_proposed_at_its_amendment_deadline() {
+        let mut directory = create_resources(&mut create_context(&mut Outbox::default())).directory;
+        let mut successor = directory.jobs[&get_job_id()].instance.clone();
+        successor.occurrence = successor.occurrence.map(|number| number + 1);
+        let key = (successor.get_id()).to_register_key(JobRegister::Amendment { position: 0 });
+        let deadline = successor.get_amendment_deadline().unwrap();
+        let mut ends = ChainEnds::default();
+        for (now, expected) in [(Timestamp(deadline.0 - 1), false), (deadline, true)] {
+            ends.propose_due_ends(now, &mut directory.registers, directory.jobs.iter());
+            assert_eq!(directory.registers.is_pending(&key), expected);
+            assert_eq!(ends.0.contains(&key), expected);
+        }
+        (directory.registers.delete_group(key.group, vec![0].into())).unwrap();
+        ends.propose_due_ends(deadline, &mut directory.registers, directory.jobs.iter());
+        assert!(ends.0.is_empty());
+    }
+
+    #[test]
+    fn refused_end_is_proposed_again() {
+        let mut directory = create_resources(&mut create_context(&mut Outbox::default())).directory;
+        let (registers, instance) = (
+            &mut directory.registers,
+            &directory.jobs[&get_job_id()].instance,
+        );
+        let group = bytes::Bytes::from_static(b"other");
+        for index in 0..MAX_UNDECIDED_COUNT as u32 {
+            let key = RegisterKey {
+                group: group.clone(),
+                index,
+            };
+            registers.propose_value(key, vec![0].into()).unwrap();
+        }
+        let key = get_job_id().to_register_key(JobRegister::Amendment { position: 0 });
+        let mut ends = ChainEnds::default();
+        ends.propose_end(registers, instance, ProposalKind::Requested);
+        assert!(!registers.is_pending(&key));
+        registers.delete_group(group, vec![0].into()).unwrap();
+        ends.propose_end(registers, instance, ProposalKind::Requested);
+        assert!(registers.is_pending(&key));
+    }
+}

@@ -101,3 +101,98 @@ impl Archiver {
             && !directory.is_carry_source(id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_api::plan::Closing;
+    use quorate_circuit::Program;
+    use quorate_circuit::report::ReportParameters;
+
+    use super::*;
+    use crate::action::{Action, Outbox};
+    use crate::directory::DecodedProgram;
+    use crate::directory::fixture::{create_context, create_resources, decide_plan, get_job_id};
+    use crate::ids::encode_value;
+    use crate::register::tests::cluster::Cluster;
+
+    const DELAY: Duration = Duration::from_secs(60);
+
+    /// The conditions under which a job is archived.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Condition {
+        DelayPassed,
+        SuccessorEnded,
+        ResultStored,
+        RecordStored,
+        QuorumVoted,
+    }
+
+    /// Returns whether two scans archive an ended job that meets all conditions but `unmet`.
+    fn is_job_archived(unmet: Option<Condition>) -> bool {
+        let is_met = |condition| unmet != Some(condition);
+        let (mut outbox, id) = (Outbox::default(), get_job_id());
+        let (context, closing) = (
+            &mut create_context(&mut outbox),
+            Closing::Run { key_epoch: 0 },
+        );
+        let resources = &mut create_resources(context);
+        decide_plan(context, resources, closing);
+        let (directory, content) = (&mut resources.directory, &mut resources.content);
+        directory.registers = Cluster::start_cluster(3, 1).nodes[0]
+            .registers
+            .take()
+            .unwrap();
+        if is_met(Condition::SuccessorEnded) {
+            let (group, tombstone) = (
+                id.get_successor().unwrap().to_group(),
+                encode_value(&closing),
+            );
+            directory
+                .registers
+                .delete_group(group.into(), tombstone.into())
+                .unwrap();
+        }
+        let program = Program::Report(ReportParameters::new(16, 2));
+        let jobs = vec![(id.clone(), directory.jobs[&id].digest)];
+        directory.install_program(DecodedProgram(jobs, Ok(program.into())));
+        // The job ends after any restatement window.
+        let ended_at = context.now + Duration::from_secs(365 * 24 * 3600);
+        directory.record_outcome(ended_at, &id, None);
+        context.now = ended_at + DELAY * u32::from(is_met(Condition::DelayPassed));
+
+        let (entry, _) = (directory.build_archive_entry(context, &directory.jobs[&id])).unwrap();
+        let mut archiver = Archiver::new(DELAY);
+        for peer in 1..=1 + u8::from(is_met(Condition::QuorumVoted)) {
+            archiver.record_votes(context.now, PartyId(peer), [entry.compute_vote()].into());
+        }
+        for _ in 0..2 {
+            archiver.handle_tick(context, directory, content, |_| {
+                is_met(Condition::ResultStored)
+            });
+            while let Some(action) = context.outbox.poll_action() {
+                if let Action::WriteBlob { id, .. } = action
+                    && is_met(Condition::RecordStored)
+                {
+                    content.handle_written(context, id, &Ok(()));
+                }
+            }
+            context.now = context.now + SCAN_INTERVAL;
+        }
+        directory.registers.iter_archive_entries().count() == 1
+    }
+
+    #[test]
+    fn job_is_archived_only_if_all_conditions_are_met() {
+        use Condition::*;
+        assert!(is_job_archived(None));
+        for condition in [
+            DelayPassed,
+            SuccessorEnded,
+            ResultStored,
+            RecordStored,
+            QuorumVoted,
+        ] {
+            assert!(!is_job_archived(Some(condition)), "{condition:?}");
+        }
+    }
+}

@@ -1,7 +1,12 @@
 //! Passes ticks, messages, storage outcomes and task outputs to the jobs that they concern.
 
+use bytes::Bytes;
+
+use super::dealt::{Decision, PoolBody, SegmentPool};
 use super::job::Job;
+use super::mode::ModeEvent;
 use super::progress::Progress;
+use super::resources::JobContext;
 use super::task::Output;
 use super::{Body, Engine, Message, PieceKind, TaskOutput, list_snapshot_names};
 use crate::action::Delivery;
@@ -19,7 +24,9 @@ impl Engine {
         self.early_messages.expire_messages(now);
         resources.catch_up.expire_requests(context);
         resources.mask_recovery.expire_requests(context);
-        self.advance_open_jobs(context);
+        for job in (self.open_jobs).advance_pools(&mut resources.extend_context(context)) {
+            self.dispatch_early_messages(context, PlanDigest(job.0));
+        }
         self.resources.faults.start_audit(context);
         if !self.scheduler.is_idle() {
             self.scheduler
@@ -90,7 +97,9 @@ impl Engine {
                 job.handle_output(context, attempt, output);
             }),
             Output::Audit(parties) => self.resources.faults.record_findings(context, parties),
-            Output::Pool(job, output) => self.handle_pool_output(context, job, output),
+            Output::Pool(job, output) => self.update_pool(context, job, |pool, context| {
+                pool.handle_output(context, output)
+            }),
         }
     }
 
@@ -217,5 +226,57 @@ impl Engine {
             });
         }
         self.send_progress(context, PartySet::from_iter([sender]), &answered_plans);
+    }
+
+    /// Applies the decision of one of the registers of `job`. Every decision must be passed, in any
+    /// order, and again after [`Self::start_job`] with a decided plan.
+    pub(crate) fn handle_decision(&mut self, context: &mut Context, job: JobDigest, value: &[u8]) {
+        let Ok((decision, continuity)) = Decision::decode_value(value) else {
+            return tracing::error!(?job, "a register value does not decode");
+        };
+        if let Some(pool) = self.find_pool(job) {
+            pool.record_decision(context, &decision, continuity);
+        }
+        if let Some(plan) = self.open_jobs.get_plan(job) {
+            self.update_job(context, plan, |job, context| {
+                job.notify_mode(context, ModeEvent::Decision(decision))
+            });
+        }
+    }
+
+    /// Applies a message about the pool of `job`, or queues it while that pool may hold nothing.
+    fn handle_pool_message(
+        &mut self,
+        context: &mut Context,
+        (job, sender): (JobDigest, PartyId),
+        body: PoolBody,
+        payload: Bytes,
+    ) {
+        if self.open_jobs.is_dealing(job) || matches!(body, PoolBody::OpenReport(_)) {
+            return self.update_pool(context, job, |pool, context| {
+                pool.handle_message(context, sender, body, payload)
+            });
+        }
+        let message = Message::from_pool_body(job, body, payload);
+        (self.early_messages).add_message(context.now, PlanDigest(job.0), sender, message);
+    }
+
+    /// Applies `change` to the pool of `job`, if it exists. That of an open job advances on the
+    /// next tick.
+    fn update_pool(
+        &mut self,
+        context: &mut Context,
+        job: JobDigest,
+        change: impl FnOnce(&mut SegmentPool, &mut JobContext),
+    ) {
+        if let Some(pool) = self.open_jobs.get_pool_mut(job) {
+            change(pool, &mut self.resources.extend_context(context));
+        } else if let Some(plan) = self.open_jobs.get_plan(job) {
+            self.update_job(context, plan, |job, context| {
+                if let Some(pool) = job.mode.get_pool_mut() {
+                    change(pool, context);
+                }
+            });
+        }
     }
 }

@@ -22,7 +22,7 @@ const DISPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 const BACKGROUND_PERCENT: usize = 20;
 const PREPARED_MASK_PERCENT: usize = 17;
 /// The limit for the segments of open jobs.
-const STOCK_PERCENT: usize = 25;
+const OPEN_POOL_PERCENT: usize = 25;
 
 /// The limits and the current use of memory.
 #[derive(Default)]
@@ -37,7 +37,7 @@ pub(crate) struct MemoryBudget {
     /// The size of those preparations, and of the input shares that were derived early.
     prepared_bytes: usize,
     /// The size of the segments of open jobs.
-    stock_bytes: usize,
+    open_pool_bytes: usize,
     /// Finished preparations and their due jobs own these.
     prepared_masks: Vec<Weak<PreparedMasks>>,
     admission: Admission,
@@ -162,13 +162,13 @@ impl MemoryBudget {
     /// Returns everything that counts toward the budget.
     pub(crate) fn get_used_bytes(&self) -> usize {
         let admission = &self.admission;
-        self.prepared_bytes + self.stock_bytes + admission.held_bytes + admission.admitted_bytes
+        self.prepared_bytes + self.open_pool_bytes + admission.held_bytes + admission.admitted_bytes
     }
 
     /// Records the size of the segments of all open jobs, and returns their limit.
-    pub(crate) fn update_stock(&mut self, stock_bytes: usize) -> usize {
-        self.stock_bytes = stock_bytes;
-        self.get_share_bytes(STOCK_PERCENT)
+    pub(crate) fn update_open_pools(&mut self, open_pool_bytes: usize) -> usize {
+        self.open_pool_bytes = open_pool_bytes;
+        self.get_share_bytes(OPEN_POOL_PERCENT)
     }
 
     /// Returns `masks` if they fit, and counts them until they are dropped.
@@ -260,10 +260,10 @@ mod tests {
     }
 
     #[test]
-    fn stages_get_what_preparations_inputs_stock_and_checkpoints_leave() {
+    fn stages_get_what_preparations_inputs_pools_and_checkpoints_leave() {
         let mut budget = create_budget();
         budget.admit_preparations(Timestamp(0), &[(JobPosition::from_index(0), 40)], 10);
-        assert_eq!(budget.update_stock(10), 25);
+        assert_eq!(budget.update_open_pools(10), 25);
         let stages = [(0, 10, false), (1, 8, false), (2, 1, false)];
         assert_eq!(admit_stages(&mut budget, 10, stages), [true, true, false]);
         assert_eq!(budget.get_used_bytes(), 88);

@@ -35,7 +35,7 @@ mod tests;
 mod wire_form;
 mod withheld;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quorate_circuit::stage::InputId;
@@ -51,7 +51,7 @@ pub(crate) use self::dealt::{DealtSource, PROPERTIES as DEALT_PROPERTIES};
 use self::early::EarlyMessages;
 pub(crate) use self::early::ReportedState;
 pub(crate) use self::job::PreparationGrant;
-use self::job::{Job, Summary, get_summary_key};
+use self::job::{Job, get_summary_key};
 pub use self::message::{Body, Message, PieceKind};
 pub(crate) use self::mode::ModeProperties;
 pub(crate) use self::outcome::Outcome;
@@ -61,6 +61,7 @@ use self::resources::{JobContext, Resources};
 use self::scheduler::Scheduler;
 pub use self::slots::list_snapshot_names;
 pub(crate) use self::source::RandomnessSource;
+use self::stored::StoredJobs;
 pub use self::task::TaskOutput;
 pub use self::withheld::Withheld;
 use crate::action::Action;
@@ -78,10 +79,9 @@ pub struct Engine {
     resources: Resources,
     scheduler: Scheduler,
     announcer: Announcer,
-    open_jobs: OpenJobs,
+    pub(crate) open_jobs: OpenJobs,
     early_messages: EarlyMessages,
-    /// The snapshots found at start whose jobs have not been assigned yet.
-    stored_jobs: BTreeMap<PlanDigest, Option<Summary>>,
+    stored_jobs: StoredJobs,
     /// The plans that this party abandoned before it started.
     abandoned_plans: BTreeSet<PlanDigest>,
 }
@@ -95,26 +95,13 @@ impl Engine {
         identity: Arc<Identity>,
         stored: &StoredState,
     ) -> Self {
-        let stored_jobs = stored.blobs.iter().filter_map(|name| {
-            let BlobName::Checkpoint(plan) = *name else {
-                return None;
-            };
-            let names = list_snapshot_names(plan);
-            let record = names
-                .into_iter()
-                .find_map(|name| stored.records.get(&get_summary_key(name)));
-            Some((
-                plan,
-                record.and_then(|record| postcard::from_bytes(record).ok()),
-            ))
-        });
         Self {
             resources: Resources::new(config, mode, roster, identity),
             scheduler: Scheduler::default(),
             announcer: Announcer::default(),
             open_jobs: OpenJobs::default(),
             early_messages: EarlyMessages::default(),
-            stored_jobs: stored_jobs.collect(),
+            stored_jobs: StoredJobs::new(stored),
             abandoned_plans: list_abandoned_plans(stored).collect(),
         }
     }
@@ -132,7 +119,8 @@ impl Engine {
         if self.abandoned_plans.contains(&plan) {
             job.state.outcome = OutcomeAgreement::from_record();
         }
-        let [first, second] = list_snapshot_names(plan).map(|name| self.stored_jobs.remove(&name));
+        let [first, second] =
+            list_snapshot_names(plan).map(|name| self.stored_jobs.remove_snapshot(name));
         match first.or(second) {
             Some(Some(summary)) => job.restore_summary(&summary),
             Some(None) => job.state.commit.start_read(context, plan),
@@ -165,13 +153,21 @@ impl Engine {
         }
     }
 
-    /// Stops a job and deletes what is stored of it, also if it was never started.
-    pub(crate) fn remove_job(&mut self, context: &mut Context, plan: PlanDigest) {
+    /// Drops a job from memory, so that [`Self::start_job`] finds it as after a start of the party.
+    pub(crate) fn unload_job(&mut self, context: &mut Context, plan: PlanDigest) {
+        if let Some(job) = self.scheduler.get_job(plan) {
+            self.stored_jobs.insert_job(&job.state);
+        }
         self.stop_job(context, plan);
         (self.resources.mask_recovery).cancel_requests(|(other, _), _| *other == plan);
+    }
+
+    /// Stops a job and deletes what is stored of it, also if it was never started.
+    pub(crate) fn remove_job(&mut self, context: &mut Context, plan: PlanDigest) {
+        self.unload_job(context, plan);
         let slot_count = self.resources.mode.snapshot_slot_count;
         for name in list_snapshot_names(plan).into_iter().take(slot_count) {
-            self.stored_jobs.remove(&name);
+            self.stored_jobs.remove_snapshot(name);
             let keys = [get_summary_key(name), get_abandonment_key(name)];
             (context.outbox).write_records(keys.map(|key| (key, None)).into());
             (context.outbox).push_action(Action::DeleteBlob(BlobName::Checkpoint(name)));
@@ -242,10 +238,49 @@ impl Engine {
         Some((self.scheduler.get_job(plan)?).get_status(context.peers, has_quorum))
     }
 
+    /// Like [`Self::get_status`], also for a committed result whose job is not started.
+    pub(crate) fn get_stored_status(
+        &self,
+        context: &Context,
+        plan: PlanDigest,
+    ) -> Option<RunStatus> {
+        (self.stored_jobs.get_status(plan)).or_else(|| self.get_status(context, plan))
+    }
+
+    /// Returns whether this party has stored the result of `plan` that is durable at 2t+1 parties.
+    pub(crate) fn has_committed_result(&self, plan: PlanDigest) -> bool {
+        self.stored_jobs.get_summary(plan).is_some()
+            || (self.scheduler.get_job(plan))
+                .is_some_and(|job| job.state.commit.is_result_committed())
+    }
+
+    /// Returns whether the engine has no work for `plan`, and no responsive peer is known to lack its result.
+    pub(crate) fn is_job_idle(&self, context: &Context, plan: PlanDigest) -> bool {
+        self.scheduler.get_job(plan).is_none_or(|job| {
+            let mut reports = job.state.reports.iter_progress(context.responsive_peers);
+            job.is_idle(context) && reports.all(|(_, peer)| peer.is_result_committed)
+        })
+    }
+
+    /// Reads the stored result of `plan`, so that a corrupted one is replaced. Returns whether the job is started.
+    pub(crate) fn verify_result(&mut self, context: &mut Context, plan: PlanDigest) -> bool {
+        self.update_job(context, plan, |job, context| {
+            if job.state.commit.is_settled() {
+                job.state.commit.start_read(context, plan);
+            }
+        });
+        self.scheduler.get_job(plan).is_some()
+    }
+
+    /// Returns the plans that this party has not started, and of which a peer lacks the committed result.
+    pub(crate) fn iter_requested_plans(&self) -> impl Iterator<Item = PlanDigest> {
+        self.early_messages.iter_requested_plans()
+    }
+
     /// Returns whether the job's status is unknown until its stored snapshot has been read.
     pub(crate) fn is_restoring(&self, plan: PlanDigest) -> bool {
         let is_restoring = |job: &Job| job.state.commit.is_restoring() && !job.state.has_failed();
-        (list_snapshot_names(plan).iter()).any(|name| self.stored_jobs.contains_key(name))
+        self.stored_jobs.contains_job(plan)
             || self.scheduler.get_job(plan).is_some_and(is_restoring)
     }
 

@@ -1,4 +1,4 @@
-//! Computes preparations, and passes them to the due jobs.
+//! Passes the work that precedes a plan to the due job: its preparation and its dealt randomness.
 //!
 //! With PRSS, the work on the dealers' bundles that needs no input is a job of its own, with its own
 //! digest and labels. It has one attempt, so all parties that hold its result hold shares of one
@@ -7,11 +7,13 @@
 
 use std::sync::Arc;
 
+use super::dealt::SegmentPool;
 use super::{Assignment, Engine, PreparationGrant};
 use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
-use crate::ids::{Attempt, PlanDigest};
+use crate::ids::{Attempt, JobDigest, PlanDigest};
 use crate::preparation::{AttemptState, Demand, Preparation, PreparationId};
+use crate::register::ContinuityValue;
 use crate::time::Timestamp;
 
 impl Engine {
@@ -100,5 +102,34 @@ impl Engine {
     pub(crate) fn has_unused_preparation_failed(&self, digest: PlanDigest) -> bool {
         (self.scheduler.get_job(digest))
             .is_some_and(|job| job.state.is_background() && job.state.has_failed())
+    }
+
+    /// Returns the dealt randomness of `job`, with or without a plan.
+    pub(crate) fn find_pool(&mut self, job: JobDigest) -> Option<&mut SegmentPool> {
+        match self.open_jobs.get_plan(job) {
+            Some(plan) => self.scheduler.get_job_mut(plan)?.mode.get_pool_mut(),
+            None => self.open_jobs.get_pool_mut(job),
+        }
+    }
+
+    /// Moves all pools to `value`. Returns the jobs that then need [`Self::record_binding`].
+    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<JobDigest> {
+        let mut jobs = self.open_jobs.set_continuity(value);
+        jobs.retain(|&job| (self.find_pool(job)).is_some_and(|pool| pool.set_continuity(value)));
+        jobs
+    }
+
+    /// Lets `plan` consume the segments that its job has under `value`.
+    pub(crate) fn record_binding(
+        &mut self,
+        context: &mut Context,
+        plan: PlanDigest,
+        value: ContinuityValue,
+    ) {
+        self.update_job(context, plan, |job, _| {
+            if let Some(pool) = job.mode.get_pool_mut() {
+                pool.record_binding(plan, value);
+            }
+        });
     }
 }

@@ -1,62 +1,61 @@
 //! The jobs that the engine knows only by their stored snapshots.
 
-use super::job::Summary;
-use super::{Engine, RunState, RunStatus, list_snapshot_names};
-use crate::context::Context;
-use crate::ids::PlanDigest;
+use std::collections::BTreeMap;
 
-impl Engine {
-    /// Drops a job from memory, so that [`Self::start_job`] finds it as after a start of the party.
-    pub(crate) fn unload_job(&mut self, context: &mut Context, plan: PlanDigest) {
-        if let Some(job) = self.scheduler.get_job(plan)
-            && let (commit, committee) = (&job.state.commit, &job.state.committee)
-            && (commit.get_stored().is_some()
-                || commit.is_restoring()
-                || commit.has_pending_write())
-        {
+use super::job::{JobState, Summary, get_summary_key};
+use super::{RunState, RunStatus, list_snapshot_names};
+use crate::ids::PlanDigest;
+use crate::storage::{BlobName, StoredState};
+
+/// The names of the snapshots whose jobs are not started, each with the summary of a committed result.
+pub(super) struct StoredJobs(BTreeMap<PlanDigest, Option<Summary>>);
+
+impl StoredJobs {
+    pub(super) fn new(stored: &StoredState) -> Self {
+        let snapshots = stored.blobs.iter().filter_map(|name| {
+            let BlobName::Checkpoint(plan) = *name else {
+                return None;
+            };
+            let mut names = list_snapshot_names(plan).into_iter();
+            let record = names.find_map(|name| stored.records.get(&get_summary_key(name)));
+            let summary = record.and_then(|record| postcard::from_bytes(record).ok());
+            Some((plan, summary))
+        });
+        Self(snapshots.collect())
+    }
+
+    /// Records what `job` has stored, if anything.
+    pub(super) fn insert_job(&mut self, job: &JobState) {
+        let commit = &job.commit;
+        if commit.get_stored().is_some() || commit.is_restoring() || commit.has_pending_write() {
             let result = (commit.get_stored().zip(commit.get_finished_at()))
                 .filter(|_| commit.is_result_committed());
             let summary = result.map(|(position, finished_at)| Summary {
                 position,
                 finished_at,
-                committee: committee.get_serving_members(),
-                handoff_counts: committee.get_handoff_counts(),
+                committee: job.committee.get_serving_members(),
+                handoff_counts: job.committee.get_handoff_counts(),
             });
-            self.stored_jobs.insert(plan, summary);
+            self.0.insert(job.assignment.plan, summary);
         }
-        self.stop_job(context, plan);
-        (self.resources.mask_recovery).cancel_requests(|(other, _), _| *other == plan);
     }
 
-    fn get_summary(&self, plan: PlanDigest) -> Option<&Summary> {
-        (list_snapshot_names(plan).iter()).find_map(|name| self.stored_jobs.get(name)?.as_ref())
+    /// Returns `None` if no snapshot has `name`, and otherwise its summary, if it has one.
+    pub(super) fn remove_snapshot(&mut self, name: PlanDigest) -> Option<Option<Summary>> {
+        self.0.remove(&name)
     }
 
-    /// Returns whether this party has stored the result of `plan` that is durable at 2t+1 parties.
-    pub(crate) fn has_committed_result(&self, plan: PlanDigest) -> bool {
-        self.get_summary(plan).is_some()
-            || (self.scheduler.get_job(plan))
-                .is_some_and(|job| job.state.commit.is_result_committed())
+    pub(super) fn contains_job(&self, plan: PlanDigest) -> bool {
+        (list_snapshot_names(plan).iter()).any(|name| self.0.contains_key(name))
     }
 
-    /// Returns whether the engine has no work for `plan`, and no responsive peer is known to lack its result.
-    pub(crate) fn is_job_idle(&self, context: &Context, plan: PlanDigest) -> bool {
-        self.scheduler.get_job(plan).is_none_or(|job| {
-            let mut reports = job.state.reports.iter_progress(context.responsive_peers);
-            job.is_idle(context) && reports.all(|(_, peer)| peer.is_result_committed)
-        })
+    pub(super) fn get_summary(&self, plan: PlanDigest) -> Option<&Summary> {
+        (list_snapshot_names(plan).iter()).find_map(|name| self.0.get(name)?.as_ref())
     }
 
-    /// Like [`Self::get_status`], also for a committed result whose job is not started.
-    pub(crate) fn get_stored_status(
-        &self,
-        context: &Context,
-        plan: PlanDigest,
-    ) -> Option<RunStatus> {
-        let Some(summary) = self.get_summary(plan) else {
-            return self.get_status(context, plan);
-        };
-        Some(RunStatus {
+    /// Returns the status of `plan`, if its result is committed.
+    pub(super) fn get_status(&self, plan: PlanDigest) -> Option<RunStatus> {
+        self.get_summary(plan).map(|summary| RunStatus {
             state: RunState::Finished,
             layer: summary.position.layer,
             committed_layer: summary.position.layer,
@@ -65,19 +64,38 @@ impl Engine {
             finished_at: Some(summary.finished_at),
         })
     }
+}
 
-    /// Reads the stored result of `plan`, so that a corrupted one is replaced. Returns whether the job is started.
-    pub(crate) fn verify_result(&mut self, context: &mut Context, plan: PlanDigest) -> bool {
-        self.update_job(context, plan, |job, context| {
-            if job.state.commit.is_settled() {
-                job.state.commit.start_read(context, plan);
-            }
-        });
-        self.scheduler.get_job(plan).is_some()
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::progress::Position;
+    use crate::ids::{Attempt, Digest, PartySet, encode_value};
+    use crate::time::Timestamp;
 
-    /// Returns the plans that this party has not started, and of which a peer lacks the committed result.
-    pub(crate) fn iter_requested_plans(&self) -> impl Iterator<Item = PlanDigest> {
-        self.early_messages.iter_requested_plans()
+    #[test]
+    fn snapshot_in_either_slot_is_finished_only_with_a_summary() {
+        let plan = PlanDigest(Digest([1; 32]));
+        let summary = Summary {
+            position: Position {
+                attempt: Attempt(0),
+                layer: 4,
+                is_result: true,
+            },
+            finished_at: Timestamp(9),
+            committee: PartySet::with_all(3),
+            handoff_counts: Vec::new(),
+        };
+        for name in list_snapshot_names(plan) {
+            let mut stored = StoredState::default();
+            stored.blobs.extend([BlobName::Checkpoint(name)]);
+            let jobs = StoredJobs::new(&stored);
+            assert!(jobs.contains_job(plan) && jobs.get_status(plan).is_none());
+
+            (stored.records).insert(get_summary_key(plan), encode_value(&summary).into());
+            let mut jobs = StoredJobs::new(&stored);
+            assert_eq!(jobs.get_status(plan).unwrap().committed_layer, 4);
+            assert!(jobs.remove_snapshot(name).is_some() && !jobs.contains_job(plan));
+        }
     }
 }

@@ -16,7 +16,7 @@ mod quorums;
 mod records;
 mod sync;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod vote;
 mod vote_delay;
 mod voting;

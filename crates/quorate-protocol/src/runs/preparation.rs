@@ -61,7 +61,7 @@ impl Runs {
                     .is_some_and(|program| program.get_dealer_count(parameters) > 0)
         };
         let open_jobs = (resources.directory.iter_open_jobs().filter(is_waiting))
-            .map(|(id, job)| (id, resources.engine.get_open_attempt_state(job.digest)));
+            .map(|(id, job)| (id, resources.engine.open_jobs.get_attempt_state(job.digest)));
         let due_jobs = (resources.engine.list_unshuffled_plans(context).into_iter())
             .filter_map(|(plan, state)| Some((self.get_job_id(plan)?, state)));
         let mut ids: BTreeMap<JobDigest, JobId> = BTreeMap::new();

@@ -77,7 +77,7 @@ impl Randomness {
             let suppliers = job.instance.get_specification().suppliers.iter();
             let banks = suppliers.map(|bank| bank.to_index());
 
-            engine.open_job_pool(OpenJob {
+            engine.open_jobs.create_pool(OpenJob {
                 job: job.digest,
                 opening_time: job.instance.get_opening_time(),
                 deadline: job.instance.get_deadline() + job.get_rank_offset(),
@@ -91,7 +91,9 @@ impl Randomness {
             pass_decisions(context, directory, engine, job);
         }
         let attempt = Attempt(job.get_claim().map_or(0, |claim| claim.get_attempt()));
-        engine.update_open_job(job.digest, attempt, job.get_plan().is_some());
+        if let Some(pool) = engine.find_pool(job.digest) {
+            pool.update_open_job(attempt, job.get_plan().is_some());
+        }
     }
 
     /// Discards what was dealt for a job that is deleted or cannot run, after its plan was removed.
@@ -105,7 +107,7 @@ impl Randomness {
             && let Some(job) = resources.directory.get_job(id)
             && jobs.remove(&job.digest).is_some()
         {
-            resources.engine.discard_job_pool(context, job.digest);
+            resources.engine.open_jobs.discard_pool(context, job.digest);
         }
     }
 
@@ -161,7 +163,7 @@ pub(super) fn bind_decided_plan(directory: &mut Directory, id: &JobId) -> Option
 pub(super) fn bind_dealt_randomness(context: &mut Context, resources: &mut Resources, id: &JobId) {
     if let Some(job) = resources.directory.get_job(id)
         && let Some(plan) = job.get_plan().map(|plan| plan.digest)
-        && resources.engine.needs_binding(job.digest)
+        && (resources.engine.find_pool(job.digest)).is_some_and(|pool| pool.needs_binding())
         && let Some(value) = bind_decided_plan(&mut resources.directory, id)
     {
         resources.engine.record_binding(context, plan, value);

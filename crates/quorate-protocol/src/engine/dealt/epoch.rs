@@ -274,7 +274,7 @@ impl Epochs {
                 Some((_, None)) => return,
             };
             self.current.base = BaseState::Proposed;
-            context.push_event(decision.to_proposal(pool.job, continuity));
+            context.push_event(decision.to_proposal(pool.get_job(), continuity));
         }
     }
 }

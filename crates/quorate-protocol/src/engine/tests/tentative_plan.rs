@@ -79,7 +79,7 @@ fn get_report_parameters() -> ReportParameters {
     }
 }
 
-pub(super) fn build_assignment(mode: Mode, randomness: Arc<dyn RandomnessSource>) -> Assignment {
+pub(crate) fn build_assignment(mode: Mode, randomness: Arc<dyn RandomnessSource>) -> Assignment {
     Assignment {
         plan: PLAN,
         position: crate::job_order::JobPosition::from_index(0),
@@ -129,7 +129,7 @@ impl Cluster {
             };
             let assignment = build_assignment(mode, randomness);
             if mode == Mode::Dealt {
-                engine.open_job_pool(OpenJob {
+                engine.open_jobs.create_pool(OpenJob {
                     job: JOB,
                     opening_time: Timestamp::default(),
                     deadline: Timestamp::default(),

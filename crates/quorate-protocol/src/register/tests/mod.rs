@@ -1,6 +1,6 @@
 //! Scenario tests, a randomized test and a model of the registers.
 
-mod cluster;
+pub(crate) mod cluster;
 mod continuity;
 mod continuity_model;
 mod formats;

@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::SegmentPool;
-use crate::context::Context;
+use super::continuity::ContinuityGuard;
 use crate::dealing::{Demand, SegmentId};
 use crate::engine::EngineEvent;
 use crate::engine::attempt::{Attempt, AttemptNumbering, EPOCHS_PER_RETRY};
@@ -54,7 +53,7 @@ pub(crate) enum Decision {
 
 impl Decision {
     /// Decodes the value of a register.
-    pub(super) fn decode_value(value: &[u8]) -> postcard::Result<(Self, Option<ContinuityValue>)> {
+    pub(crate) fn decode_value(value: &[u8]) -> postcard::Result<(Self, Option<ContinuityValue>)> {
         match postcard::take_from_bytes(value)? {
             (decision, []) => Ok((decision, None)),
             (decision, rest) => Ok((decision, Some(postcard::from_bytes(rest)?))),
@@ -85,19 +84,31 @@ impl Decision {
     }
 }
 
-/// The decided claims and their continuity values, by stage index and generation.
-#[derive(Default)]
-pub(super) struct Claims(BTreeMap<(u32, u32), (Claim, Option<ContinuityValue>)>);
+/// The decided claims of one job.
+pub(super) struct Claims {
+    job: JobDigest,
+    pub continuity: ContinuityGuard,
+    /// Each claim and its continuity value, by stage index and generation.
+    decided: BTreeMap<(u32, u32), (Claim, Option<ContinuityValue>)>,
+}
 
 impl Claims {
+    pub(super) fn new(job: JobDigest) -> Self {
+        Self {
+            job,
+            continuity: ContinuityGuard::default(),
+            decided: BTreeMap::new(),
+        }
+    }
+
     /// Returns whether the stage and generation of `id` have a claim, which may be of another segment.
     pub(crate) fn is_decided(&self, id: SegmentId) -> bool {
-        self.0.contains_key(&(id.stage_index, id.generation))
+        self.decided.contains_key(&(id.stage_index, id.generation))
     }
 
     /// Returns the claim of exactly the segment `id`.
-    pub(crate) fn get_claim(&self, id: SegmentId) -> Option<Claim> {
-        let &(claim, continuity) = self.0.get(&(id.stage_index, id.generation))?;
+    fn get_claim(&self, id: SegmentId) -> Option<Claim> {
+        let &(claim, continuity) = self.decided.get(&(id.stage_index, id.generation))?;
         (claim.demand == id.demand && continuity == Some(id.continuity)).then_some(claim)
     }
 
@@ -105,49 +116,42 @@ impl Claims {
     pub(crate) fn find_dealers(&self, id: SegmentId) -> Option<PartySet> {
         Some(self.get_claim(id)?.dealers)
     }
-}
 
-impl SegmentPool {
-    /// Applies a decision that names `continuity`. [`Self::advance_state`] must follow.
+    /// Returns whether `attempt` or a later epoch can consume the segment `id`.
+    pub(super) fn is_usable(&self, attempt: Attempt, id: SegmentId) -> bool {
+        let is_own = |claim: Claim| claim.attempt >= attempt;
+        id.job == self.job
+            && Some(id.continuity) == self.continuity.get_value()
+            && id.generation >= get_first_generation(attempt)
+            && (!self.is_decided(id) || self.get_claim(id).is_some_and(is_own))
+    }
+
+    /// Applies a decision that names `continuity`. Returns the segment and the dealers of a new claim
+    /// under the current continuity value.
     pub(super) fn record_decision(
         &mut self,
-        context: &mut Context,
         decision: &Decision,
         continuity: Option<ContinuityValue>,
-    ) {
+    ) -> Option<(SegmentId, PartySet)> {
         (self.continuity).record_decision(decision.get_attempt(), continuity);
-        self.is_changed = true;
         let &Decision::Claim {
             stage_index,
             generation,
             claim,
         } = decision
         else {
-            return;
+            return None;
         };
         let key = (stage_index, generation);
-        if self.claims.0.insert(key, (claim, continuity)).is_some() {
-            return;
+        if self.decided.insert(key, (claim, continuity)).is_some() {
+            return None;
         }
         tracing::debug!(job = ?self.job, stage_index, generation, attempt = claim.attempt.0, "segment claimed");
-        let Some(id) = (self.build_segment_id(stage_index, generation, claim.demand))
-            .filter(|id| continuity == Some(id.continuity))
-        else {
-            return;
-        };
-        let Some(entry) = self.entries.get_mut(&id) else {
-            return;
-        };
-        if !claim.dealers.contains(context.party) && entry.selection.is_dealer_late(context.party) {
-            self.late_at.get_or_insert(context.now);
-        }
-        let part_count = entry.parts.len();
-        entry.set_dealers(claim.dealers);
-        let used_count = entry.parts.len() * usize::from(claim.dealers.contains(context.party));
-        self.cancel_corrections(context, context.peers, id, used_count..part_count);
+        let id = self.build_segment_id(stage_index, generation, claim.demand)?;
+        (continuity == Some(id.continuity)).then_some((id, claim.dealers))
     }
 
-    /// Returns the first generation of `stage_index` that is unclaimed, or that the current attempt
+    /// Returns the first generation of `stage_index` that is unclaimed, or that `attempt`
     /// has claimed. With `is_exact`, a claim that does not cover `demand` is skipped.
     ///
     /// Claims never change, and no unknown one is skipped. All parties that get a claimed segment
@@ -155,15 +159,16 @@ impl SegmentPool {
     /// continuity value gets none, and selects the generation that the next epoch will claim.
     pub(super) fn select_segment(
         &self,
+        attempt: Attempt,
         stage_index: u32,
         demand: Demand,
         is_exact: bool,
     ) -> Option<SegmentId> {
-        let first_generation = self.get_first_generation();
+        let first_generation = get_first_generation(attempt);
         (first_generation..first_generation + EPOCHS_PER_RETRY).find_map(|generation| {
-            let demand = match self.claims.0.get(&(stage_index, generation)) {
+            let demand = match self.decided.get(&(stage_index, generation)) {
                 None => demand,
-                Some((claim, _)) if !self.is_own_claim(claim) => return None,
+                Some((claim, _)) if !self.is_own_claim(attempt, claim) => return None,
                 Some((claim, _)) if is_exact && !claim.demand.covers_demand(demand) => return None,
                 Some((claim, _)) => claim.demand,
             };
@@ -171,25 +176,21 @@ impl SegmentPool {
         })
     }
 
-    /// Returns the segments of `stages` that the current attempt has claimed.
+    /// Returns the segments of `stages` that `attempt` has claimed.
     pub(super) fn list_own_claims(
         &self,
+        attempt: Attempt,
         stages: Range<u32>,
     ) -> impl DoubleEndedIterator<Item = SegmentId> {
-        (self.claims.0.range((stages.start, 0)..(stages.end, 0)))
-            .filter(|(_, (claim, _))| self.is_own_claim(claim))
+        (self.decided.range((stages.start, 0)..(stages.end, 0)))
+            .filter(move |(_, (claim, _))| self.is_own_claim(attempt, claim))
             .filter_map(|(&(stage_index, generation), (claim, _))| {
                 self.build_segment_id(stage_index, generation, claim.demand)
             })
     }
 
-    /// Each retry has its own generations, because a dealing may be what was corrupted.
-    pub(super) fn get_first_generation(&self) -> u32 {
-        (AttemptNumbering::WITH_EPOCHS.get_first_epoch(self.consumer.attempt)).0
-    }
-
-    fn is_own_claim(&self, claim: &Claim) -> bool {
-        claim.attempt == self.consumer.attempt && self.continuity.is_current(claim.attempt)
+    fn is_own_claim(&self, attempt: Attempt, claim: &Claim) -> bool {
+        claim.attempt == attempt && self.continuity.is_current(claim.attempt)
     }
 
     fn build_segment_id(
@@ -200,10 +201,76 @@ impl SegmentPool {
     ) -> Option<SegmentId> {
         Some(SegmentId {
             job: self.job,
-            continuity: self.get_continuity()?,
+            continuity: self.continuity.get_value()?,
             stage_index,
             generation,
             demand,
         })
+    }
+}
+
+/// Each retry has its own generations, because a dealing may be what was corrupted.
+fn get_first_generation(attempt: Attempt) -> u32 {
+    AttemptNumbering::WITH_EPOCHS.get_first_epoch(attempt).0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::dealt::pool::fixture::{CONTINUITY, DEMAND, JOB, SEGMENT, build_claim};
+
+    fn create_claims() -> Claims {
+        let mut claims = Claims::new(JOB);
+        claims.continuity.set_value(Some(CONTINUITY));
+        claims
+    }
+
+    fn select_generation(claims: &Claims, attempt: u32, demand: Demand, is_exact: bool) -> u32 {
+        let id = claims.select_segment(Attempt(attempt), 0, demand, is_exact);
+        id.unwrap().generation
+    }
+
+    #[test]
+    fn claimed_segment_is_selected_only_by_its_attempt() {
+        let (mut claims, claim) = (create_claims(), build_claim(0, 0));
+        let expected = Some((SEGMENT, PartySet::with_all(3)));
+        assert_eq!(claims.record_decision(&claim, Some(CONTINUITY)), expected);
+        assert_eq!(claims.record_decision(&claim, Some(CONTINUITY)), None);
+        assert_eq!(select_generation(&claims, 0, DEMAND, true), 0);
+        assert_eq!(select_generation(&claims, 2, DEMAND, true), 1);
+        assert_eq!(
+            Vec::from_iter(claims.list_own_claims(Attempt(0), 0..1)),
+            [SEGMENT]
+        );
+        assert_eq!(claims.list_own_claims(Attempt(2), 0..1).count(), 0);
+        assert!(claims.is_usable(Attempt(0), SEGMENT) && !claims.is_usable(Attempt(2), SEGMENT));
+    }
+
+    #[test]
+    fn claim_that_is_too_small_is_skipped_only_for_an_exact_demand() {
+        let mut claims = create_claims();
+        claims.record_decision(&build_claim(0, 0), Some(CONTINUITY));
+        let demand = DEMAND.scale_counts(2);
+        assert_eq!(select_generation(&claims, 0, demand, false), 0);
+        assert_eq!(select_generation(&claims, 0, demand, true), 1);
+    }
+
+    #[test]
+    fn unclaimed_segment_outlives_an_epoch_but_not_a_retry() {
+        let (claims, retry) = (create_claims(), EPOCHS_PER_RETRY);
+        assert!(claims.is_usable(Attempt(1), SEGMENT));
+        assert!(!claims.is_usable(Attempt(retry), SEGMENT));
+        assert_eq!(select_generation(&claims, retry, DEMAND, true), retry);
+    }
+
+    #[test]
+    fn claim_under_another_continuity_value_gives_no_segment() {
+        for continuity in [None, Some(ContinuityValue::from_bytes([2; 16]))] {
+            let mut claims = create_claims();
+            assert_eq!(claims.record_decision(&build_claim(0, 0), continuity), None);
+            assert_eq!(claims.find_dealers(SEGMENT), None);
+            assert!(!claims.is_usable(Attempt(0), SEGMENT));
+            assert_eq!(select_generation(&claims, 0, DEMAND, true), 1);
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::entry::Entry;
-use super::{Claim, Consumer, Decision, PoolBody, SegmentPool};
+use super::{Claim, Consumer, Decision, PoolBody, PoolState};
 use crate::dealing::SegmentId;
 use crate::engine::attempt::AttemptNumbering;
 use crate::engine::resources::JobContext;
@@ -38,9 +38,6 @@ pub(super) struct Selection {
     /// When enough dealers were last responsive for the active parts.
     had_dealers_at: Timestamp,
     is_proposed: bool,
-    /// Since when this party has needed the segment, or when it last asked for corrections.
-    pub waiting_since: Option<Timestamp>,
-    pub request_count: u32,
 }
 
 impl Selection {
@@ -63,9 +60,7 @@ impl Selection {
             .is_some()
     }
 
-    /// Ends the backoff of requests, and allows another proposal.
-    pub(crate) fn restart_timers(&mut self) {
-        (self.waiting_since, self.request_count) = (None, 0);
+    pub(super) fn allow_proposal(&mut self) {
         self.is_proposed = false;
     }
 }
@@ -96,7 +91,7 @@ fn choose_dealers(
     let count_holders = |dealers: PartySet| {
         holdings
             .iter()
-            .filter(|&&held| (dealers - held).is_empty())
+            .filter(|&&received| (dealers - received).is_empty())
             .count()
     };
     let mut dealers: Vec<_> = candidates.iter().collect();
@@ -122,7 +117,7 @@ fn select_part(holdings: &[&[PartySet]], index: usize) -> Vec<PartySet> {
 /// Returns a number of corrections that `quorum_size` of `holdings` have reached. A minority of slow
 /// receivers does not affect it.
 fn count_quorum_holdings(holdings: &[&[PartySet]], quorum_size: usize) -> usize {
-    let count_corrections = |parts: &&[PartySet]| parts.iter().map(|held| held.len()).sum();
+    let count_corrections = |parts: &&[PartySet]| parts.iter().map(|received| received.len()).sum();
     let mut counts: Vec<usize> = holdings.iter().map(count_corrections).collect();
     *counts.select_nth_unstable(holdings.len() - quorum_size).1
 }
@@ -171,72 +166,78 @@ fn compute_dealer_wait(entry: &Entry, consumer: &Consumer) -> Duration {
         + OPEN_JOB_DEALER_WAIT * u32::from(consumer.limit_bytes.is_some())
 }
 
-impl SegmentPool {
-    /// Activates as many parts of each segment that is being dealt as the preferred dealers need to fill it.
-    pub(super) fn activate_needed_parts(&mut self, context: &JobContext) {
-        // Behind a slow link, peers only seem to be absent.
-        if context.peer_view.standbys.contains(context.party) {
-            return;
+/// Activates as many parts of each segment that is being dealt as the preferred dealers need to fill it.
+pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) {
+    // Behind a slow link, peers only seem to be absent.
+    if context.peer_view.standbys.contains(context.party) {
+        return;
+    }
+    let (now, mut preferred_count) = (context.now, None);
+    for entry in pool.entries.values_mut() {
+        if entry.active_part_count == entry.parts.len() || entry.parts[0].served.is_empty() {
+            continue;
         }
-        let (now, mut preferred_count) = (context.now, None);
-        for entry in self.entries.values_mut() {
-            if entry.active_part_count == entry.parts.len() || entry.parts[0].served.is_empty() {
-                continue;
-            }
-            let dealer_count = *preferred_count
-                .get_or_insert_with(|| find_preferred_dealers(context, &self.consumer).len());
-            let part_count = entry.count_needed_parts(dealer_count);
-            if dealer_count < context.parameters.get_quorum_size()
-                || part_count <= entry.active_part_count
-            {
-                entry.selection.had_dealers_at = now;
-            } else if now - entry.selection.had_dealers_at
-                >= compute_dealer_wait(entry, &self.consumer)
-            {
-                tracing::debug!(part_count, "dealers are absent");
-                entry.active_part_count = part_count;
-                (self.active_at, self.is_changed) = (now, true);
-            }
+        let dealer_count = *preferred_count
+            .get_or_insert_with(|| find_preferred_dealers(context, &pool.consumer).len());
+        let part_count = entry.count_needed_parts(dealer_count);
+        if dealer_count < context.parameters.get_quorum_size()
+            || part_count <= entry.active_part_count
+        {
+            entry.selection.had_dealers_at = now;
+        } else if now - entry.selection.had_dealers_at >= compute_dealer_wait(entry, &pool.consumer)
+        {
+            tracing::debug!(part_count, "dealers are absent");
+            entry.active_part_count = part_count;
+            (pool.active_at, pool.is_changed) = (now, true);
         }
     }
+}
 
-    pub(super) fn record_holdings(
-        &mut self,
-        now: Timestamp,
-        sender: PartyId,
-        holdings: Vec<(SegmentId, Vec<PartySet>)>,
-    ) {
-        for (id, held) in holdings {
-            if let Some(entry) = self.open_entry(id)
-                && entry.dealers.is_none()
-                && held.len() == entry.parts.len()
-                && entry.selection.holdings.insert(sender, held.clone()) != Some(held)
-            {
-                self.active_at = now;
-            }
+pub(super) fn record_holdings(
+    pool: &mut PoolState,
+    now: Timestamp,
+    sender: PartyId,
+    holdings: Vec<(SegmentId, Vec<PartySet>)>,
+) {
+    for (id, received) in holdings {
+        if let Some(entry) = pool.open_entry(id)
+            && entry.dealers.is_none()
+            && received.len() == entry.parts.len()
+            && entry.selection.holdings.insert(sender, received.clone()) != Some(received)
+        {
+            pool.active_at = now;
         }
     }
+}
 
+/// Agrees with the peers on the dealers of the segments of one job.
+#[derive(Default)]
+pub(super) struct DealerSelector {
+    next_announcement_at: Timestamp,
+}
+
+impl DealerSelector {
     /// Announces this party's dealings of the segments that it or a peer is about to claim, and
     /// proposes the claims. Activates further parts of a segment whose dealers are too slow.
-    pub(super) fn select_dealers(&mut self, context: &mut JobContext) {
-        let (now, consumer) = (context.now, &self.consumer);
+    pub(super) fn select_dealers(&mut self, pool: &mut PoolState, context: &mut JobContext) {
+        let (now, consumer) = (context.now, &pool.consumer);
         let quorum_size = context.parameters.get_quorum_size();
         let preferred_dealers = find_preferred_dealers(context, consumer);
         let candidates = context.get_responsive_parties();
         let members = consumer.members & context.responsive_peers;
         let mut announcements = Vec::new();
-        for (&id, entry) in &mut self.entries {
-            let is_claimable = self.window[..self.claimed_count].contains(&id);
+        for (&id, entry) in &mut pool.entries {
+            let is_claimable = pool.window.is_claimable(id);
             if entry.dealers.is_some()
-                || entry.parts[0].held.len() < quorum_size
+                || entry.parts[0].received_dealers.len() < quorum_size
                 || (!is_claimable && entry.selection.holdings.is_empty())
             {
                 continue;
             }
             let (own_holdings, selection) = (entry.list_holdings(), &mut entry.selection);
-            let is_known = (selection.announced.as_ref())
-                .is_some_and(|(held, time)| *held == own_holdings && now - *time < REPEAT_INTERVAL);
+            let is_known = (selection.announced.as_ref()).is_some_and(|(received, time)| {
+                *received == own_holdings && now - *time < REPEAT_INTERVAL
+            });
             if !is_known && now >= self.next_announcement_at {
                 selection.announced = Some((own_holdings.clone(), now));
                 announcements.push((id, own_holdings.clone()));
@@ -270,7 +271,7 @@ impl SegmentPool {
                 {
                     entry.active_part_count = 1 + index.max(entry.active_part_count);
                     tracing::debug!(id.stage_index, entry.active_part_count, "dealers are slow");
-                    (self.active_at, self.is_changed) = (now, true);
+                    (pool.active_at, pool.is_changed) = (now, true);
                 }
                 continue;
             };
@@ -286,7 +287,7 @@ impl SegmentPool {
                 true => context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT),
                 false => Duration::ZERO,
             };
-            let seed = self.job.0.to_prefix() ^ u64::from(id.stage_index);
+            let seed = pool.job.0.to_prefix() ^ u64::from(id.stage_index);
             let delay = ProposerDelay(context.engine.health.get_timeout(PROPOSER_TIMEOUT))
                 .compute_delay((reporters, members), context.party, seed);
             // The turns start only now, or several would end together with `slack_delay`.
@@ -304,13 +305,13 @@ impl SegmentPool {
                         dealers,
                     },
                 };
-                context.push_event(decision.to_proposal(self.job, id.continuity));
+                context.push_event(decision.to_proposal(pool.job, id.continuity));
             }
         }
         if !announcements.is_empty() {
             let party_count = context.parameters.party_count as u32;
             self.next_announcement_at = now + ANNOUNCEMENT_INTERVAL_PER_PARTY * party_count;
-            self.send_control(context, members, PoolBody::Holdings(announcements));
+            pool.send_control(context, members, PoolBody::Holdings(announcements));
         }
     }
 }
@@ -318,6 +319,35 @@ impl SegmentPool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::engine::EngineEvent;
+    use crate::engine::dealt::pool::fixture::{SEGMENT, run_pool_test, take_messages};
+
+    #[test]
+    fn claim_is_proposed_once_after_a_quorum_has_the_same_dealings() {
+        run_pool_test(|pool, context| {
+            let (mut selector, dealers) = (DealerSelector::default(), context.peers);
+            pool.consumer.may_claim = true;
+            pool.insert_entry(SEGMENT).parts[0].received_dealers = PartySet::with_all(4);
+            for peer in [1, 2].map(PartyId) {
+                assert!(context.engine.events.is_empty());
+                record_holdings(pool, context.now, peer, vec![(SEGMENT, vec![dealers])]);
+                for _ in 0..3 {
+                    context.now = context.now + Duration::from_secs(60);
+                    selector.select_dealers(pool, context);
+                    assert!(matches!(
+                        take_messages(context)[..],
+                        [(_, PoolBody::Holdings(_))]
+                    ));
+                }
+            }
+            let [EngineEvent::Proposal { value, .. }] = context.engine.events.make_contiguous()
+            else {
+                panic!("expected exactly one proposal");
+            };
+            let (decision, _) = Decision::decode_value(value).unwrap();
+            assert!(matches!(decision, Decision::Claim { claim, .. } if claim.dealers == dealers));
+        });
+    }
 
     #[test]
     fn dealer_that_reached_few_parties_is_left_out() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::corrections::Requests;
 use super::dealers::Selection;
 use crate::context::Context;
 use crate::dealing::{PairwiseKeys, Segment, SegmentId};
@@ -19,15 +20,10 @@ pub(crate) struct Entry {
     pub(super) parts: Vec<Part>,
     /// How many of the first `parts` this party deals and asks for.
     pub(super) active_part_count: usize,
-    /// When the last correction of a peer arrived.
-    pub(super) received_at: Timestamp,
-    /// The peers that have been responsive while the segment was needed.
-    pub(super) seen_peers: PartySet,
     /// The times at which this party got the first correction, and had the first part of 2t+1 dealings.
     pub(super) collection: Option<Range<Timestamp>>,
     pub(super) is_extracted: bool,
-    /// Whether the statistics count the segment as incomplete.
-    pub(super) is_counted: bool,
+    pub(super) requests: Requests,
     pub(super) selection: Selection,
     pub segment: Option<Arc<Segment>>,
 }
@@ -38,7 +34,7 @@ pub(super) struct Part {
     /// The number of dealers in a claim that ends with this part.
     pub dealer_count: usize,
     /// The dealers whose corrections have arrived or are not needed.
-    pub held: PartySet,
+    pub received_dealers: PartySet,
     pub corrections: BTreeMap<PartyId, Bytes>,
     /// When this party first sent corrections.
     pub dealt_at: Option<Timestamp>,
@@ -58,7 +54,7 @@ impl Entry {
             };
             Part {
                 dealer_count,
-                held: parties.iter().filter(is_seeded).collect(),
+                received_dealers: parties.iter().filter(is_seeded).collect(),
                 ..Part::default()
             }
         };
@@ -67,11 +63,9 @@ impl Entry {
             dealers: None,
             parts: dealer_counts.enumerate().map(create_part).collect(),
             active_part_count: 1,
-            received_at: Timestamp::default(),
-            seen_peers: PartySet::default(),
             collection: None,
             is_extracted: false,
-            is_counted: false,
+            requests: Requests::default(),
             selection: Selection::default(),
             segment: None,
         };
@@ -100,11 +94,15 @@ impl Entry {
 
     /// Returns, for each part, the dealers of which this party has it and all earlier parts.
     pub(super) fn list_holdings(&self) -> Vec<PartySet> {
-        let intersect = |held: &mut PartySet, part: &Part| {
-            *held = *held & part.held;
-            Some(*held)
+        let intersect = |received: &mut PartySet, part: &Part| {
+            *received = *received & part.received_dealers;
+            Some(*received)
         };
-        (self.parts.iter().scan(self.parts[0].held, intersect)).collect()
+        (self
+            .parts
+            .iter()
+            .scan(self.parts[0].received_dealers, intersect))
+        .collect()
     }
 
     /// Returns the total size of the corrections.
@@ -121,7 +119,8 @@ impl Entry {
     /// Returns the decided dealers of which this party lacks a correction.
     pub(super) fn get_missing_dealers(&self) -> PartySet {
         let dealers = self.dealers.unwrap_or_default();
-        dealers - (self.parts.iter()).fold(dealers, |held, part| held & part.held)
+        dealers
+            - (self.parts.iter()).fold(dealers, |received, part| received & part.received_dealers)
     }
 
     /// Returns whether the decided dealers that this party lacks are all responsive.

@@ -4,8 +4,6 @@ use bytes::Bytes;
 use quorate_circuit::stage::{Stage, Step};
 use quorate_circuit::{Program, ProgramContext};
 
-use super::{PoolOutput, SegmentPool};
-use crate::context::Context;
 use crate::dealing::Demand;
 use crate::evaluation::SegmentLayout;
 
@@ -93,33 +91,4 @@ fn estimate_stages(
     (stage_index as u32 + 1..)
         .zip(typical.windows(2).map(add_margin))
         .collect()
-}
-
-impl SegmentPool {
-    /// Returns whether `stage_index` has an exact forecast.
-    pub(crate) fn is_forecast_exact(&self, stage_index: u32) -> bool {
-        (self.forecasts.get(&stage_index)).is_some_and(|forecast| forecast.is_exact)
-    }
-
-    /// Runs `forecast`, whose output replaces all forecasts.
-    pub(crate) fn start_forecast(
-        &mut self,
-        context: &mut Context,
-        forecast: impl FnOnce() -> Vec<(u32, Forecast)> + Send + 'static,
-    ) {
-        self.forecast_count += 1;
-        let count = self.forecast_count;
-        self.spawn_task(context, move || PoolOutput::Forecasts(count, forecast()));
-    }
-
-    /// Replaces the forecast of one stage. [`Self::advance_state`] must follow.
-    pub(crate) fn set_forecast(&mut self, stage_index: u32, forecast: Forecast) {
-        self.is_changed |= self.forecasts.insert(stage_index, forecast) != Some(forecast);
-    }
-
-    pub(super) fn set_forecasts(&mut self, count: u64, forecasts: Vec<(u32, Forecast)>) {
-        if count == self.forecast_count {
-            self.forecasts = forecasts.into_iter().collect();
-        }
-    }
 }

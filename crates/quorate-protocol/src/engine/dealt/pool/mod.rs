@@ -10,9 +10,13 @@ mod continuity;
 mod corrections;
 mod dealers;
 mod entry;
+#[cfg(test)]
+mod fixture;
 mod forecast;
 mod open_epoch;
 mod open_jobs;
+mod state;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,37 +24,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::claims::{Claim, Claims};
+use self::claims::Claim;
 pub(crate) use self::claims::{Decision, MAX_STAGE_COUNT};
-use self::continuity::ContinuityGuard;
+use self::corrections::{
+    CorrectionExchange, add_correction, cancel_corrections, queue_correction, queue_old_correction,
+};
+use self::dealers::{DealerSelector, record_holdings};
 use self::entry::Entry;
 pub(crate) use self::forecast::{Forecast, forecast_stages};
 use self::open_epoch::{OpenEpoch, OpenReport};
 pub(crate) use self::open_jobs::OpenJobs;
-use crate::action::Delivery;
+use self::state::PoolState;
+use self::window::Window;
 use crate::context::Context;
 use crate::dealing::{Demand, PairwiseKeys, PartId, Segment, SegmentId};
 use crate::engine::attempt::Attempt;
-use crate::engine::message::Message;
 use crate::engine::resources::JobContext;
-use crate::engine::task::{Output, spawn_task};
 use crate::engine::withheld::Withheld;
 use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use crate::register::ContinuityValue;
 use crate::time::Timestamp;
-
-/// Segments after the current stage's are dealt while together they stay below this size. A
-/// further one is dealt if it is the next or the job is open, unless a large one before it is still
-/// being collected.
-const LOOKAHEAD_BYTES: usize = 48 << 20;
-/// A segment is claimed when the stages between the current one and its own have fewer layers
-/// than this, which is about the duration of a claim.
-const CLAIM_LAYER_COUNT: usize = 5;
-/// A job with fewer layers claims nothing while it is open. A claim whose dealer fails before a
-/// receiver restarts can cost an epoch change, which would take several times as long as that job.
-const MIN_EARLY_CLAIM_LAYER_COUNT: usize = 8;
-/// The corrections of all n dealers take up to this multiple of the segment's size.
-const UNCLAIMED_SIZE_FACTOR: usize = 2;
 
 /// A message about the segments of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,85 +94,110 @@ pub(crate) struct Consumer {
 
 /// The segments of one job.
 pub(crate) struct SegmentPool {
-    /// The digest of the job.
-    pub job: JobDigest,
-    keys: Arc<PairwiseKeys>,
-    consumer: Consumer,
-    claims: Claims,
-    continuity: ContinuityGuard,
+    state: PoolState,
+    selector: DealerSelector,
+    exchange: CorrectionExchange,
     open_epoch: OpenEpoch,
-    forecasts: BTreeMap<u32, Forecast>,
     /// The number of forecast tasks that were started. Only the last one's output is used.
     forecast_count: u64,
-    entries: BTreeMap<SegmentId, Entry>,
-    /// The segments that are dealt now, by stage.
-    window: Vec<SegmentId>,
-    /// How many of the first segments of `window` are claimed now.
-    claimed_count: usize,
-    /// The memory of the segments in `window`.
-    reserved_bytes: usize,
-    /// One dealing is computed at a time, so that the earliest segment is ready first.
-    is_dealing: bool,
-    is_changed: bool,
-    /// When dealing last made progress, here or at a peer.
-    active_at: Timestamp,
-    next_announcement_at: Timestamp,
-    /// When a claim was decided before a quorum had this party's dealing.
-    late_at: Option<Timestamp>,
 }
 
 impl SegmentPool {
     /// Creates the empty pool of the job with the digest `job`.
     pub(crate) fn new(job: JobDigest, keys: Arc<PairwiseKeys>) -> Self {
         Self {
-            job,
-            keys,
-            consumer: Consumer::default(),
-            claims: Claims::default(),
-            continuity: ContinuityGuard::default(),
+            state: PoolState::new(job, keys),
+            selector: DealerSelector::default(),
+            exchange: CorrectionExchange::default(),
             open_epoch: OpenEpoch::default(),
-            forecasts: BTreeMap::new(),
             forecast_count: 0,
-            entries: BTreeMap::new(),
-            window: Vec::new(),
-            claimed_count: 0,
-            reserved_bytes: 0,
-            is_dealing: false,
-            is_changed: false,
-            active_at: Timestamp::default(),
-            next_announcement_at: Timestamp::default(),
-            late_at: None,
         }
     }
 
+    pub(crate) fn get_job(&self) -> JobDigest {
+        self.state.job
+    }
+
+    /// Returns the attempt that the job has reached while it was open.
+    pub(crate) fn get_open_attempt(&self) -> Attempt {
+        self.open_epoch.get_attempt()
+    }
+
+    /// Applies what the registers of the job have decided: the `attempt` of its latest preparation, and
+    /// whether it `has_plan`.
+    pub(crate) fn update_open_job(&mut self, attempt: Attempt, has_plan: bool) {
+        match has_plan {
+            true => self.open_epoch.close_job(),
+            false => self.open_epoch.follow_attempt(attempt),
+        }
+    }
+
+    /// Applies a decision that names `continuity`. [`Self::advance_state`] must follow.
+    pub(crate) fn record_decision(
+        &mut self,
+        context: &mut Context,
+        decision: &Decision,
+        continuity: Option<ContinuityValue>,
+    ) {
+        self.state.is_changed = true;
+        if let Some(claim) = self.state.claims.record_decision(decision, continuity) {
+            self.exchange.apply_claim(&mut self.state, context, claim);
+        }
+        match decision {
+            Decision::Claim { claim, .. } => self.open_epoch.follow_attempt(claim.attempt),
+            _ => self.open_epoch.record_base(decision.get_attempt()),
+        }
+    }
+
+    /// Moves the pool to `value`. Returns [`Self::needs_binding`].
+    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> bool {
+        self.state.claims.continuity.set_value(Some(value));
+        self.state.is_changed = true;
+        self.needs_binding()
+    }
+
+    /// Returns whether the job has segments that no plan may consume before [`Self::record_binding`].
+    pub(crate) fn needs_binding(&self) -> bool {
+        self.state.claims.continuity.needs_binding()
+    }
+
+    pub(in crate::engine) fn record_binding(&mut self, plan: PlanDigest, value: ContinuityValue) {
+        self.state.claims.continuity.record_binding(plan, value);
+    }
+
     pub(crate) fn get_continuity(&self) -> Option<ContinuityValue> {
-        self.continuity.get_value()
+        self.state.claims.continuity.get_value()
     }
 
     pub(crate) fn get_keys(&self) -> &Arc<PairwiseKeys> {
-        &self.keys
+        &self.state.keys
     }
 
     pub(crate) fn is_admitted(&self) -> bool {
-        self.consumer.is_admitted
+        self.state.consumer.is_admitted
     }
 
     pub(crate) fn get_reserved_bytes(&self) -> usize {
-        self.reserved_bytes
+        self.state.window.get_reserved_bytes()
     }
 
     pub(crate) fn get_active_time(&self) -> Timestamp {
-        self.active_at
+        self.state.active_at
     }
 
     /// Returns the size of the segments that are ready, and that of the corrections.
     pub(crate) fn get_sizes_bytes(&self) -> (usize, usize) {
-        let entries = self.entries.iter();
+        let entries = self.state.entries.iter();
         let ready = entries.filter(|(_, entry)| entry.segment.is_some());
 
         (
             ready.map(|(id, _)| id.demand.get_size_bytes()).sum(),
-            (self.entries.values().map(Entry::count_correction_bytes)).sum(),
+            (self
+                .state
+                .entries
+                .values()
+                .map(Entry::count_correction_bytes))
+            .sum(),
         )
     }
 
@@ -190,61 +208,92 @@ impl SegmentPool {
         stage_index: u32,
         demand: Demand,
     ) -> Option<(SegmentId, Withheld<Arc<Segment>>)> {
-        let id = self.select_segment(stage_index, demand, true)?;
-        Some((id, Withheld::new(self.entries.get(&id)?.segment.clone()?)))
+        let (state, attempt) = (&self.state, self.state.consumer.attempt);
+        let id = (state.claims).select_segment(attempt, stage_index, demand, true)?;
+        Some((id, Withheld::new(state.entries.get(&id)?.segment.clone()?)))
     }
 
     /// Returns whether `plan` may consume the segments of the current attempt.
     pub(crate) fn may_consume(&self, plan: PlanDigest) -> bool {
-        self.continuity.may_consume(plan, self.consumer.attempt)
+        (self.state.claims.continuity).may_consume(plan, self.state.consumer.attempt)
     }
 
     /// Returns the latest segment that the current attempt has claimed for `stage_index`.
     pub(crate) fn find_claimed_entry(&self, stage_index: u32) -> Option<(SegmentId, &Entry)> {
-        let mut claims = self.list_own_claims(stage_index..stage_index + 1);
+        let mut claims = self.state.list_own_claims(stage_index..stage_index + 1);
         let id = claims.next_back()?;
-        Some((id, self.entries.get(&id)?))
+        Some((id, self.state.entries.get(&id)?))
     }
 
     /// Returns whether the current stage's segment lacks a correction of an unresponsive dealer, or
     /// the attempt began under an earlier continuity value.
     pub(crate) fn is_blocked(&self, context: &Context) -> bool {
-        let claimed = self.find_claimed_entry(self.consumer.stage_index);
-        let entry = match self.window.first() {
-            Some(id) => self.entries.get(id),
+        let claimed = self.find_claimed_entry(self.state.consumer.stage_index);
+        let entry = match self.state.window.get_segments().first() {
+            Some(id) => self.state.entries.get(id),
             None => claimed.map(|(_, entry)| entry),
         };
         entry.is_some_and(|entry| !entry.is_obtainable(context))
-            || self.continuity.is_outdated(self.consumer.attempt)
+            || (self.state.claims.continuity).is_outdated(self.state.consumer.attempt)
+    }
+
+    /// Returns whether `stage_index` has an exact forecast.
+    pub(crate) fn is_forecast_exact(&self, stage_index: u32) -> bool {
+        self.state.window.is_forecast_exact(stage_index)
+    }
+
+    /// Runs `forecast`, whose output replaces all forecasts.
+    pub(crate) fn start_forecast(
+        &mut self,
+        context: &mut Context,
+        forecast: impl FnOnce() -> Vec<(u32, Forecast)> + Send + 'static,
+    ) {
+        self.forecast_count += 1;
+        let count = self.forecast_count;
+        (self.state).spawn_task(context, move || PoolOutput::Forecasts(count, forecast()));
+    }
+
+    /// Replaces the forecast of one stage. [`Self::advance_state`] must follow.
+    pub(crate) fn set_forecast(&mut self, stage_index: u32, forecast: Forecast) {
+        self.state.is_changed |= self.state.window.set_forecast(stage_index, forecast);
+    }
+
+    /// Asks `peer` for the corrections that may have been lost on its link.
+    pub(crate) fn request_lost_corrections(&self, context: &mut Context, peer: PartyId) {
+        corrections::request_lost_corrections(&self.state, context, peer);
     }
 
     /// Applies the state of the job, and starts everything that has become possible.
     pub(crate) fn advance_state(&mut self, context: &mut JobContext, consumer: Consumer) {
-        if !std::mem::take(&mut self.is_changed) && consumer == self.consumer {
+        let state = &mut self.state;
+        if !std::mem::take(&mut state.is_changed) && consumer == state.consumer {
             return;
         }
-        let is_due_now = self.consumer.limit_bytes.is_some() && consumer.limit_bytes.is_none();
-        let is_admitted_now = consumer.is_admitted && !self.consumer.is_admitted;
-        if is_due_now || is_admitted_now || consumer.attempt != self.consumer.attempt {
-            (self.entries.values_mut()).for_each(|entry| entry.selection.restart_timers());
+        let is_due_now = state.consumer.limit_bytes.is_some() && consumer.limit_bytes.is_none();
+        let is_admitted_now = consumer.is_admitted && !state.consumer.is_admitted;
+        if is_due_now || is_admitted_now || consumer.attempt != state.consumer.attempt {
+            for entry in state.entries.values_mut() {
+                entry.requests.reset_backoff();
+                entry.selection.allow_proposal();
+            }
         }
-        self.consumer = consumer;
-        self.update_window();
-        self.remove_unusable_entries(context);
-        let claimed_ids = self.list_own_claims(self.consumer.stage_index..MAX_STAGE_COUNT);
-        for id in Vec::from_iter(claimed_ids.chain(self.window.clone())) {
-            self.open_entry(id);
+        (state.window).select_segments(&consumer, &state.claims, &state.entries);
+        state.consumer = consumer;
+        remove_unusable_entries(state, context);
+        let claimed_ids = state.list_own_claims(state.consumer.stage_index..MAX_STAGE_COUNT);
+        for id in Vec::from_iter(claimed_ids.chain(state.window.get_segments().iter().copied())) {
+            state.open_entry(id);
         }
-        self.start_extractions(context);
-        self.start_dealing(context);
+        corrections::start_extractions(state, context);
+        self.exchange.start_dealing(state, context);
     }
 
     /// Runs the timers. [`Self::advance_state`] must follow.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
-        self.activate_needed_parts(context);
-        self.select_dealers(context);
-        self.request_corrections(context);
-        self.cancel_late_corrections(context);
+        dealers::activate_needed_parts(&mut self.state, context);
+        self.selector.select_dealers(&mut self.state, context);
+        self.exchange.request_corrections(&mut self.state, context);
+        self.exchange.cancel_late_corrections(&self.state, context);
     }
 
     /// Applies a peer's message. [`Self::advance_state`] must follow.
@@ -255,33 +304,37 @@ impl SegmentPool {
         body: PoolBody,
         payload: Bytes,
     ) {
+        let state = &mut self.state;
         match body {
             PoolBody::Correction(_, checksum) if crc32fast::hash(&payload) != checksum => {
                 tracing::warn!(%sender, "a correction does not match its checksum")
             }
-            PoolBody::Correction(id, _) => self.add_correction(context, sender, id, payload),
-            PoolBody::Holdings(holdings) => self.record_holdings(context.now, sender, holdings),
+            PoolBody::Correction(id, _) => add_correction(state, context, sender, id, payload),
+            PoolBody::Holdings(holdings) => record_holdings(state, context.now, sender, holdings),
             PoolBody::OpenReport(report) => {
                 self.open_epoch.record_report(context.now, sender, report)
             }
-            PoolBody::RequestCorrection(id) => self.queue_correction(sender, id),
-            PoolBody::RequestOldCorrection(id) => self.queue_old_correction(context, sender, id),
+            PoolBody::RequestCorrection(id) => queue_correction(state, sender, id),
+            PoolBody::RequestOldCorrection(id) => queue_old_correction(state, context, sender, id),
         }
     }
 
     /// Applies the output of a task. [`Self::advance_state`] must follow.
     pub(crate) fn handle_output(&mut self, context: &mut JobContext, output: PoolOutput) {
-        self.is_changed = true;
+        let state = &mut self.state;
+        state.is_changed = true;
         match output {
-            PoolOutput::Forecasts(count, forecasts) => self.set_forecasts(count, forecasts),
+            PoolOutput::Forecasts(count, _) if count != self.forecast_count => {}
+            PoolOutput::Forecasts(_, forecasts) => state.window.set_forecasts(forecasts),
             PoolOutput::Corrections(id, corrections) => {
-                self.send_corrections(context, id, corrections)
+                (self.exchange).send_corrections(state, context, id, corrections)
             }
             PoolOutput::Segment(id, segment) => {
-                if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_extracted) {
+                if let Some(entry) = (state.entries.get_mut(&id)).filter(|entry| entry.is_extracted)
+                {
                     entry.segment = Some(Arc::new(segment));
                     context.engine.statistics.early_segment_count +=
-                        u64::from(self.consumer.limit_bytes.is_some());
+                        u64::from(state.consumer.limit_bytes.is_some());
                 }
             }
         }
@@ -289,115 +342,32 @@ impl SegmentPool {
 
     /// Drops all segments and cancels their queued corrections. The claims remain.
     pub(crate) fn clear(&mut self, context: &mut Context) {
-        if !(self.entries.is_empty() && self.forecasts.is_empty()) {
-            self.cancel_sends(context, context.peers, 0..u64::MAX);
+        if !self.state.entries.is_empty() || self.state.window.has_forecasts() {
+            corrections::cancel_sends(&self.state, context, context.peers, 0..u64::MAX);
         }
-        self.entries.clear();
-        self.forecasts.clear();
-        self.update_window();
+        self.state.entries.clear();
+        self.state.window = Window::default();
     }
+}
 
-    /// Returns whether a later stage of this or a later attempt can consume the segment `id`.
-    fn is_usable(&self, id: SegmentId) -> bool {
-        let consumer = &self.consumer;
-        let is_own = |claim: Claim| claim.attempt >= consumer.attempt;
-        id.job == self.job
-            && Some(id.continuity) == self.get_continuity()
-            && id.stage_index >= consumer.stage_index
-            && id.generation >= self.get_first_generation()
-            && (!self.claims.is_decided(id) || self.claims.get_claim(id).is_some_and(is_own))
-            && (consumer.limit_bytes.is_none() || (id.stage_index as usize) < self.window.len())
-    }
-
-    /// Returns the entry of `id`, if the segment is usable.
-    fn open_entry(&mut self, id: SegmentId) -> Option<&mut Entry> {
-        self.is_usable(id).then(|| self.insert_entry(id))
-    }
-
-    fn insert_entry(&mut self, id: SegmentId) -> &mut Entry {
-        let dealers = self.claims.find_dealers(id);
-        (self.entries.entry(id)).or_insert_with(|| Entry::new(&self.keys, id, dealers))
-    }
-
-    fn remove_unusable_entries(&mut self, context: &mut JobContext) {
-        let ids = self.entries.keys().copied();
-        let mut is_discarded = false;
-        for id in Vec::from_iter(ids.filter(|&id| !self.is_usable(id))) {
-            let Some(entry) = self.entries.remove(&id) else {
-                continue;
-            };
-            // A lagging peer may still need the corrections of a stage that this party has passed.
-            if id.stage_index >= self.consumer.stage_index {
-                let peers = context.peers;
-                self.cancel_corrections(context, peers, id, 0..entry.parts.len());
-                is_discarded |= entry.segment.is_some() && self.consumer.limit_bytes.is_none();
-            } else if entry.dealers.is_some() {
-                for (index, part) in entry.parts.iter().enumerate() {
-                    (part.requesters.iter())
-                        .for_each(|peer| self.queue_correction(peer, id.get_part(index)));
-                }
+fn remove_unusable_entries(state: &mut PoolState, context: &mut JobContext) {
+    let ids = state.entries.keys().copied();
+    let mut is_discarded = false;
+    for id in Vec::from_iter(ids.filter(|&id| !state.is_usable(id))) {
+        let Some(entry) = state.entries.remove(&id) else {
+            continue;
+        };
+        // A lagging peer may still need the corrections of a stage that this party has passed.
+        if id.stage_index >= state.consumer.stage_index {
+            let peers = context.peers;
+            cancel_corrections(state, context, peers, id, 0..entry.parts.len());
+            is_discarded |= entry.segment.is_some() && state.consumer.limit_bytes.is_none();
+        } else if entry.dealers.is_some() {
+            for (index, part) in entry.parts.iter().enumerate() {
+                (part.requesters.iter())
+                    .for_each(|peer| queue_correction(state, peer, id.get_part(index)));
             }
         }
-        context.engine.statistics.randomness_discard_count += u64::from(is_discarded);
     }
-
-    fn update_window(&mut self) {
-        let (mut lookahead_bytes, mut layer_count, mut is_previous_small) = (0, 0, true);
-        let layer_counts = self.forecasts.values().map(|forecast| forecast.layer_count);
-        let may_claim = self.continuity.is_current(self.consumer.attempt)
-            && (self.consumer.limit_bytes.is_none()
-                || layer_counts.sum::<usize>() >= MIN_EARLY_CLAIM_LAYER_COUNT);
-        self.window.clear();
-        (self.claimed_count, self.reserved_bytes) = (0, 0);
-        for (distance, stage_index) in (self.consumer.stage_index..MAX_STAGE_COUNT).enumerate() {
-            let Some(forecast) = self.forecasts.get(&stage_index) else {
-                break;
-            };
-            let Some(id) = self.select_segment(stage_index, forecast.demand, forecast.is_exact)
-            else {
-                break;
-            };
-            let is_claimed = may_claim && layer_count < CLAIM_LAYER_COUNT;
-            let factor = if is_claimed { 1 } else { UNCLAIMED_SIZE_FACTOR };
-            let size_bytes = id.demand.get_size_bytes() * factor;
-            if distance > 0 {
-                lookahead_bytes += size_bytes;
-                layer_count += forecast.layer_count;
-            }
-            let may_exceed = distance == 1 || self.consumer.limit_bytes.is_some();
-            if (lookahead_bytes > LOOKAHEAD_BYTES && !(may_exceed && is_previous_small))
-                || (self.consumer.limit_bytes)
-                    .is_some_and(|limit_bytes| self.reserved_bytes + size_bytes > limit_bytes)
-            {
-                break;
-            }
-            is_previous_small = size_bytes <= LOOKAHEAD_BYTES
-                || (self.entries.get(&id)).is_some_and(|entry| entry.segment.is_some());
-            self.reserved_bytes += size_bytes;
-            self.claimed_count += usize::from(is_claimed);
-            self.window.push(id);
-        }
-    }
-
-    fn send_body(
-        &self,
-        context: &mut Context,
-        receivers: PartySet,
-        body: PoolBody,
-        payload: Bytes,
-        delivery: Delivery,
-    ) {
-        Message::from_pool_body(self.job, body, payload).send_to(context, receivers, delivery);
-    }
-
-    fn send_control(&self, context: &mut Context, receivers: PartySet, body: PoolBody) {
-        self.send_body(context, receivers, body, Bytes::new(), Delivery::Control);
-    }
-
-    fn spawn_task(&self, context: &mut Context, run: impl FnOnce() -> PoolOutput + Send + 'static) {
-        let job = self.job;
-        spawn_task(context, self.consumer.rank, move || {
-            Output::Pool(job, run())
-        });
-    }
+    context.engine.statistics.randomness_discard_count += u64::from(is_discarded);
 }

@@ -1,19 +1,13 @@
-//! Dealing for the jobs that still collect inputs, and the dispatch of events to pools.
+//! Dealing for the jobs that still collect inputs.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
 use super::open_epoch::Observation;
-use super::{
-    Consumer, Decision, MAX_STAGE_COUNT, PoolBody, PoolOutput, SegmentPool, forecast_stages,
-};
+use super::{Consumer, Decision, MAX_STAGE_COUNT, PoolBody, SegmentPool, forecast_stages};
 use crate::context::Context;
-use crate::engine::message::Message;
-use crate::engine::mode::ModeEvent;
+use crate::engine::OpenJob;
 use crate::engine::resources::JobContext;
-use crate::engine::{Attempt, Engine, OpenJob};
-use crate::ids::{JobDigest, PartyId, PlanDigest};
+use crate::ids::{JobDigest, PlanDigest};
 use crate::preparation::AttemptState;
 use crate::register::ContinuityValue;
 
@@ -37,208 +31,95 @@ impl OpenJobs {
 
     /// Replaces the empty `pool` of the new `plan` with that of its job. Returns the job's digest.
     pub(crate) fn hand_over_pool(&mut self, pool: &mut SegmentPool, plan: PlanDigest) -> JobDigest {
-        if let Some((open_job, filled_pool)) = self.pools.remove(&pool.job) {
-            self.plans.insert(pool.job, (open_job, plan));
+        if let Some((open_job, filled_pool)) = self.pools.remove(&pool.state.job) {
+            self.plans.insert(pool.state.job, (open_job, plan));
             *pool = filled_pool;
         }
-        pool.job
+        pool.state.job
     }
 
     /// Takes the pool of a plan that was removed, for the next plan of its job.
     pub(crate) fn return_pool(&mut self, pool: &mut SegmentPool) {
-        if let Some((open_job, _)) = self.plans.remove(&pool.job) {
-            let pool = std::mem::replace(pool, SegmentPool::new(pool.job, pool.keys.clone()));
-            self.pools.insert(pool.job, (open_job, pool));
+        if let Some((open_job, _)) = self.plans.remove(&pool.state.job) {
+            let empty_pool = SegmentPool::new(pool.state.job, pool.state.keys.clone());
+            let pool = std::mem::replace(pool, empty_pool);
+            self.pools.insert(pool.state.job, (open_job, pool));
         }
     }
-}
 
-impl SegmentPool {
-    /// Returns the attempt that the job has reached while it was open.
-    pub(crate) fn get_open_attempt(&self) -> Attempt {
-        self.open_epoch.get_attempt()
+    /// Returns the plan that has the pool of `job`.
+    pub(crate) fn get_plan(&self, job: JobDigest) -> Option<PlanDigest> {
+        Some(self.plans.get(&job)?.1)
     }
 
-    /// Moves the open job to the next attempt if a party cannot obtain its claimed segments.
-    fn advance_open_epoch(&mut self, context: &mut JobContext) {
-        let Some(continuity) = self.get_continuity() else {
-            return;
-        };
-        let (attempt, parameters) = (self.open_epoch.get_attempt(), context.parameters);
-        let claimed_entries = (self.list_own_claims(0..MAX_STAGE_COUNT))
-            .filter(|_| self.consumer.attempt == attempt)
-            .filter_map(|id| self.entries.get(&id));
-        let observation = Observation {
-            now: context.now,
-            parameters,
-            party: context.party,
-            responsive_parties: context.get_responsive_parties(),
-            missing_dealers: claimed_entries
-                .flat_map(|entry| entry.get_missing_dealers().iter())
-                .collect(),
-            is_outdated: self.continuity.is_outdated(attempt),
-            is_admitted: self.consumer.is_admitted,
-        };
-        if let Some(report) = self.open_epoch.poll_report(observation) {
-            let peers = context.responsive_peers;
-            self.send_control(context, peers, PoolBody::OpenReport(report));
-        }
-        if let Some(attempt) = self.open_epoch.poll_proposal(parameters.get_quorum_size()) {
-            tracing::info!(job = ?self.job, attempt = attempt.0, "epoch started before due");
-            let position = None;
-            context
-                .push_event(Decision::Base { attempt, position }.to_proposal(self.job, continuity));
-        }
+    /// Returns the pool of `job`, unless a plan has it.
+    pub(crate) fn get_pool_mut(&mut self, job: JobDigest) -> Option<&mut SegmentPool> {
+        Some(&mut self.pools.get_mut(&job)?.1)
     }
-}
 
-impl Engine {
-    /// Applies what the registers of `job` have decided: the attempt of its latest preparation, and
-    /// whether it `has_plan`.
-    pub(crate) fn update_open_job(&mut self, job: JobDigest, attempt: Attempt, has_plan: bool) {
-        match self.find_pool(job) {
-            Some(pool) if has_plan => pool.open_epoch.close_job(),
-            Some(pool) => pool.open_epoch.follow_attempt(attempt),
-            None => {}
-        }
+    /// Returns whether the pool of `job` may hold segments.
+    pub(crate) fn is_dealing(&self, job: JobDigest) -> bool {
+        let has_window = |pool: &SegmentPool| !pool.state.window.get_segments().is_empty();
+        self.plans.contains_key(&job)
+            || (self.pools.get(&job)).is_some_and(|(_, pool)| has_window(pool))
+    }
+
+    /// Gives `value` to future pools. Returns the jobs that have a pool already.
+    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<JobDigest> {
+        self.continuity = Some(value);
+        Vec::from_iter(self.pools.keys().chain(self.plans.keys()).copied())
     }
 
     /// Returns the attempt that `job`, which has no plan in the engine, will start in.
-    pub(crate) fn get_open_attempt_state(&self, job: JobDigest) -> AttemptState {
-        let pool = self.open_jobs.pools.get(&job);
+    pub(crate) fn get_attempt_state(&self, job: JobDigest) -> AttemptState {
+        let pool = self.pools.get(&job);
         pool.map_or_else(AttemptState::default, |(_, pool)| {
             pool.open_epoch.get_attempt_state()
         })
     }
 
     /// Creates the pool of a job, which is filled before the job is due if memory allows. With
-    /// dealt randomness, one call must precede [`Self::start_job`].
-    pub(crate) fn open_job_pool(&mut self, open_job: OpenJob) {
+    /// dealt randomness, one call must precede the start of the job.
+    pub(crate) fn create_pool(&mut self, open_job: OpenJob) {
         let mut pool = SegmentPool::new(open_job.job, open_job.keys.clone());
-        pool.consumer.limit_bytes = Some(0);
-        pool.continuity.set_value(self.open_jobs.continuity);
-        (self.open_jobs.pools).insert(open_job.job, (open_job, pool));
+        pool.state.consumer.limit_bytes = Some(0);
+        pool.state.claims.continuity.set_value(self.continuity);
+        self.pools.insert(open_job.job, (open_job, pool));
     }
 
     /// Discards the pool of a job that has no plan in the engine and will get none.
-    pub(crate) fn discard_job_pool(&mut self, context: &mut Context, job: JobDigest) {
-        if let Some((_, mut pool)) = self.open_jobs.pools.remove(&job) {
+    pub(crate) fn discard_pool(&mut self, context: &mut Context, job: JobDigest) {
+        if let Some((_, mut pool)) = self.pools.remove(&job) {
             pool.clear(context);
         }
     }
 
-    /// Applies the decision of one of the registers of `job`. Every decision must be passed, in any
-    /// order, and again after [`Self::start_job`] with a decided plan.
-    pub(crate) fn handle_decision(&mut self, context: &mut Context, job: JobDigest, value: &[u8]) {
-        let Ok((decision, continuity)) = Decision::decode_value(value) else {
-            return tracing::error!(?job, "a register value does not decode");
-        };
-        if let Some(pool) = self.find_pool(job) {
-            pool.record_decision(context, &decision, continuity);
-            match decision {
-                Decision::Claim { claim, .. } => pool.open_epoch.follow_attempt(claim.attempt),
-                _ => pool.open_epoch.record_base(decision.get_attempt()),
-            }
-        }
-        if let Some(&(_, plan)) = self.open_jobs.plans.get(&job) {
-            self.update_job(context, plan, |job, context| {
-                job.notify_mode(context, ModeEvent::Decision(decision))
-            });
-        }
-    }
-
-    /// Moves all pools to `value`. Returns the jobs that then need [`Self::record_binding`].
-    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<JobDigest> {
-        self.open_jobs.continuity = Some(value);
-        let OpenJobs { pools, plans, .. } = &self.open_jobs;
-        let mut jobs = Vec::from_iter(pools.keys().chain(plans.keys()).copied());
-        jobs.retain(|&job| {
-            self.find_pool(job).is_some_and(|pool| {
-                pool.continuity.set_value(Some(value));
-                pool.is_changed = true;
-                pool.continuity.needs_binding()
-            })
-        });
-        jobs
-    }
-
-    /// Returns whether `job` has segments that no plan may consume before [`Self::record_binding`].
-    pub(crate) fn needs_binding(&mut self, job: JobDigest) -> bool {
-        (self.find_pool(job)).is_some_and(|pool| pool.continuity.needs_binding())
-    }
-
-    /// Lets `plan` consume the segments that its job has under `value`.
-    pub(crate) fn record_binding(
-        &mut self,
-        context: &mut Context,
-        plan: PlanDigest,
-        value: ContinuityValue,
-    ) {
-        self.update_job(context, plan, |job, _| {
-            if let Some(pool) = job.mode.get_pool_mut() {
-                pool.continuity.record_binding(plan, value);
-            }
-        });
-    }
-
-    /// Applies a message about the pool of `job`, or queues it while that pool may hold nothing.
-    pub(in crate::engine) fn handle_pool_message(
-        &mut self,
-        context: &mut Context,
-        (job, sender): (JobDigest, PartyId),
-        body: PoolBody,
-        payload: Bytes,
-    ) {
-        let OpenJobs { pools, plans, .. } = &self.open_jobs;
-        if plans.contains_key(&job)
-            || matches!(body, PoolBody::OpenReport(_))
-            || (pools.get(&job)).is_some_and(|(_, pool)| !pool.window.is_empty())
-        {
-            return self.update_pool(context, job, |pool, context| {
-                pool.handle_message(context, sender, body, payload)
-            });
-        }
-        let message = Message::from_pool_body(job, body, payload);
-        (self.early_messages).add_message(context.now, PlanDigest(job.0), sender, message);
-    }
-
-    pub(in crate::engine) fn handle_pool_output(
-        &mut self,
-        context: &mut Context,
-        job: JobDigest,
-        output: PoolOutput,
-    ) {
-        self.update_pool(context, job, |pool, context| {
-            pool.handle_output(context, output)
-        });
-    }
-
     /// Divides the open jobs' share of the memory budget among them, in the order of their
-    /// deadlines, which all parties share. Then runs their timers.
-    pub(in crate::engine) fn advance_open_jobs(&mut self, context: &mut Context) {
-        let sizes = (self.open_jobs.pools.values()).map(|(_, pool)| pool.get_sizes_bytes());
-        let stock_bytes = sizes.map(|(ready, corrections)| ready + corrections).sum();
-        let mut limit_bytes = self.resources.memory.update_stock(stock_bytes);
-        let mut pools = Vec::from_iter(self.open_jobs.pools.values_mut());
+    /// deadlines, which all parties share. Then runs their timers. Returns the jobs that start dealing.
+    pub(crate) fn advance_pools(&mut self, context: &mut JobContext) -> Vec<JobDigest> {
+        let sizes = (self.pools.values()).map(|(_, pool)| pool.get_sizes_bytes());
+        let size_bytes = sizes.map(|(ready, corrections)| ready + corrections).sum();
+        let mut limit_bytes = context.engine.memory.update_open_pools(size_bytes);
+        let mut pools = Vec::from_iter(self.pools.values_mut());
         pools.sort_by_key(|(open_job, _)| open_job.deadline);
         let (mut started_jobs, mut may_forecast) = (Vec::new(), true);
         for (open_job, pool) in pools {
-            let was_empty = pool.window.is_empty();
-            pool.handle_tick(&mut self.resources.extend_context(context));
-            pool.advance_open_epoch(&mut self.resources.extend_context(context));
+            let was_empty = pool.state.window.get_segments().is_empty();
+            pool.handle_tick(context);
+            advance_open_epoch(pool, context);
             // A due job ranks by the time when it became due, which has passed.
             let consumer = Consumer {
                 rank: open_job.deadline.0,
-                is_admitted: !self.resources.memory.has_waiting_stage(),
+                is_admitted: !context.engine.memory.has_waiting_stage(),
                 attempt: pool.get_open_attempt(),
                 may_claim: pool.open_epoch.may_claim(),
                 members: context.peers,
                 limit_bytes: Some(limit_bytes),
                 ..Consumer::default()
             };
-            pool.advance_state(&mut self.resources.extend_context(context), consumer);
-            limit_bytes -= pool.reserved_bytes;
-            if was_empty && !pool.window.is_empty() {
+            pool.advance_state(context, consumer);
+            limit_bytes -= pool.get_reserved_bytes();
+            if was_empty && !pool.state.window.get_segments().is_empty() {
                 started_jobs.push(open_job.job);
             }
             if pool.forecast_count == 0
@@ -256,34 +137,79 @@ impl Engine {
                 });
             }
         }
-        for job in started_jobs {
-            self.dispatch_early_messages(context, PlanDigest(job.0));
-        }
+        started_jobs
     }
+}
 
-    fn find_pool(&mut self, job: JobDigest) -> Option<&mut SegmentPool> {
-        match self.open_jobs.plans.get(&job) {
-            Some((_, plan)) => self.scheduler.get_job_mut(*plan)?.mode.get_pool_mut(),
-            None => Some(&mut self.open_jobs.pools.get_mut(&job)?.1),
-        }
+/// Moves the open job to the next attempt if a party cannot obtain its claimed segments.
+fn advance_open_epoch(pool: &mut SegmentPool, context: &mut JobContext) {
+    let Some(continuity) = pool.get_continuity() else {
+        return;
+    };
+    let (attempt, parameters) = (pool.open_epoch.get_attempt(), context.parameters);
+    let state = &pool.state;
+    let claimed_entries = (state.list_own_claims(0..MAX_STAGE_COUNT))
+        .filter(|_| state.consumer.attempt == attempt)
+        .filter_map(|id| state.entries.get(&id));
+    let observation = Observation {
+        now: context.now,
+        parameters,
+        party: context.party,
+        responsive_parties: context.get_responsive_parties(),
+        missing_dealers: claimed_entries
+            .flat_map(|entry| entry.get_missing_dealers().iter())
+            .collect(),
+        is_outdated: state.claims.continuity.is_outdated(attempt),
+        is_admitted: state.consumer.is_admitted,
+    };
+    if let Some(report) = pool.open_epoch.poll_report(observation) {
+        let peers = context.responsive_peers;
+        state.send_control(context, peers, PoolBody::OpenReport(report));
     }
+    if let Some(attempt) = pool.open_epoch.poll_proposal(parameters.get_quorum_size()) {
+        tracing::info!(job = ?state.job, attempt = attempt.0, "epoch started before due");
+        let position = None;
+        context.push_event(Decision::Base { attempt, position }.to_proposal(state.job, continuity));
+    }
+}
 
-    /// Applies `change` to the pool of `job`, if it exists. That of an open job advances on the
-    /// next tick.
-    fn update_pool(
-        &mut self,
-        context: &mut Context,
-        job: JobDigest,
-        change: impl FnOnce(&mut SegmentPool, &mut JobContext),
-    ) {
-        if let Some((_, pool)) = self.open_jobs.pools.get_mut(&job) {
-            change(pool, &mut self.resources.extend_context(context));
-        } else if let Some(&(_, plan)) = self.open_jobs.plans.get(&job) {
-            self.update_job(context, plan, |job, context| {
-                if let Some(pool) = job.mode.get_pool_mut() {
-                    change(pool, context);
-                }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::dealt::pool::fixture::{CONTINUITY, JOB, run_pool_test};
+    use crate::engine::tests::tentative_plan::{Mode, build_assignment};
+    use crate::engine::{Attempt, DealtSource};
+
+    #[test]
+    fn pool_moves_to_a_plan_and_back_with_its_state() {
+        run_pool_test(|state, context| {
+            let keys = state.keys.clone();
+            let assignment = build_assignment(
+                Mode::Dealt,
+                std::sync::Arc::new(DealtSource(keys.clone(), JOB)),
+            );
+            let (mut jobs, mut pool) = (OpenJobs::default(), SegmentPool::new(JOB, keys.clone()));
+            assert_eq!(jobs.set_continuity(CONTINUITY), []);
+            jobs.create_pool(OpenJob {
+                job: JOB,
+                opening_time: context.now,
+                deadline: context.now,
+                program: assignment.program,
+                program_context: assignment.program_context,
+                keys,
             });
-        }
+            jobs.get_pool_mut(JOB)
+                .unwrap()
+                .update_open_job(Attempt(2), false);
+
+            jobs.hand_over_pool(&mut pool, assignment.plan);
+            assert_eq!(pool.get_continuity(), Some(CONTINUITY));
+            assert_eq!(jobs.get_plan(JOB), Some(assignment.plan));
+            assert!(jobs.get_pool_mut(JOB).is_none());
+
+            jobs.return_pool(&mut pool);
+            assert_eq!(jobs.get_plan(JOB), None);
+            assert_eq!(jobs.get_attempt_state(JOB).attempt, 2);
+        });
     }
 }
