@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use quorate_api::request::Response;
 pub(crate) use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
+use quorate_types::ids::{ClientId, PartyId, PartySet};
 
-use crate::ids::{ClientId, PartyId, PartySet};
 use crate::storage::{BlobName, RecordKey, WriteId};
 
 /// Declares the enums that have one variant per component, so that this module and the components

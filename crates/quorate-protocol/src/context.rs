@@ -1,9 +1,10 @@
 //! What every module of a party receives with an event.
 
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
 use crate::action::Outbox;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::{PeerView, WallClock};
-use crate::time::Timestamp;
 
 /// The environment of one event.
 pub(crate) struct Context<'a> {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use quorate_api::plan::{Closing, Plan};
 use quorate_api::specification::JobInstance;
+use quorate_types::ids::PlanDigest;
 
 pub(crate) use self::slot::{Candidate, Certainty, ProposalState, Slot};
-use crate::ids::PlanDigest;
 
 /// Names a plan whose closing and slots are all decided. No other plan of its job can be decided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

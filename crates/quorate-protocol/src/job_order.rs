@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use quorate_circuit::Program;
-
-use crate::ids::JobDigest;
-use crate::time::Timestamp;
+use quorate_types::ids::JobDigest;
+use quorate_types::time::Timestamp;
 
 /// How long after its deadline the work for an open job ranks, which is after every due job.
 const RANK_DELAY: Duration = Duration::from_secs(24 * 3600);
@@ -64,7 +63,7 @@ impl JobPosition {
     pub(crate) fn from_index(index: u8) -> Self {
         Self {
             priority: Priority::Due(Timestamp(index.into())),
-            job: JobDigest(crate::ids::Digest([index; 32])),
+            job: JobDigest(quorate_types::ids::Digest([index; 32])),
         }
     }
 }

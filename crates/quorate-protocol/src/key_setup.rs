@@ -15,19 +15,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::sealed_seeds::{SealedSeeds, SeedError, Seeds};
 use quorate_math::{PrssError, PrssKeys, Subset, list_held_subsets};
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
+use quorate_types::roster::{Roster, SignatureError};
+use quorate_types::signed::{Signable, Signed};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::entropy::Entropy;
-use crate::identity::Identity;
-use crate::ids::{Digest, PartyId, PartySet, encode_value};
 use crate::peers::timeouts::KEY_SETUP_RETRY_INTERVAL;
 use crate::retry::ProposerDelay;
-use crate::roster::{Roster, SignatureError};
-use crate::sealed_seeds::{SealedSeeds, SeedError, Seeds};
-use crate::signed::{Signable, Signed};
-use crate::time::Timestamp;
 
 /// A party collects after this delay per responsive party with a lower index, which keeps
 /// proposals from competing.

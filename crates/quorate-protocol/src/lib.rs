@@ -24,6 +24,3 @@ mod runs;
 mod service;
 pub mod storage;
 pub mod transfer;
-
-use quorate_api::{bundle, sealed_seeds};
-use quorate_types::{entropy, identity, ids, roster, sealing, signed, time};

@@ -1,17 +1,18 @@
 //! The envelopes of all components' messages and task outputs, and the frames between parties.
 
 use bytes::Bytes;
+use quorate_api::transfer;
+use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::action::{AllComponents, Delivery, Envelopes};
 use crate::directory::{Announcement, ComparedLists, DecodedProgram};
-use crate::ids::{PartyId, encode_value};
 use crate::inputs::{InputOutput, RepairMessage};
 use crate::peers::LinkReport;
 use crate::runs::LostInputs;
 use crate::service::{RelayMessage, ServiceOutput};
-use crate::time::Timestamp;
-use crate::{content, engine, key_setup, preparation, register, transfer};
+use crate::{content, engine, key_setup, preparation, register};
 
 /// The first byte of a frame.
 const FORMAT_VERSION: u8 = 1;
@@ -186,8 +187,9 @@ impl Message {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::{Digest, PlanDigest};
+
     use super::*;
-    use crate::ids::{Digest, PlanDigest};
 
     #[test]
     fn frame_matches_snapshot_and_carries_the_payload() {

@@ -8,27 +8,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::request::Request;
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Attempt, ClientId, Digest, PartyId, PartySet, PlanDigest};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 use serde::Serialize;
 
 use self::components::Components;
 use crate::action::{Action, Delivery, Outbox, TaskOutput};
 use crate::context::Context;
 use crate::dealing::SegmentId;
+use crate::directory::DirectoryConfig;
 pub use crate::directory::SeriesOutcomes;
-use crate::directory::{DirectoryConfig, Request};
 use crate::engine::{EngineConfig, EngineStatistics};
-use crate::entropy::Entropy;
-use crate::identity::Identity;
-use crate::ids::{Attempt, ClientId, Digest, PartyId, PartySet, PlanDigest};
 use crate::message::{Forward, Message};
 use crate::peers::timeouts::FREEZE_GRACE_PERIOD;
-use crate::peers::{ClockMonitor, ClockOffset};
-use crate::peers::{ReportOrder, Router};
+use crate::peers::{ClockMonitor, ClockOffset, ReportOrder, Router};
 use crate::read_retries::ReadRetries;
-use crate::roster::Roster;
 use crate::service::Requester;
 use crate::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
-use crate::time::Timestamp;
 
 /// Who a party is and how it is tuned.
 #[derive(Clone)]
@@ -182,7 +182,7 @@ impl Party {
         self.clocks.set_host_offset(offset);
     }
 
-    /// Runs the timers. Call it every [`crate::time::TICK_INTERVAL`].
+    /// Runs the timers. Call it every [`quorate_types::time::TICK_INTERVAL`].
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.advance_time(now);
         self.timers_resume_at.take_if(|time| now >= *time);

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::time::Timestamp;
+
 use crate::action::{Action, Outbox};
 use crate::peers::timeouts::READ_RETRY_DELAYS;
 use crate::retry::Backoff;
 use crate::storage::{BlobName, ReadError, ReadResult};
-use crate::time::Timestamp;
 
 #[derive(Default)]
 struct Retry {
@@ -42,8 +43,9 @@ impl ReadRetries {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::Digest;
+
     use super::*;
-    use crate::ids::Digest;
 
     #[test]
     fn a_failed_read_is_repeated_once_per_failure_until_it_has_a_final_result() {

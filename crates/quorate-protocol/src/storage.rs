@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub use quorate_api::write_error::WriteError;
-
-use crate::ids::{Digest, PlanDigest};
+use quorate_types::ids::{Digest, PlanDigest};
 
 /// Identifies a write until `Party::handle_written` reports its outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

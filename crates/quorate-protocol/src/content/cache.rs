@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-
-use crate::ids::Digest;
-use crate::time::Timestamp;
+use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
 
 const LIFETIME: Duration = Duration::from_secs(3);
 /// A single blob may exceed this.

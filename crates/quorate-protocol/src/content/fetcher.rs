@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::lane::{Lane, QueueKey};
 use super::sources::Sources;
 use super::{ContentId, Message, PartialData, RequestStart, Urgency};
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
 use crate::peers::timeouts::RESERVED_LINK_TIMEOUT;
-use crate::time::Timestamp;
 
 const MAX_JOB_BYTES: u64 = 64 << 20;
 const INITIAL_JOB_WINDOW_BYTES: u64 = 12 << 20;

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use quorate_types::ids::{Digest, PartyId, PartySet};
+
 use super::{RequestWindow, Urgency};
-use crate::ids::{Digest, PartyId, PartySet};
 
 const MAX_REQUEST_COUNT: usize = 512;
 /// If this party's own link is slow, every window becomes minimal, and this bounds their sum.

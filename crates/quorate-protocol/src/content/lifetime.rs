@@ -1,11 +1,12 @@
 //! How long a blob is kept: references, pins and the sweep.
 
+use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
+
 use super::{Content, ContentId, Event, FileState, Urgency};
 use crate::action::Action;
 use crate::context::Context;
-use crate::ids::Digest;
 use crate::storage::BlobName;
-use crate::time::Timestamp;
 
 impl Content {
     /// Makes the party hold the blob. If it is missing at `repair_at`, it is fetched.

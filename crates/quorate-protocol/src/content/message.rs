@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use serde::{Deserialize, Serialize};
 
 use super::fetcher::MAX_REQUEST_CHUNK_COUNT;
 use super::{count_chunks, get_byte_range};
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
 
 /// Why a blob is fetched. The lowest value is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

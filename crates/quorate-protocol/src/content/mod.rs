@@ -19,25 +19,25 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub(crate) use quorate_api::content_id::ContentId;
+use quorate_api::content_id::ContentId;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::time::Timestamp;
 
 pub(crate) use self::cache::BlobCache;
 use self::fetcher::Fetcher;
 pub use self::message::Message;
 use self::message::PeerRequest;
-pub(crate) use self::message::Urgency;
-pub(crate) use self::message::cancel_chunks;
+pub(crate) use self::message::{Urgency, cancel_chunks};
 pub(crate) use self::sources::LOSS_ROUND_COUNT;
 use crate::action::Action;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId};
 use crate::peers::timeouts::BLOB_WRITE_RETRY_DELAY;
-pub(crate) use crate::retry::{CHUNK_BYTES, PartialData, count_chunks, get_byte_range};
-pub(crate) use crate::retry::{RequestStart, RequestWindow};
+pub(crate) use crate::retry::{
+    CHUNK_BYTES, PartialData, RequestStart, RequestWindow, count_chunks, get_byte_range,
+};
 use crate::storage::{
     BlobName, DiskCondition, ReadError, ReadResult, StoredState, WriteError, WriteId,
 };
-use crate::time::Timestamp;
 
 /// One stored blob is read per interval, so that corruption is found before the blob is needed.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use quorate_types::ids::{PartyId, PartySet};
+
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::FETCH_RETRY_DELAYS;
 use crate::retry::Backoff;
 

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use quorate_types::ids::PartySet;
+use quorate_types::time::TICK_INTERVAL;
+
 use super::*;
 use crate::action;
 use crate::action::Outbox;
-use crate::ids::PartySet;
-use crate::time::TICK_INTERVAL;
 
 struct Harness {
     content: Content,

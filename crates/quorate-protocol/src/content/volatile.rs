@@ -1,11 +1,11 @@
 //! Blobs that are held in memory only. They are never written, and never count as missing.
 
 use bytes::Bytes;
+use quorate_types::ids::{Digest, PartySet};
 
 use super::{Content, ContentId, Urgency};
 use crate::action::Action;
 use crate::context::Context;
-use crate::ids::{Digest, PartySet};
 
 impl Content {
     /// Serves `data`, whose hash is `digest`, to peers until [`Self::drop_volatile_blob`].

@@ -6,8 +6,6 @@ mod replacement;
 mod section;
 mod segment;
 
-pub(crate) use quorate_api::dealt_bundle::{DealtBundle, DealtHeader, DealtPart};
-pub(crate) use quorate_api::pairwise_keys::PairwiseKeys;
 pub use recovery::ShareRecovery;
 pub(crate) use replacement::ReplacementTimer;
 pub use section::Section;

@@ -8,12 +8,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::machine::Buffer;
 use quorate_math::{Field, SharingParameters, compute_lagrange_coefficients};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use serde::Serialize;
-
-use super::PairwiseKeys;
-use crate::ids::{Digest, PartyId, PartySet};
 
 const TILE_BYTES: usize = 4096;
 

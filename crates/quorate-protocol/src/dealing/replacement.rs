@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::time::{Timestamp, scale_timeout};
+use quorate_types::time::{Timestamp, scale_timeout};
 
 /// Exceeds a reconnect, and a restart of a dealer's process.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);

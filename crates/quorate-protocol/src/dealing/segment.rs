@@ -12,15 +12,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::machine::Buffer;
 use quorate_math::{
     Dealing, Field, Keystream, SharingKind, SharingParameters, extract_sharings, unpack_bits,
 };
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{PairwiseKeys, Section};
-use crate::ids::{Digest, JobDigest, PartyId, PartySet};
+use super::Section;
 use crate::register::ContinuityValue;
 
 /// The sections of a segment.

@@ -107,12 +107,12 @@ mod tests {
     use quorate_api::plan::Closing;
     use quorate_circuit::Program;
     use quorate_circuit::report::ReportParameters;
+    use quorate_types::ids::encode_value;
 
     use super::*;
     use crate::action::{Action, Outbox};
     use crate::directory::DecodedProgram;
     use crate::directory::fixture::{create_context, create_resources, decide_plan, get_job_id};
-    use crate::ids::encode_value;
     use crate::register::tests::cluster::Cluster;
 
     const DELAY: Duration = Duration::from_secs(60);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
@@ -14,7 +15,7 @@ use super::archive::{ArchiveEntry, PlanSummary, decode_versioned, encode_version
 use super::list_changes::iter_carried_lists;
 use super::{Directory, Job, JobRegisters};
 use crate::action::CLIENT_PRIORITY;
-use crate::content::{Content, ContentId};
+use crate::content::Content;
 use crate::context::Context;
 
 impl Directory {

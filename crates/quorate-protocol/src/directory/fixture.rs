@@ -5,25 +5,24 @@ use std::sync::Arc;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, SlotValue};
 use quorate_math::SharingParameters;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{PartyId, PartySet, encode_value};
+use quorate_types::roster::Roster;
+use rand::SeedableRng;
 use serde::Serialize;
 
+use super::tests::build_plan;
 use super::{Directory, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::action::Outbox;
 use crate::content::Content;
 use crate::context::Context;
 use crate::engine::{Engine, EngineConfig};
-use crate::identity::Identity;
-use crate::ids::{PartyId, PartySet, encode_value};
 use crate::inputs::MaskedInputs;
 use crate::peers::WallClock;
 use crate::preparation::{MaskedBundles, Preparations};
 use crate::register::Registers;
-use crate::roster::Roster;
 use crate::runs::Resources;
 use crate::storage::StoredState;
-use rand::SeedableRng;
-
-use super::tests::build_plan;
 
 pub(crate) fn get_job_id() -> JobId {
     build_plan().job.get_id()

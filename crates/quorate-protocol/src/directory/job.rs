@@ -4,21 +4,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, SlotValue};
 use quorate_api::specification::{JobInstance, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportSet, SetReport};
+use quorate_types::ids::{Digest, JobDigest, MemberId, PartyId};
+use quorate_types::time::Timestamp;
 
 use super::JobRegister;
 use super::archive::JobRecord;
-use crate::content::{Content, ContentId};
+use crate::content::Content;
 use crate::context::Context;
 use crate::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
-use crate::ids::{Digest, JobDigest, MemberId, PartyId};
 use crate::peers::timeouts::REPAIR_DELAY;
 use crate::preparation::{Claim, PreparedProgram};
-use crate::time::Timestamp;
 
 /// The lifecycle of a job at one party. A job only moves to a later variant.
 #[derive(Clone)]

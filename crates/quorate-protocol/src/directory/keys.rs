@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::plan::JobFailure;
 use quorate_math::PrssKeys;
+use quorate_types::ids::PartyId;
+use quorate_types::time::Timestamp;
 
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::ids::PartyId;
-use crate::key_setup::{self, KeySetup, Output};
+use crate::key_setup::{
+    KeySetup, Output, {self},
+};
 use crate::register::{RegisterKey, Registers};
-use crate::time::Timestamp;
-use quorate_api::plan::JobFailure;
 
 const GROUP_PREFIX: &[u8] = b"k";
 

@@ -8,7 +8,8 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
 use quorate_api::request::AmendmentProposal;
 use quorate_api::specification::{JobInstance, Origin};
-
+use quorate_types::ids::encode_value;
+use quorate_types::time::Timestamp;
 use serde::Serialize;
 
 use super::amendments::{encode_closing, read_amendments};
@@ -19,9 +20,7 @@ use crate::action::CLIENT_PRIORITY;
 use crate::content::Content;
 use crate::context::Context;
 use crate::decided_plan::Certainty;
-use crate::ids::encode_value;
 use crate::register::{RegisterKey, Registers};
-use crate::time::Timestamp;
 
 impl Directory {
     pub(super) fn record_value(

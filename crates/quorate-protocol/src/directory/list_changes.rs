@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::list_change::{InputRows, ListChange};
 use quorate_api::names::get_member_name;
@@ -11,11 +12,11 @@ use quorate_api::plan::{JobFailure, Plan};
 use quorate_circuit::Program;
 use quorate_circuit::report::RowMap;
 use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
 
 use crate::action::CLIENT_PRIORITY;
-use crate::content::{Content, ContentId};
+use crate::content::Content;
 use crate::context::Context;
-use crate::roster::Roster;
 
 /// By bank, the map from the rows of its input to those of the job.
 pub(crate) type InputMaps = BTreeMap<usize, Arc<RowMap>>;
@@ -165,10 +166,11 @@ pub(super) fn iter_carried_lists(plan: &Plan) -> impl Iterator<Item = ContentId>
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::encode_value;
+
     use super::*;
     use crate::action::{Action, Outbox};
     use crate::directory::fixture::{create_context, create_resources, get_job_id};
-    use crate::ids::encode_value;
     use crate::message::TaskOutput;
 
     fn encode_list(ids: &[&str]) -> Bytes {

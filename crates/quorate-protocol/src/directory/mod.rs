@@ -28,6 +28,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use self::amendments::ChainEnds;
@@ -40,29 +43,22 @@ use self::history::History;
 pub use self::history::SeriesOutcomes;
 pub(crate) use self::job::Job;
 use self::job_id::GROUP_PREFIX;
-pub(crate) use self::job_id::JobId;
 pub(crate) use self::job_id::{
-    FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, JobRegister, JobRegisters,
+    FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, JobId, JobRegister, JobRegisters,
 };
 pub(crate) use self::keys::KeyEpochs;
 pub(crate) use self::lifecycle::ProposalKind;
-pub(crate) use self::list_changes::ComparedLists;
-pub(crate) use self::list_changes::InputMaps;
 use self::list_changes::ListChanges;
+pub(crate) use self::list_changes::{ComparedLists, InputMaps};
 pub(crate) use self::programs::DecodedProgram;
 use self::programs::ProgramLoads;
 use self::retained_blobs::RetainedBlobs;
-
 pub(crate) use self::retention::Retention;
 use crate::content::Content;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::key_setup;
 use crate::preparation::{BundleScheme, PreparedProgram};
 use crate::register::{RegisterEvent, Registers};
-use crate::roster::Roster;
-use crate::time::Timestamp;
-pub(crate) use quorate_api::request::Request;
 
 /// The settings of a directory. All parties of a cluster should use the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::specification::decode_table;
 use quorate_circuit::Program;
+use quorate_types::ids::{Digest, JobDigest, encode_value};
+use quorate_types::roster::Roster;
 
 use super::Job;
 use crate::action::CLIENT_PRIORITY;
 use crate::context::Context;
-use crate::ids::{Digest, JobDigest, encode_value};
-use crate::roster::Roster;
 
 /// The program of the jobs with these IDs and digests, or why it is invalid.
 pub struct DecodedProgram(

@@ -11,17 +11,17 @@ use quorate_api::plan::{Closing, JobFailure, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::{Definition, JobInstance};
 use quorate_math::PrssKeys;
+use quorate_types::ids::Digest;
+use quorate_types::roster::Roster;
+use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
 
 use super::amendments::read_amendments;
 use super::retention::Tombstone;
 use super::{Archive, Directory, History, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::context::Context;
-use crate::ids::Digest;
 use crate::preparation::Claim;
 use crate::register::Registers;
-use crate::roster::Roster;
-use crate::signed::Signed;
-use crate::time::Timestamp;
 
 /// How much earlier than its timer tolerance an occurrence accepts inputs, for clock differences.
 const OPENING_TOLERANCE: Duration = Duration::from_secs(5);

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use quorate_api::plan::Closing;
+use quorate_types::ids::{PartyId, PlanDigest};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::announcements::{
@@ -15,10 +17,8 @@ use super::{Directory, Job, JobRegisters};
 use crate::action::Delivery;
 use crate::content::Content;
 use crate::context::Context;
-use crate::ids::{PartyId, PlanDigest};
 use crate::peers::ClockOffset;
 use crate::storage::{BlobName, StoredState};
-use crate::time::Timestamp;
 
 /// How long a party must have been part of a quorum before it deletes anything, and how long a blob
 /// outlives its last reference. Both give late decisions time to arrive.

@@ -1,21 +1,21 @@
 //! Job IDs, and snapshots of the formats that are stored in registers or signed.
 
 use bytes::Bytes;
-use quorate_api::plan::{BundleId, Closing, InputRecord, JobFailure, Plan};
+use quorate_api::content_id::ContentId;
+use quorate_api::plan::{BundleId, Closing, InputRecord, JobFailure, Plan, SlotValue};
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{InputProposal, RequestBody, Response, ResponseBody, SlotStatus};
+use quorate_api::request::{
+    InputProposal, Request, RequestBody, Response, ResponseBody, SlotStatus,
+};
 use quorate_api::specification::{Definition, JobInstance, Recipient, Series, Specification};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{MemberId, PartySet, encode_value};
+use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
 
 use super::job_id::{JobRegister, JobRegisters};
 use super::retention::Tombstone;
 use super::*;
-use crate::content::ContentId;
-use crate::identity::Identity;
-use crate::ids::PartySet;
-use crate::ids::{MemberId, encode_value};
-use crate::signed::Signed;
-use crate::time::Timestamp;
-use quorate_api::plan::SlotValue;
 
 fn build_series() -> Series {
     Series::new(Duration::from_secs(3600), Duration::from_secs(7200))
@@ -34,7 +34,7 @@ pub(super) fn build_plan() -> Plan {
             member: MemberId(4),
             view: 1,
         }],
-        suppliers: (0..2).map(crate::ids::PartyId).collect(),
+        suppliers: (0..2).map(quorate_types::ids::PartyId).collect(),
         deadline: Duration::from_secs(600),
         min_bank_count: 3,
         currency: Some("EUR".to_owned()),
@@ -140,9 +140,9 @@ fn requests_and_responses_keep_their_format() {
     let requests = [
         RequestBody::Withdraw,
         RequestBody::Transfer(Box::new(quorate_api::transfer::TransferRange {
-            id: crate::transfer::TransferId {
+            id: quorate_api::transfer::TransferId {
                 header: Digest([0x11; 32]),
-                bank: crate::ids::PartyId(2),
+                bank: quorate_types::ids::PartyId(2),
                 job: job.clone(),
             },
             size_bytes: 9,
@@ -207,7 +207,7 @@ fn a_party_accepts_a_program_only_with_its_own_recipients_and_suppliers() {
 
     let parameters = quorate_math::SharingParameters::new(3, 1).unwrap();
     let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    let (roster, _) = crate::roster::Roster::generate_local(parameters, rng);
+    let (roster, _) = quorate_types::roster::Roster::generate_local(parameters, rng);
     let encode_program = |banks: [&str; 3]| {
         let mut builder = ProgramBuilder::new(banks);
         let array = builder
@@ -225,7 +225,9 @@ fn a_party_accepts_a_program_only_with_its_own_recipients_and_suppliers() {
                 member: MemberId(member),
                 view,
             }],
-            suppliers: [crate::ids::PartyId(supplier)].into_iter().collect(),
+            suppliers: [quorate_types::ids::PartyId(supplier)]
+                .into_iter()
+                .collect(),
             ..build_plan().job.get_specification().clone()
         };
         specification

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorate_types::ids::PlanDigest;
+use quorate_types::time::Timestamp;
+
 use super::progress::Progress;
-use crate::ids::PlanDigest;
 use crate::peers::timeouts::FULL_ANNOUNCEMENT_INTERVAL;
-use crate::time::Timestamp;
 
 /// A standby repeats its progress this many times less often, because its link may be slow.
 const STANDBY_INTERVAL_FACTOR: u32 = 5;
@@ -75,9 +76,10 @@ impl Announcer {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::Digest;
+
     use super::*;
     use crate::engine::Attempt;
-    use crate::ids::Digest;
 
     /// Returns whether each `(attempt, layer)` is announced, at one tick per millisecond.
     fn announce_states<const N: usize>(states: [(u32, u32); N]) -> [bool; N] {

@@ -3,20 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::stage::InputId;
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::Field;
+use quorate_types::ids::{Attempt, Digest, JobDigest, PartyId, PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::Outcome;
-use super::RandomnessSource;
 use super::snapshot::Snapshot;
-use crate::dealing::PairwiseKeys;
+use super::{Outcome, RandomnessSource};
 use crate::decided_plan::DecidedPlan;
 use crate::evaluation::JobRandomness;
-use crate::ids::{Attempt, Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::job_order::JobPosition;
-use crate::time::Timestamp;
 
 /// A job that is due, or the preparation of a job.
 #[derive(Clone)]

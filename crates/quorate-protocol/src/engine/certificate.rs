@@ -4,6 +4,9 @@
 use std::collections::BTreeMap;
 
 use quorate_math::{Field, SharingParameters, check_degree};
+use quorate_types::identity::{Identity, Signature};
+use quorate_types::ids::{Digest, MemberId, PartyId, PlanDigest};
+use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::Assignment;
@@ -11,9 +14,6 @@ use super::attempt::Attempt;
 use super::error::AttemptError;
 use super::withheld::Withheld;
 use crate::evaluation::{CheckShare, StateShare, verify_check};
-use crate::identity::{Identity, Signature};
-use crate::ids::{Digest, MemberId, PartyId, PlanDigest};
-use crate::roster::Roster;
 
 const SIGNATURE_CONTEXT: &str = "quorate v1 check vote";
 

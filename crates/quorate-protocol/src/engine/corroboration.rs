@@ -4,8 +4,7 @@
 //! the other parties are too few to complete the work that it would end.
 
 use quorate_math::SharingParameters;
-
-use crate::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 
 /// The rule for one set of responsive parties.
 #[derive(Clone, Copy)]

@@ -1,6 +1,7 @@
 //! Passes ticks, messages, storage outcomes and task outputs to the jobs that they concern.
 
 use bytes::Bytes;
+use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 
 use super::dealt::{Decision, PoolBody, SegmentPool};
 use super::job::Job;
@@ -11,7 +12,6 @@ use super::task::Output;
 use super::{Body, Engine, Message, PieceKind, TaskOutput, list_snapshot_names};
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use crate::storage::{ReadResult, WriteError, WriteId};
 
 /// The most jobs in one progress message.

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use quorate_types::ids::{PartyId, PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
+
 use super::message::Message;
-use crate::ids::{PartyId, PartySet, PlanDigest};
 use crate::peers::timeouts::EARLY_MESSAGE_LIFETIME;
-use crate::time::Timestamp;
 
 const MAX_SIZE_BYTES: usize = 128 << 20;
 /// What a message counts as besides its payload.
@@ -115,8 +116,9 @@ impl EarlyMessages {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::Digest;
+
     use super::*;
-    use crate::ids::Digest;
 
     #[test]
     fn messages_are_returned_once_unless_they_have_expired() {

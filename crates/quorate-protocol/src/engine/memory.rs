@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use quorate_types::ids::JobDigest;
+use quorate_types::time::Timestamp;
+
 use super::EngineConfig;
 use crate::evaluation::PreparedMasks;
-use crate::ids::JobDigest;
 use crate::job_order::{JobPosition, Priority};
-use crate::time::Timestamp;
 
 /// Work starts only within this limit, so that it is rarely discarded at the full budget.
 const START_PERCENT: usize = 88;

@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use quorate_math::Field;
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
@@ -10,9 +12,7 @@ use super::dealt::{PoolBody, RecoveryBody};
 use super::progress::Progress;
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::peers::LatencyRow;
-use crate::time::Timestamp;
 
 /// An engine message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]

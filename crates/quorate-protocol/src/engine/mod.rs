@@ -38,7 +38,12 @@ mod withheld;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::InputId;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartySet, PlanDigest};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 
 use self::announcer::Announcer;
 pub use self::api::{Assignment, EngineStatistics};
@@ -67,12 +72,7 @@ pub use self::withheld::Withheld;
 use crate::action::Action;
 use crate::context::Context;
 use crate::dealing::SegmentId;
-use crate::evaluation::InputShares;
-use crate::identity::Identity;
-use crate::ids::{Digest, PartySet, PlanDigest};
-use crate::roster::Roster;
 use crate::storage::{BlobName, StoredState};
-use crate::time::Timestamp;
 
 /// Runs the due jobs of one party.
 pub struct Engine {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
+use quorate_types::ids::{PartyId, PartySet};
 
 use super::attempt::Attempt;
 use super::dealt::{Decision, RecoveryBody, RecoveryOutput, SegmentPool};
@@ -15,7 +16,6 @@ use super::snapshot::CertifiedSnapshot;
 use super::task::SnapshotSource;
 use crate::context::Context;
 use crate::dealing::SegmentId;
-use crate::ids::{PartyId, PartySet};
 
 /// The constants of a mode.
 pub(crate) struct ModeProperties {

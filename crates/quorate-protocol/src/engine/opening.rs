@@ -17,11 +17,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_math::{ReedSolomon, SharingParameters, reconstruct_vector};
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::error::AttemptError;
 use super::message::{LayerHeader, PieceKind};
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 type Pieces = BTreeMap<PartyId, Bytes>;
 
@@ -340,11 +340,11 @@ fn convert_symbol(data: &Bytes, symbol: Cow<[u8]>) -> Bytes {
 #[cfg(test)]
 mod tests {
     use quorate_math::{Field, share_vector};
+    use quorate_types::ids::Digest;
     use rand::SeedableRng;
     use rand::seq::SliceRandom;
 
     use super::*;
-    use crate::ids::Digest;
 
     fn get_parameters() -> SharingParameters {
         SharingParameters::new(11, 3).unwrap()

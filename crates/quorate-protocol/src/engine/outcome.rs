@@ -7,13 +7,13 @@
 //! that no party abandons never uses the register.
 
 use bytes::Bytes;
+use quorate_types::ids::{Digest, PlanDigest};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::action::Outbox;
-use crate::ids::{Digest, PlanDigest};
 use crate::peers::timeouts::OUTCOME_RETRY_INTERVAL;
 use crate::storage::{RecordKey, StoredState, WriteId};
-use crate::time::Timestamp;
 
 /// The module's prefix and the kind of record. The plan follows.
 const RECORD_PREFIX: [u8; 2] = [b'e', b'a'];

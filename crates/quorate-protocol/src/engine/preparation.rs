@@ -7,14 +7,15 @@
 
 use std::sync::Arc;
 
+use quorate_types::ids::{Attempt, JobDigest, PlanDigest};
+use quorate_types::time::Timestamp;
+
 use super::dealt::SegmentPool;
 use super::{Assignment, Engine, PreparationGrant};
 use crate::context::Context;
 use crate::decided_plan::DecidedPlan;
-use crate::ids::{Attempt, JobDigest, PlanDigest};
 use crate::preparation::{AttemptState, Demand, Preparation, PreparationId};
 use crate::register::ContinuityValue;
-use crate::time::Timestamp;
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.

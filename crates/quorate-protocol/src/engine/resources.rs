@@ -5,6 +5,9 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use quorate_math::SharingParameters;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{PartySet, PlanDigest};
+use quorate_types::roster::Roster;
 
 use super::dealt::MaskChunk;
 use super::faults::FaultLocator;
@@ -13,11 +16,8 @@ use super::mode::ModeProperties;
 use super::wire_form::LinkLoad;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
 use crate::context::Context;
-use crate::identity::Identity;
-use crate::ids::{PartySet, PlanDigest};
 use crate::peers::{LatencyMatrix, PeerHealth};
 use crate::retry::RequestTable;
-use crate::roster::Roster;
 
 /// The settings, budgets and measurements that belong to no single job.
 pub(crate) struct Resources {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{Stage, Step};
 use quorate_math::SharingParameters;
+use quorate_types::ids::Digest;
 
 use super::error::AttemptError;
 use super::message::LayerHeader;
@@ -16,7 +17,6 @@ use super::withheld::Withheld;
 use super::{Assignment, EngineEvent};
 use crate::dealing::SegmentId;
 use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
-use crate::ids::Digest;
 
 /// The output of an executor's task.
 pub(crate) enum Evaluated {

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_types::ids::PlanDigest;
+use quorate_types::time::Timestamp;
+
 use super::job::Job;
 use super::mode::Transition;
 use super::resources::JobContext;
 use crate::context::Context;
-use crate::ids::PlanDigest;
-use crate::time::Timestamp;
 
 /// How much earlier than its due job a preparation ranks, in layers. It covers the preparation's
 /// own layers and size, so that the jobs with the most layers left go first.
@@ -168,6 +169,7 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use quorate_circuit::Phase;
+    use quorate_types::ids::Digest;
 
     use super::*;
     use crate::action::Action;
@@ -176,7 +178,6 @@ mod tests {
     use crate::engine::task::Output;
     use crate::engine::tests::components::run_test;
     use crate::engine::tests::tentative_plan::Mode;
-    use crate::ids::Digest;
     use crate::job_order::JobPosition;
     use crate::message::TaskOutput;
 

@@ -1,12 +1,13 @@
 //! The blobs in which a party stores the snapshots of a job. Each randomness mode has its own rules.
 
+use quorate_types::ids::PlanDigest;
+
 use super::attempt::Attempt;
 use super::job::PeerReports;
 use super::progress::Position;
 use super::resources::JobContext;
 use super::snapshot::CertifiedSnapshot;
 use crate::context::Context;
-use crate::ids::PlanDigest;
 
 /// Returns the digests in the blob names of a job's two slots. PRSS uses only the first. Each is
 /// the second name of the other.

@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::stage::VariableId;
+use quorate_types::ids::{Digest, PlanDigest, append_encoding, encode_value};
+use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
@@ -14,9 +16,7 @@ use super::certificate::Certificate;
 use super::progress::Position;
 use super::{Assignment, RandomnessSource};
 use crate::evaluation::{Checkpoint, MaskShares};
-use crate::ids::{Digest, PlanDigest, append_encoding, encode_value};
 use crate::preparation::PreparationId;
-use crate::roster::Roster;
 
 /// The first byte of an encoded snapshot without a preparation or a key digest, on disk and on the wire.
 const PLAIN_FORMAT_VERSION: u8 = 1;

@@ -1,6 +1,7 @@
 //! The part of a randomness mode that tasks use. It has keys and no state.
 
 use bytes::Bytes;
+use quorate_types::ids::Digest;
 
 use super::Assignment;
 use super::certificate::Certificate;
@@ -8,7 +9,6 @@ use super::mode::RandomnessMode;
 use super::slots::Slots;
 use super::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::evaluation::JobRandomness;
-use crate::ids::Digest;
 
 /// The keys from which a job's randomness is derived.
 pub(crate) trait RandomnessSource: Send + Sync {

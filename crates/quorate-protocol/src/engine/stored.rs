@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::PlanDigest;
+
 use super::job::{JobState, Summary, get_summary_key};
 use super::{RunState, RunStatus, list_snapshot_names};
-use crate::ids::PlanDigest;
 use crate::storage::{BlobName, StoredState};
 
 /// The names of the snapshots whose jobs are not started, each with the summary of a committed result.
@@ -68,10 +69,11 @@ impl StoredJobs {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::{Attempt, Digest, PartySet, encode_value};
+    use quorate_types::time::Timestamp;
+
     use super::*;
     use crate::engine::progress::Position;
-    use crate::ids::{Attempt, Digest, PartySet, encode_value};
-    use crate::time::Timestamp;
 
     #[test]
     fn snapshot_in_either_slot_is_finished_only_with_a_summary() {

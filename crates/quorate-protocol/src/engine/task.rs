@@ -1,6 +1,7 @@
 //! The outputs of the engine's compute tasks.
 
 use bytes::Bytes;
+use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 
 use super::EngineEvent;
 use super::attempt::Attempt;
@@ -13,7 +14,6 @@ use super::round::Evaluated;
 use super::snapshot::CertifiedSnapshot;
 use super::withheld::Withheld;
 use crate::context::Context;
-use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 
 /// The output of an engine task.
 pub struct TaskOutput(pub(super) Box<Output>);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::ids::PlanDigest;
+use quorate_types::ids::PlanDigest;
 
 /// In a degraded committee, the layers of all jobs are direct if that costs at most this many hops.
 const DEGRADED_HOP_COUNT: f64 = 2.0;
@@ -110,8 +110,9 @@ impl LinkLoad {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::Digest;
+
     use super::*;
-    use crate::ids::Digest;
 
     /// Returns the form of the job with `rank` among `job_count` jobs whose ranks count from zero.
     fn choose_form(job_count: u8, rank: u8, size_bytes: usize, sender_count: usize) -> WireForm {

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_api::input_shares::InputShares;
 use quorate_circuit::machine::{
     Backend, BitInput, BitShares, Buffer, CheckTerm, Secret, SecretSource, WireVector,
 };
 use quorate_circuit::stage::{Encoding, InputId, OpeningId, Stage, VariableId};
 use quorate_math::{Field, unpack_nibbles};
 
-use super::InputShares;
 use super::check::CheckAccumulator;
 use super::checkpoint::Checkpoint;
 use super::label::{Label, Purpose};

@@ -6,10 +6,10 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use quorate_circuit::machine::WireVector;
 use quorate_circuit::stage::VariableId;
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::label::Label;
-use crate::ids::Digest;
 
 /// The live state in masked form. Any party derives its shares from it, and it reveals nothing
 /// beyond `revealed`. The default is the state before the first stage.

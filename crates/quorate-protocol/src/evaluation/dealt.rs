@@ -8,13 +8,13 @@ use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{Encoding, Stage};
 use quorate_math::{Field, LinearHash, PrssKeys};
+use quorate_types::ids::{Attempt, Digest, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Checkpoint;
 use super::label::{Label, Purpose};
 use super::randomness::{ShareSource, Sharing, SourceProperties};
 use crate::dealing::{Demand, Segment, ShareParts};
-use crate::ids::{Attempt, Digest, encode_value};
 
 const HASH_BYTES: usize = LinearHash::OUTPUT_SIZE_BYTES;
 /// The opening index in the label of the mask that hides a [`StateShare`].

@@ -5,10 +5,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::input_shares::InputShares;
 use quorate_circuit::machine::{Machine, StageError, evaluate_view};
 use quorate_circuit::stage::{InputId, Operation, Release, Stage};
 
-use super::InputShares;
 use super::backend::{CheckpointShares, StageBackend};
 use super::check::{CheckAccumulator, CheckShare};
 use super::checkpoint::{Checkpoint, MaskedVariable};

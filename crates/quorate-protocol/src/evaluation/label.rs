@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::{Attempt, Digest};
 use serde::{Deserialize, Serialize};
-
-use crate::ids::{Attempt, Digest};
 
 /// Names the randomness of one opening. The key epoch and the plan are in the keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use parking_lot::Mutex;
 use quorate_circuit::machine::Buffer;
 use quorate_math::Field;
+use quorate_types::ids::PlanDigest;
 
 use super::label::Label;
-use crate::ids::PlanDigest;
 
 /// Everything that determines the shares of a mask, so that an entry is never stale.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -18,5 +18,4 @@ pub use dealt::{MaskShares, SegmentLayout};
 pub use evaluator::{EvaluationError, StageEvaluator, compute_release};
 pub(crate) use label::Label;
 pub(crate) use mask_cache::PreparedMasks;
-pub(crate) use quorate_api::input_shares::InputShares;
 pub use randomness::JobRandomness;

@@ -7,13 +7,13 @@ use parking_lot::Mutex;
 use quorate_circuit::machine::{BitShares, Buffer};
 use quorate_circuit::stage::RandomVector;
 use quorate_math::{Field, PrssKeys, Subset};
+use quorate_types::ids::{Attempt, PlanDigest, encode_value};
 
 use super::checkpoint::Checkpoint;
 use super::dealt::{DealtShares, MaskShares, SegmentLayout};
 use super::label::{Label, LabelRegistry, Purpose, StageIdentity};
 use super::mask_cache::{MaskCache, MaskKey, PreparedMasks};
 use crate::dealing::{Segment, ShareParts};
-use crate::ids::{Attempt, PlanDigest, encode_value};
 
 /// One party's shares of the randomness of one attempt, addressed by label. The evaluator gets
 /// randomness only through this type.

@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_api::dealt_bundle::DealtHeader;
+use quorate_api::dealt_bundle::{DealtHeader, DealtPart};
+use quorate_api::input_shares::InputShares;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::plan::InputRecord;
 use quorate_circuit::stage::InputId;
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -19,10 +22,7 @@ use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
 use super::{BlobRanks, BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
 use crate::content::{BlobCache, CHUNK_BYTES, Content, Urgency, cancel_chunks};
 use crate::context::Context;
-use crate::dealing::{DealtPart, PairwiseKeys};
 use crate::directory::{Directory, Job};
-use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::retry::Backoff;
 
 /// Names one sharing: a part of the input with this header.
@@ -376,10 +376,11 @@ impl DealtInputs {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::identity::Identity;
+
     use super::*;
     use crate::action::{Action, Outbox};
     use crate::directory::fixture::{create_context, create_resources};
-    use crate::identity::Identity;
     use crate::message::{DirectoryMessage, Message};
 
     const PART: PartId = PartId {

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use quorate_api::dealt_bundle::{DealtHeader, DealtPart};
 use quorate_math::SharingParameters;
+use quorate_types::ids::Digest;
 
 use crate::content::Content;
 use crate::context::Context;
-use crate::dealing::{DealtHeader, DealtPart};
-use crate::ids::Digest;
 
 /// Keeps the headers of ended jobs from delaying other reads after a start.
 const MAX_READ_COUNT_PER_TICK: usize = 256;

@@ -7,11 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-
-use crate::evaluation::InputShares;
-use crate::ids::Digest;
+use quorate_api::input_shares::InputShares;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::BundleId;
+use quorate_types::ids::Digest;
 
 /// Names the input of one bank to one job.
 pub(super) type InputKey = (JobId, usize);
@@ -125,11 +124,11 @@ impl ExpandedInputs {
 
 #[cfg(test)]
 mod tests {
+    use quorate_api::content_id::ContentId;
     use quorate_circuit::InputKind;
     use quorate_circuit::machine::WireVector;
 
     use super::*;
-    use crate::content::ContentId;
 
     const PART_SIZE_BYTES: u64 = 8;
 

@@ -4,9 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::input_shares::InputShares;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::InputRecord;
 use quorate_circuit::stage::InputId;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 
 use super::expanded::ExpandedInputs;
 use super::retries::InputRetries;
@@ -16,11 +21,6 @@ use crate::content::Content;
 use crate::context::Context;
 use crate::decided_plan::Certainty;
 use crate::directory::{Directory, Job};
-use crate::evaluation::InputShares;
-use crate::identity::Identity;
-use crate::ids::{Digest, PartyId, PlanDigest};
-use crate::roster::Roster;
-use crate::time::Timestamp;
 
 /// The shares that are derived early take at most this fraction of the memory budget.
 const EXPANSION_BUDGET_DIVISOR: usize = 10;

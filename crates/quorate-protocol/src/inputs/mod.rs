@@ -15,8 +15,12 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use bytes::Bytes;
+use quorate_api::bundle::BundleError;
+use quorate_api::input_shares::InputShares;
 use quorate_api::plan::{BundleId, InputRecord};
 use quorate_circuit::stage::InputId;
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
+use quorate_types::time::Timestamp;
 
 pub(crate) use self::dealt::DealtInputs;
 use self::expanded::Expansion;
@@ -24,14 +28,10 @@ pub(crate) use self::masked::MaskedInputs;
 pub(crate) use self::opener::BundleOpener;
 pub(crate) use self::share_repair::RepairMessage;
 use self::share_repair::RepairOutput;
-use crate::bundle::BundleError;
 use crate::content::Content;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
-use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::retry::Backoff;
-use crate::time::Timestamp;
 
 /// The engine's request for one input part.
 #[derive(Clone, Copy)]

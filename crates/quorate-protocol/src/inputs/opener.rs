@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::{InputKind, InputPart, Program};
-
-use crate::bundle::{BundleError, OpenedBundle, VerifiedHeader};
-use crate::evaluation::InputShares;
-use crate::identity::Identity;
-use crate::ids::{JobDigest, PartyId};
-use crate::roster::Roster;
+use quorate_api::bundle::{BundleError, OpenedBundle, VerifiedHeader};
+use quorate_api::input_shares::InputShares;
 use quorate_api::plan::BundleId;
+use quorate_circuit::{InputKind, InputPart, Program};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{JobDigest, PartyId};
+use quorate_types::roster::Roster;
 
 #[derive(Clone)]
 pub(crate) struct BundleOpener {

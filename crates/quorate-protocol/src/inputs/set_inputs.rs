@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use quorate_api::bundle::BundleError;
+use quorate_api::input_shares::InputShares;
 use quorate_api::job_id::JobId;
 use quorate_types::ids::{Digest, PlanDigest};
-
-use crate::evaluation::InputShares;
 
 /// The first task that needs the shares sets it.
 pub(super) type SharesCell = Arc<OnceLock<Result<InputShares, BundleError>>>;

@@ -1,13 +1,12 @@
-use quorate_circuit::stage::InputSource;
 use std::time::Duration;
 
-use quorate_circuit::stage::InputId;
+use quorate_api::bundle::BundleError;
+use quorate_circuit::stage::{InputId, InputSource};
+use quorate_types::ids::{Digest, PlanDigest};
 
 use super::{InputOutput, InputRequest};
 use crate::action::Outbox;
-use crate::bundle::BundleError;
 use crate::directory::fixture::{create_context, create_resources};
-use crate::ids::{Digest, PlanDigest};
 use crate::runs::Resources;
 
 #[test]

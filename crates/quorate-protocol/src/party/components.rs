@@ -4,20 +4,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quorate_api::job_id::JobId;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::request::RequestBody;
 use quorate_api::transfer::Strategy;
+use quorate_types::entropy::Entropy;
+use quorate_types::ids::PartyId;
 
 use super::{InvariantViolation, PartyConfig};
 use crate::action::TaskOutput;
-use crate::content::{self, Content};
+use crate::content::{
+    Content, {self},
+};
 use crate::context::Context;
-use crate::dealing::PairwiseKeys;
 use crate::directory::{Announcement, Archiver, Command, Directory, Job, KeyEpochs, Retention};
 use crate::engine::{
     DEALT_PROPERTIES, Engine, EngineEvent, ModeProperties, PRSS_PROPERTIES, list_snapshot_names,
 };
-use crate::entropy::Entropy;
-use crate::ids::PartyId;
 use crate::inputs::{DealtInputs, InputOutput, InputRequest, InputStore, MaskedInputs};
 use crate::key_setup::KeySetup;
 use crate::message::{DirectoryMessage, Message};

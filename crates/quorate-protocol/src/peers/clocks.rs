@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::PartyId;
-use crate::time::Timestamp;
+use quorate_types::ids::PartyId;
+use quorate_types::time::Timestamp;
 
 /// Two clocks agree if they differ by at most this, which includes the latency of a heartbeat.
 const AGREEMENT_TOLERANCE: Duration = Duration::from_secs(2);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
 use super::timeouts::{HopTimeout, INITIAL_HOP_TIME, MAX_HOP_TIME};
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 /// The weight of the old estimate, relative to one new sample.
 const SMOOTHING_WEIGHT: u32 = 7;

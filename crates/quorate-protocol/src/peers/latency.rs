@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 
 /// Coarse enough that jitter rarely changes an announcement.
 const UNIT: Duration = Duration::from_millis(10);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::time::Timestamp;
+use quorate_types::time::Timestamp;
 
 /// The baseline rises by this much per heartbeat, which is more than two clocks drift apart.
 const BASELINE_DRIFT_US: i64 = 200;

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::PartyId;
+use quorate_types::time::Timestamp;
+
 use super::timeouts::REPORT_ORDER_LIFETIME;
-use crate::ids::PartyId;
-use crate::time::Timestamp;
 
 /// The monotonic time of each peer in its latest report.
 #[derive(Default)]

@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::ClockOffset;
@@ -19,8 +21,6 @@ use super::timeouts::{
     INITIAL_ROUND_TRIP_TIME, MAX_SILENCE_EXTENSION, MIN_HEARTBEAT_INTERVAL, RECENT_PEER_DURATION,
     RELAY_DELAY, REPORT_ORDER_LIFETIME,
 };
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 const SILENT_INTERVAL_COUNT: u32 = 4;
 /// A working relay is replaced only by one whose round trip is shorter by a quarter and by this much.

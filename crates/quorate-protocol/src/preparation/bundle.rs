@@ -6,18 +6,19 @@
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use quorate_api::bundle::{Bundle, BundleError, VerifiedHeader};
+use quorate_api::content_id::ContentId;
+use quorate_api::dealt_bundle::{DealtBundle, DealtHeader};
+use quorate_api::input_shares::InputShares;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::{InputPart, Program};
 use quorate_math::{Field, PrssDealer};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
 use rand_chacha::ChaCha20Rng;
 
 use super::claim::Offer;
-use crate::bundle::{Bundle, BundleError, VerifiedHeader};
-use crate::content::ContentId;
-use crate::dealing::{DealtBundle, DealtHeader, PairwiseKeys};
-use crate::evaluation::InputShares;
-use crate::identity::Identity;
-use crate::ids::{Digest, PartyId};
-use crate::roster::Roster;
 
 /// One blob for all parties, or one for each.
 type Blobs = Vec<(ContentId, Bytes)>;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_api::content_id::ContentId;
+use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::InputId;
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use serde::{Deserialize, Serialize};
 
-use crate::content::ContentId;
-use crate::evaluation::InputShares;
-use crate::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use crate::register::ContinuityValue;
 
 /// Names one dealer's bundle.

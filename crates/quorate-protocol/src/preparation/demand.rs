@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use quorate_circuit::Program;
 use quorate_math::SharingParameters;
+use quorate_types::time::Timestamp;
 
 use super::bundle::BundleScheme;
 use super::claim::{Claim, PreparationId};
 use crate::content::Urgency;
 use crate::job_order::{JobPosition, Priority};
-use crate::time::Timestamp;
 
 impl Priority {
     /// That of a bundle which is needed only if another does not arrive.

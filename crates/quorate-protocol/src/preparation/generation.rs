@@ -4,20 +4,21 @@ use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::bundle::BundleError;
+use quorate_api::content_id::ContentId;
+use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::{InputId, InputSource};
+use quorate_types::entropy::Entropy;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::bundle::BundleCodec;
 use super::claim::{DealerInputs, Offer};
 use super::holdings::{Holding, Holdings};
 use super::spare_dealers::SpareDealers;
-use crate::bundle::BundleError;
-use crate::content::{Content, ContentId};
+use crate::content::Content;
 use crate::context::Context;
-use crate::entropy::Entropy;
-use crate::evaluation::InputShares;
-use crate::ids::{Digest, PartyId, PartySet};
 use crate::job_order::Priority;
-use crate::time::Timestamp;
 
 /// The output of a compute task of one generation.
 pub struct TaskOutput {

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use quorate_api::content_id::ContentId;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::{Timestamp, scale_timeout};
 use serde::{Deserialize, Serialize};
 
 use super::claim::Offer;
 use crate::action::Delivery;
-use crate::content::ContentId;
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
 use crate::peers::timeouts::{DEALING_REPEAT_INTERVAL, IDLE_REPEAT_INTERVAL};
-use crate::time::{Timestamp, scale_timeout};
 
 /// The most generations that are recorded for one peer.
 const MAX_GENERATION_COUNT: usize = 4096;

@@ -16,6 +16,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet};
+use quorate_types::roster::Roster;
+use quorate_types::time::{Timestamp, scale_timeout};
 
 use self::bundle::BundleCodec;
 pub(crate) use self::bundle::{BundleScheme, DealtBundles, MaskedBundles};
@@ -28,14 +34,9 @@ use self::holdings::Holdings;
 pub(crate) use self::holdings::Message;
 use crate::content::Content;
 use crate::context::Context;
-use crate::dealing::{PairwiseKeys, ReplacementTimer};
-use crate::entropy::Entropy;
-use crate::identity::Identity;
-use crate::ids::{Digest, JobDigest, PartyId, PartySet};
+use crate::dealing::ReplacementTimer;
 use crate::job_order::Priority;
 use crate::register::ContinuityValue;
-use crate::roster::Roster;
-use crate::time::{Timestamp, scale_timeout};
 
 /// Without an event, the demands are evaluated at this interval.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(100);

@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-
-use crate::time::{Timestamp, scale_timeout};
+use quorate_types::time::{Timestamp, scale_timeout};
 
 /// While a generation has no claim, one more party deals after each such interval.
 const SPARE_DEALER_INTERVAL: Duration = Duration::from_secs(2);

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 use rand::seq::IteratorRandom;
 
 use super::Registers;
@@ -10,9 +12,7 @@ use super::message::{Body, PullRequest, PullResponse, take_page};
 use super::records::RecordName;
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{PULL_INTERVAL, STREAM_TIMEOUT};
-use crate::time::Timestamp;
 
 /// Full pages stay off the control connection, where they would delay votes.
 const FULL_PAGE_DELIVERY: Delivery = Delivery::Bulk {

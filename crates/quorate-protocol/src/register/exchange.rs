@@ -1,5 +1,6 @@
 //! Sending and receiving messages under the incarnation vector.
 
+use quorate_types::ids::{PartyId, PartySet};
 use rand::Rng;
 
 use super::Registers;
@@ -8,7 +9,6 @@ use super::message::{Body, Message};
 use super::records::RecordName;
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet};
 
 impl Registers {
     /// Handles a message from the party `from`.

@@ -5,9 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use serde::{Deserialize, Serialize};
-
-use crate::ids::{Digest, PartyId, PartySet};
 
 /// The number of earlier vectors of this party that a message may name by digest.
 const DIGEST_HISTORY_LENGTH: usize = 256;

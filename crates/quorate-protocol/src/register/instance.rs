@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet};
 
 use super::quorums::Quorums;
 use super::vote::{Ballot, Choice, EndorsementState, Proposal, Vote};
-use crate::ids::{PartyId, PartySet};
 
 /// What one party knows about one undecided register.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::key::RegisterKey;
-use crate::ids::Digest;
 
 /// The number of starts of this party that a peer's cursor survives.
 const MAX_SEGMENT_COUNT: usize = 64;

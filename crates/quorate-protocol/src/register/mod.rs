@@ -25,6 +25,8 @@ mod writer;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use quorate_types::entropy::Entropy;
+use quorate_types::ids::{PartyId, PlanDigest};
 use rand::Rng;
 
 use self::catch_up::CatchUp;
@@ -44,8 +46,6 @@ pub(crate) use self::voting::MAX_UNDECIDED_COUNT;
 use self::voting::OpenRegister;
 use self::writer::Writer;
 use crate::context::Context;
-use crate::entropy::Entropy;
-use crate::ids::{PartyId, PlanDigest};
 use crate::storage::{DiskCondition, StoredState};
 
 /// A change that the owner of the registers reacts to. Stored decisions cause no event at start.
@@ -325,7 +325,7 @@ impl Registers {
 
     /// Until `time`, sends a vote only if its register stays undecided. A standby also leaves the peers'
     /// background pulls to the other parties.
-    pub(crate) fn delay_votes_until(&mut self, time: crate::time::Timestamp) {
+    pub(crate) fn delay_votes_until(&mut self, time: quorate_types::time::Timestamp) {
         self.vote_delay.activate_until(time);
     }
 

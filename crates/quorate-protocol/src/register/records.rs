@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::Registers;
 use super::incarnation::IncarnationVector;
 use super::log::{Cursor, Entry, Subject};
 use super::vote::Vote;
-use crate::ids::{PartyId, encode_value};
 use crate::storage::{DiskCondition, RecordKey, StoredState};
 
 /// The first byte of every record key of the registers.

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::{PartyId, PartySet};
+
 use super::key::RegisterKey;
 use super::message::{FIRST_KEY, VotePage, take_page};
 use super::records::RecordName;
 use super::vote::Vote;
 use super::{RegisterEvent, Registers};
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet};
 use crate::retry::RetryTimer;
 
 /// The answers of the peers' current incarnations.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorate_types::ids::PartySet;
+use quorate_types::time::Timestamp;
+
 use super::key::RegisterKey;
 use crate::context::Context;
-use crate::ids::PartySet;
 use crate::peers::timeouts::{NEEDED_VOTE_DELAY, SPARE_VOTE_DELAY};
-use crate::time::Timestamp;
 
 /// What a standby adds to its timeouts. The others decide without it, and their votes reach it late.
 const STANDBY_DELAY: Duration = Duration::from_secs(4);

@@ -4,6 +4,8 @@ use std::collections::btree_map;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::{Timestamp, scale_timeout};
 use rand::Rng;
 
 use super::instance::Instance;
@@ -16,10 +18,8 @@ use super::vote_delay::{get_standby_delay, list_spared_parties};
 use super::{RegisterEvent, Registers};
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{BALLOT_QUEUEING_TIME, BALLOT_TIMEOUT};
 use crate::retry::RetryTimer;
-use crate::time::{Timestamp, scale_timeout};
 
 /// Above this number of undecided registers, the caller cannot open another.
 pub(crate) const MAX_UNDECIDED_COUNT: usize = 1 << 16;

@@ -4,6 +4,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use quorate_types::ids::PartyId;
+use quorate_types::time::Timestamp;
+
 use super::Registers;
 use super::incarnation::{Incarnation, IncarnationVector};
 use super::key::RegisterKey;
@@ -12,10 +15,8 @@ use super::records::RecordName;
 use super::vote::Vote;
 use crate::action::Action;
 use crate::context::Context;
-use crate::ids::PartyId;
 use crate::peers::timeouts::RECORD_WRITE_RETRY_DELAY;
 use crate::storage::{WriteError, WriteId};
-use crate::time::Timestamp;
 
 /// Each write causes a message to every peer. Above [`MAX_UNPACED_PARTY_COUNT`], each further party
 /// adds this pause between writes, which bounds the rate of vote messages that a party receives.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use quorate_types::time::Timestamp;
+
 use crate::peers::timeouts::RETRANSMISSION_TIMEOUTS;
-use crate::time::Timestamp;
 
 /// The first and the longest delay of a [`Backoff`].
 pub(crate) type DelayRange = std::ops::RangeInclusive<Duration>;

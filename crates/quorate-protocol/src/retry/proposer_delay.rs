@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 
 /// The time between two consecutive proposers.
 #[derive(Clone, Copy)]

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::{Backoff, CHUNK_BYTES, RequestStart, RequestWindow};
 use crate::context::Context;
-use crate::ids::{Digest, PartyId, PartySet};
 use crate::peers::timeouts::{MEASUREMENT_LIFETIME, SILENT_LINK_TIMEOUTS};
-use crate::time::Timestamp;
 
 /// Each piece counts as at least this size, which bounds the number of requests.
 const MIN_PIECE_BYTES: usize = 8 << 10;

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use quorate_types::time::Timestamp;
+
 use super::{Backoff, CHUNK_BYTES, DelayRange};
 use crate::peers::timeouts::{
     MAX_QUEUE_DELAY, MAX_ROUND_TRIP_TIME, MEASUREMENT_LIFETIME, TARGET_QUEUE_DELAY,
 };
-use crate::time::Timestamp;
 
 const MAX_BACKOFF_FACTOR: u32 = 32;
 

@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::engine::ReportedState;
-use crate::ids::PlanDigest;
-use crate::peers::timeouts::{BACKLOG_FETCH_TIMEOUT, BACKLOG_QUERY_TIMEOUT};
-use crate::time::Timestamp;
 use quorate_api::job_id::JobId;
+use quorate_types::ids::PlanDigest;
+use quorate_types::time::Timestamp;
+
+use crate::engine::ReportedState;
+use crate::peers::timeouts::{BACKLOG_FETCH_TIMEOUT, BACKLOG_QUERY_TIMEOUT};
 
 /// The window is this many peer reports, within [`WINDOW_SIZE_LIMITS`] jobs.
 const WINDOW_REPORT_COUNT: usize = 3072;
@@ -157,8 +158,9 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::Digest;
+
     use super::*;
-    use crate::ids::Digest;
 
     const NOW: Timestamp = Timestamp(1000);
 

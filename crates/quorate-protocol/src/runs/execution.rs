@@ -7,6 +7,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_math::SharingParameters;
+use quorate_types::ids::{JobDigest, PlanDigest, encode_value};
 
 use super::lost_programs::find_decided_failure;
 use super::randomness::{
@@ -17,7 +18,6 @@ use crate::context::Context;
 use crate::decided_plan::{Certainty, HashedPlan};
 use crate::directory::{Directory, InputMaps, Job, JobRegisters};
 use crate::engine::{Assignment, Outcome, RandomnessSource, RunState};
-use crate::ids::{JobDigest, PlanDigest, encode_value};
 use crate::inputs::InputRequest;
 use crate::job_order::{JobPosition, Priority};
 use crate::register::RegisterKey;

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
+use quorate_types::ids::PlanDigest;
 
 use self::archive::{ArchiveRepair, update_loaded_jobs};
 use self::backlog::Backlog;
@@ -25,7 +26,6 @@ pub(crate) use self::resources::Resources;
 use crate::context::Context;
 use crate::decided_plan::{DecidedPlan, HashedPlan};
 use crate::directory::{Directory, Job};
-use crate::ids::PlanDigest;
 
 /// A job that became due within this time probably still runs, and never enters the backlog.
 const RECENT_DURATION: Duration = Duration::from_secs(10);

@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, Plan};
 use quorate_circuit::{Phase, ProgramContext};
+use quorate_types::ids::JobDigest;
+use quorate_types::time::Timestamp;
 
 use super::randomness::bind_decided_plan;
 use super::{Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Job, JobRegister};
 use crate::engine::{Assignment, PreparationGrant};
-use crate::ids::JobDigest;
 use crate::job_order::{JobPosition, Priority};
 use crate::preparation::{AttemptState, ClusterView, Demand, Event};
-use crate::time::Timestamp;
 
 fn build_demand<'a>(
     job: &'a Job,

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quorate_api::job_id::JobId;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::plan::JobFailure;
 use quorate_circuit::ProgramContext;
+use quorate_types::ids::JobDigest;
 
 use super::Resources;
 use crate::context::Context;
-use crate::dealing::PairwiseKeys;
 use crate::decided_plan::Certainty;
 use crate::directory::{Directory, FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, Job, JobRegisters};
 use crate::engine::{Attempt, DealtSource, Engine, OpenJob, RandomnessSource};
-use crate::ids::JobDigest;
 use crate::register::ContinuityValue;
 
 /// The index of the outcome register. Dealing leaves it free, because attempt 0 has no base.

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::SlotValue;
+use quorate_types::ids::{Digest, PartySet};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::Resources;
@@ -15,10 +18,7 @@ use super::lost_programs::LostPrograms;
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
-use crate::ids::{Digest, PartySet};
 use crate::peers::timeouts::LOSS_ANNOUNCEMENT_DURATION;
-use crate::roster::Roster;
-use crate::time::Timestamp;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// A party with an empty disk sees every retained job as unended, so a scan has a bound.
@@ -232,11 +232,11 @@ fn list_carried_blobs(directory: &Directory, job: &Job) -> Vec<Digest> {
 #[cfg(test)]
 mod tests {
     use quorate_api::plan::Closing;
+    use quorate_types::ids::PartyId;
 
     use super::*;
     use crate::action::Outbox;
     use crate::directory::fixture::{create_context, create_resources, decide_plan, get_job_id};
-    use crate::ids::PartyId;
 
     #[test]
     fn job_is_scanned_once_until_it_ends() {

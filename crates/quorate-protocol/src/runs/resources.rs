@@ -2,6 +2,7 @@
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::InputRecord;
+use quorate_types::ids::{PartyId, PartySet};
 use serde::Serialize;
 
 use crate::content::Content;
@@ -9,7 +10,6 @@ use crate::context::Context;
 use crate::decided_plan::Certainty;
 use crate::directory::{Directory, Job, JobRegister, ProposalKind};
 use crate::engine::Engine;
-use crate::ids::{PartyId, PartySet};
 use crate::inputs::InputStore;
 use crate::preparation::Preparations;
 

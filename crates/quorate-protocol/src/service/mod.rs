@@ -19,6 +19,10 @@ use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::transfer::Strategy;
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{ClientId, Digest, PartyId};
+use quorate_types::roster::Roster;
 
 use self::corrections::amend_series;
 pub(crate) use self::pending::Requester;
@@ -34,10 +38,6 @@ use self::status::{get_party_status, is_unfinished, list_jobs, read_status};
 use self::upload::{Uploads, VerifiedUpload};
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::entropy::Entropy;
-use crate::identity::Identity;
-use crate::ids::{ClientId, Digest, PartyId};
-use crate::roster::Roster;
 use crate::runs::{Resources, Runs};
 
 /// The output of a task of the service.

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::relay::return_response;
-use crate::action::Action;
-use crate::context::Context;
-use crate::ids::{ClientId, PartyId};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_PENDING_REQUEST_COUNT;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
+use quorate_types::ids::{ClientId, PartyId};
+
+use super::relay::return_response;
+use crate::action::Action;
+use crate::context::Context;
 
 /// The client that sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,9 +130,10 @@ impl PendingRequests {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::MemberId;
+
     use super::*;
     use crate::directory::fixture::get_job_id;
-    use crate::ids::MemberId;
 
     #[test]
     fn limit_applies_per_connection_and_a_closed_connection_leaves_no_requests() {

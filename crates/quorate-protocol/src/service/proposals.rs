@@ -8,17 +8,17 @@ use quorate_api::request::{InputProposal, ResponseBody};
 use quorate_api::specification::Definition;
 use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
 use quorate_math::SharingParameters;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{MemberId, PartyId, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::signed::Signed;
 
 use super::corrections::{check_restatement, reserve_restatement};
 use super::reads::{Outcome, get_bank, read_definition};
 use crate::context::Context;
 use crate::decided_plan::ProposalState;
 use crate::directory::{Job, JobRegister, JobRegisters};
-use crate::identity::Identity;
-use crate::ids::{MemberId, PartyId, encode_value};
-use crate::roster::Roster;
 use crate::runs::{Resources, Runs};
-use crate::signed::Signed;
 
 /// The average number of storage receipts that a party verifies per relayed input.
 const RECEIPT_CHECK_COUNT: usize = 11;

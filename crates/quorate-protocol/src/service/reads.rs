@@ -3,14 +3,14 @@
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::ResponseBody;
+use quorate_types::ids::{Digest, MemberId, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 
 use crate::action::CLIENT_PRIORITY;
 use crate::context::Context;
 use crate::directory::{Directory, JobRegister, JobRegisters};
-use crate::ids::{Digest, MemberId, PartyId};
-use crate::roster::Roster;
 use crate::runs::Resources;
-use crate::time::Timestamp;
 
 /// A response, or `None` if the request has to wait for a change of its job.
 pub(super) type Outcome = Result<Option<ResponseBody>, Refusal>;

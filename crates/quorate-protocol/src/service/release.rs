@@ -8,6 +8,10 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
 use quorate_api::statement::{PlanFinished, sign_statement};
 use quorate_math::Field;
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Attempt, MemberId, PlanDigest};
+use quorate_types::sealing::Sealed;
 use zeroize::Zeroizing;
 
 use super::ServiceOutput;
@@ -16,11 +20,7 @@ use super::reads::Outcome;
 use crate::action::CLIENT_PRIORITY;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::entropy::Entropy;
-use crate::identity::Identity;
-use crate::ids::{Attempt, MemberId, PlanDigest};
 use crate::runs::{Resources, Runs};
-use crate::sealing::Sealed;
 
 /// This party's share of one view of a result.
 pub(crate) struct ViewShare {

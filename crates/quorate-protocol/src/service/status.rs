@@ -6,13 +6,13 @@ use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::Participation;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{JobState, JobView, LinkStatus, PartyStatus, ResponseBody};
+use quorate_types::ids::{PartySet, PlanDigest};
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
 use crate::decided_plan::Certainty;
 use crate::directory::{ArchiveEntry, Job};
 use crate::engine::{RunState, RunStatus};
-use crate::ids::{PartySet, PlanDigest};
 use crate::runs::{Resources, Runs};
 use crate::storage::WriteError;
 

@@ -4,14 +4,14 @@ use quorate_api::plan::{Closing, JobFailure};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_math::SharingParameters;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{ClientId, MemberId, PartySet};
 
 use super::proposals::is_first_proposer;
 use super::{Requester, Service};
 use crate::action::{Action, Outbox};
 use crate::context::Context;
 use crate::directory::fixture::{create_context, create_resources, decide_plan, get_job_id};
-use crate::identity::Identity;
-use crate::ids::{ClientId, MemberId, PartySet};
 use crate::runs::{Randomness, Runs};
 
 fn take_responses(context: &mut Context) -> Vec<(u64, ResponseBody)> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::{
     MAX_BUNDLE_BYTES, MAX_BUNDLE_PART_COUNT, MAX_COUNTERPARTY_LIST_BYTES, MAX_PROGRAM_BYTES,
@@ -17,9 +18,13 @@ use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
-use quorate_api::transfer::Strategy;
+use quorate_api::transfer::{self, BundleData, Strategy, TransferId};
 use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_math::SharingParameters;
+use quorate_types::identity::{Identity, Signature};
+use quorate_types::ids::{ClientId, Digest, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 
 use self::link_reservation::LinkReservation;
 use self::list_prefetch::ListPrefetch;
@@ -28,17 +33,13 @@ use super::reads::{Outcome, get_bank};
 use super::upload_quota::UploadQuota;
 use super::{Requester, ServiceOutput};
 use crate::action::CLIENT_PRIORITY;
-use crate::content::{Content, ContentId};
+use crate::content::Content;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::identity::{Identity, Signature};
-use crate::ids::{ClientId, Digest, PartyId};
 use crate::inputs::BundleOpener;
-use crate::roster::Roster;
 use crate::runs::Resources;
 use crate::storage::WriteError;
-use crate::time::Timestamp;
-use crate::transfer::{self, BundleData, TransferId, Upstream};
+use crate::transfer::{Receiver, Upstream};
 
 /// Uploads wait while this many bytes wait for verification or for the disk.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -74,7 +75,7 @@ struct UnwrittenUpload {
 pub(crate) struct Uploads {
     roster: Arc<Roster>,
     identity: Arc<Identity>,
-    transfers: transfer::Receiver,
+    transfers: Receiver,
     /// Per open job and bank, the bundles that were stored.
     quotas: BTreeMap<JobId, BTreeMap<PartyId, UploadQuota>>,
     unverified_bytes: usize,
@@ -93,7 +94,7 @@ impl Uploads {
         strategy: Strategy,
     ) -> Self {
         Self {
-            transfers: transfer::Receiver::new(party, roster.get_parameters(), strategy),
+            transfers: Receiver::new(party, roster.get_parameters(), strategy),
             roster,
             identity,
             quotas: BTreeMap::new(),
@@ -456,10 +457,11 @@ fn check_size(blobs: &[Bytes], max_count: usize, max_bytes: u64) -> Result<(), R
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::MemberId;
+
     use super::*;
     use crate::action::{Action, Outbox};
     use crate::directory::fixture::{create_context, create_resources};
-    use crate::ids::MemberId;
     use crate::message::TaskOutput;
 
     /// Uploads two blobs as `member`. Returns the response after each of their writes.

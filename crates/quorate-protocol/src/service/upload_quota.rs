@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::ids::Digest;
 use quorate_api::limits::{MAX_UPLOADED_BYTES, MIN_CHARGED_UPLOAD_BYTES};
+use quorate_types::ids::Digest;
 
 /// Counts only what was stored, and each bundle once, so failed and repeated uploads use none of it.
 #[derive(Clone, Default)]

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::transfer::RateSample;
-
-use crate::time::Timestamp;
+use quorate_types::time::Timestamp;
 
 /// A longer pause is an interruption, and says nothing about the link's rate.
 const MAX_SAMPLE_GAP: Duration = Duration::from_secs(2);

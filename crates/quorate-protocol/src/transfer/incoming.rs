@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::transfer::{RateSample, StorageOutcome, TransferRange, TransferStatus};
+use quorate_types::ids::{ClientId, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::assembly::Assembly;
 use super::receiver::Upstream;
-use crate::ids::{ClientId, PartyId, PartySet};
 use crate::peers::timeouts::{TRANSFER_EVICTION_TIMEOUT, TRANSFER_TURN_TIMEOUT};
-use crate::time::Timestamp;
 
 /// How long an interrupted transfer can be resumed.
 const PARTIAL_LIFETIME: Duration = Duration::from_secs(600);

@@ -8,4 +8,3 @@ mod tests;
 
 pub use self::assembly::Assembly;
 pub(crate) use self::receiver::{Receiver, Upstream};
-pub(crate) use quorate_api::transfer::{BundleData, Message, TransferId};

@@ -6,19 +6,18 @@ use std::time::Duration;
 use quorate_api::limits::MAX_TRANSFER_BYTES;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{Response, ResponseBody};
-use quorate_api::transfer::Strategy;
 use quorate_api::transfer::{
-    BundleData, Message, StorageOutcome, TransferId, TransferRange, TransferStatus,
+    BundleData, Message, Output, Sender, StorageOutcome, Strategy, TransferId, TransferRange,
+    TransferStatus,
 };
-use quorate_api::transfer::{Output, Sender};
 use quorate_math::SharingParameters;
 use quorate_types::delivery::RANGE_PRIORITY;
+use quorate_types::ids::{ClientId, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::incoming::Incoming;
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
-use crate::ids::{ClientId, PartyId, PartySet};
-use crate::time::Timestamp;
 
 /// The period of the timers, and of the statuses that waiting clients get.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);

@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::request::ResponseBody;
-use quorate_api::transfer::{TransferRange, TransferStatus};
+use quorate_api::transfer::{BundleData, Message, TransferId, TransferRange, TransferStatus};
 use quorate_math::SharingParameters;
+use quorate_types::identity::Signature;
+use quorate_types::ids::{ClientId, Digest, MemberId, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::*;
 use crate::action::{Action, Delivery, Outbox};
 use crate::context::Context;
-use crate::identity::Signature;
-use crate::ids::{ClientId, Digest, MemberId, PartyId, PartySet};
 use crate::message;
-use crate::time::Timestamp;
 
 const PARTY_COUNT: usize = 11;
 const QUORUM_SIZE: usize = 7;

@@ -6,6 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::{Digest, PartySet};
+use quorate_types::time::Timestamp;
+
 use super::handoff::list_viable_positions;
 use super::pool::{Decision, SegmentPool};
 use crate::engine::attempt::Attempt;
@@ -15,10 +18,8 @@ use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
-use crate::ids::{Digest, PartySet};
 use crate::peers::timeouts::{BLOCKED_EPOCH_TIMEOUT, PROPOSER_TIMEOUT, STALLED_EPOCH_TIMEOUTS};
 use crate::retry::{Backoff, ProposerDelay};
-use crate::time::Timestamp;
 
 /// The decided bases of a job's epochs, and the timers of the current one.
 #[derive(Default)]

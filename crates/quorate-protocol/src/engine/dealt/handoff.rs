@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_math::Field;
+use quorate_types::ids::{PartyId, PartySet};
 
 use super::epoch::{Base, Epochs, find_probable_base};
 use super::masks::{MaskChunk, MaskCollector, RecoveryOutput};
@@ -15,7 +16,6 @@ use crate::engine::job::JobState;
 use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::ids::{PartyId, PartySet};
 
 /// The acquisition of a snapshot that this party has not computed in its current run.
 #[derive(Default)]

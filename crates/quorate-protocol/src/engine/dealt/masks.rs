@@ -8,12 +8,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::machine::Buffer;
 use quorate_math::{Field, SharingParameters};
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use serde::{Deserialize, Serialize};
 
 use super::pool::SegmentPool;
-use crate::dealing::{Demand, PairwiseKeys, Segment, ShareRecovery};
+use crate::dealing::{Demand, Segment, ShareRecovery};
 use crate::engine::Assignment;
 use crate::engine::job::JobState;
 use crate::engine::message::Body;
@@ -23,7 +25,6 @@ use crate::engine::round::build_earlier_stage;
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::JobOutput;
 use crate::evaluation::{Checkpoint, Label, MaskShares, SegmentLayout};
-use crate::ids::{Digest, PartyId, PartySet, PlanDigest};
 use crate::register::ContinuityValue;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -348,11 +349,11 @@ mod tests {
     use quorate_circuit::InputKind;
     use quorate_circuit::machine::WireVector;
     use quorate_circuit::stage::VariableId;
+    use quorate_types::ids::encode_value;
+    use quorate_types::roster::Roster;
     use rand::SeedableRng;
 
     use super::*;
-    use crate::ids::encode_value;
-    use crate::roster::Roster;
 
     const LABEL: Label = Label {
         attempt: crate::engine::Attempt(0),

@@ -14,7 +14,10 @@ mod source;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::machine::BitShares;
+use quorate_types::ids::{JobDigest, PartySet};
+use quorate_types::time::TICK_INTERVAL;
 
 use self::epoch::Epochs;
 use self::handoff::{Handoff, find_viable_result};
@@ -31,10 +34,8 @@ use super::progress::{Position, Readiness};
 use super::resources::JobContext;
 use super::task::SnapshotSource;
 use crate::context::Context;
-use crate::dealing::{PairwiseKeys, SegmentId};
+use crate::dealing::SegmentId;
 use crate::evaluation::{JobRandomness, SegmentLayout};
-use crate::ids::{JobDigest, PartySet};
-use crate::time::TICK_INTERVAL;
 
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     always_has_epochs: true,

@@ -3,6 +3,8 @@
 //! A snapshot is useful only while t+1 parties hold it. A party therefore never overwrites the one
 //! that it knows to be committed, and any quorum can resume from that one or a later one.
 
+use quorate_types::ids::PlanDigest;
+
 use crate::action::Action;
 use crate::context::Context;
 use crate::engine::job::PeerReports;
@@ -10,7 +12,6 @@ use crate::engine::progress::{Position, Progress};
 use crate::engine::resources::JobContext;
 use crate::engine::slots::{KnownPositions, SlotContent, Slots, list_snapshot_names};
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::ids::PlanDigest;
 use crate::storage::BlobName;
 
 /// What is known about the slots.

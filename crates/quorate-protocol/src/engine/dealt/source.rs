@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::machine::Buffer;
+use quorate_types::ids::{JobDigest, append_encoding};
 
 use super::DealtMode;
 use super::slots::SlotPair;
-use crate::dealing::PairwiseKeys;
 use crate::engine::RandomnessSource;
 use crate::engine::certificate::Certificate;
 use crate::engine::mode::RandomnessMode;
 use crate::engine::slots::Slots;
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::evaluation::MaskShares;
-use crate::ids::{JobDigest, append_encoding};
 
 /// The keys with which the parties deal to each other, and the job that they deal for.
 pub(crate) struct DealtSource(pub Arc<PairwiseKeys>, pub JobDigest);

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_math::locate_wrong_shares;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use crate::engine::message::LayerHeader;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::AUDIT_SHARE_TIMEOUT;
-use crate::time::Timestamp;
 
 /// No further layer is audited while this many wait, or while those that wait have this size.
 const MAX_LAYER_COUNT: usize = 256;
@@ -99,9 +99,9 @@ impl ShareAudit {
 #[cfg(test)]
 mod tests {
     use quorate_math::Field;
+    use quorate_types::ids::Digest;
 
     use super::*;
-    use crate::ids::Digest;
 
     #[test]
     fn party_with_another_transcript_is_not_compared() {

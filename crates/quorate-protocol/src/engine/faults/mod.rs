@@ -8,6 +8,8 @@ mod reports;
 
 use bytes::Bytes;
 use quorate_math::SharingParameters;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use self::audit::ShareAudit;
 use self::reports::FaultReports;
@@ -15,8 +17,6 @@ use super::message::{LayerHeader, Message};
 use super::task::{Output, spawn_task};
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 /// An audit is short and frees its shares, so it runs before other tasks.
 const AUDIT_RANK: u64 = 0;

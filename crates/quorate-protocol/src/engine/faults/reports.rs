@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::ids::{PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
 use crate::peers::timeouts::FINDING_LIFETIME;
-use crate::time::Timestamp;
 
 /// This party's findings and the peers' reports.
 pub(crate) struct FaultReports {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
 use super::coding::is_degraded;
 use super::executor::Executor;
 use super::layers::Layers;
@@ -10,13 +13,11 @@ use crate::engine::attempt::Attempt;
 use crate::engine::message::Body;
 use crate::engine::progress::Position;
 use crate::engine::resources::{CatchUpItem, JobContext};
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{
     BARE_QUORUM_LAG_TIMEOUT, CERTIFICATE_TIMEOUT, FREEZE_RECOVERY_TIME, GAP_DURATION, LAG_TIMEOUT,
     MAX_RETRY_INTERVAL, PIECE_TIMEOUT, VOTE_TIMEOUT,
 };
 use crate::retry::Backoff;
-use crate::time::Timestamp;
 
 /// The size that a request counts as when the program does not tell it yet.
 const ASSUMED_SIZE_BYTES: usize = 384 << 10;
@@ -226,9 +227,10 @@ pub(crate) fn request_item(
 mod tests {
     use super::*;
     use crate::action::Action;
+    use crate::engine;
     use crate::engine::tests::components::run_test;
     use crate::engine::tests::tentative_plan::Mode;
-    use crate::{engine, message::Message};
+    use crate::message::Message;
 
     fn take_bodies(context: &mut JobContext) -> Vec<(PartySet, Body)> {
         let actions = std::iter::from_fn(|| context.outbox.poll_action());

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_types::ids::{PartyId, PartySet};
+
 use super::channel::Channel;
 use super::executor::CompletedStage;
 use super::state::JobView;
@@ -13,7 +15,6 @@ use crate::engine::resources::JobContext;
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::{JobOutput, SnapshotSource};
 use crate::engine::withheld::Withheld;
-use crate::ids::{PartyId, PartySet};
 
 /// The checks of one attempt. The maps are keyed by the first layer after the stage.
 #[derive(Default)]

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
@@ -10,7 +11,6 @@ use crate::engine::attempt::Attempt;
 use crate::engine::message::{Body, Message, Piece, PieceKind};
 use crate::engine::resources::JobContext;
 use crate::engine::task::{JobOutput, Output, spawn_task};
-use crate::ids::{PartyId, PartySet, PlanDigest};
 
 /// A job's address and its position in the job order, at the time of one event.
 #[derive(Clone, Copy)]

@@ -1,12 +1,12 @@
 //! Which members keep up with a job, and the form of its layers that follows from that.
 
 use quorate_circuit::Program;
+use quorate_types::ids::{PartyId, PartySet};
 
 use super::state::JobView;
 use crate::engine::opening::{Coding, Substitute};
 use crate::engine::resources::JobContext;
 use crate::engine::wire_form::{Capacity, LayerDemand, WireForm};
-use crate::ids::{PartyId, PartySet};
 
 /// A preparation that no job waits for is coded, unless that would save less than this.
 const MAX_BACKGROUND_EXTRA_BYTES: usize = 64 << 10;

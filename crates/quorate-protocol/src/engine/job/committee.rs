@@ -7,18 +7,18 @@
 use std::time::Duration;
 
 use quorate_circuit::Program;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::layers::Layers;
 use super::state::JobView;
 use crate::engine::Assignment;
 use crate::engine::progress::Progress;
 use crate::engine::resources::JobContext;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{
     ESCALATION_INTERVAL, HANDOFF_TIMEOUT, LATE_PIECE_TIMEOUT, LISTEN_DURATION, STALE_JOB_AGE,
     STALLED_JOB_TIMEOUT, SUSPICION_DURATION,
 };
-use crate::time::Timestamp;
 
 /// One party's view of a job's committee.
 pub(crate) struct Committee {

@@ -1,6 +1,7 @@
 //! Passes each event of a job to the component that it concerns.
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet};
 
 use super::Job;
 use super::catch_up::request_item;
@@ -12,7 +13,6 @@ use crate::engine::progress::Progress;
 use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::{JobOutput, SnapshotSource};
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{PREPARATION_PROGRESS_LIFETIME, SUSPICION_DURATION};
 use crate::storage::{ReadResult, WriteError, WriteId};
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::{InputId, InputSource, Stage};
 use quorate_math::Field;
 
@@ -21,7 +22,7 @@ use crate::engine::round::{CompiledStage, Evaluated, LayerShares, RoundTask, Wai
 use crate::engine::snapshot::Snapshot;
 use crate::engine::task::JobOutput;
 use crate::engine::wire_form::LayerDemand;
-use crate::evaluation::{InputShares, JobRandomness, StageEvaluator};
+use crate::evaluation::{JobRandomness, StageEvaluator};
 
 /// The evaluation of the stage that follows `base`.
 pub(crate) struct Executor {

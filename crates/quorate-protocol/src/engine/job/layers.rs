@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use quorate_math::SharingParameters;
+use quorate_types::ids::{PartyId, PartySet};
 
 use crate::engine::message::LayerHeader;
 use crate::engine::opening::Opening;
-use crate::ids::{PartyId, PartySet};
 
 /// The openings since the last certified snapshot.
 pub(crate) struct Layers {
@@ -143,10 +143,10 @@ impl Layers {
 #[cfg(test)]
 mod tests {
     use quorate_math::Field;
+    use quorate_types::ids::Digest;
 
     use super::*;
     use crate::engine::PieceKind;
-    use crate::ids::Digest;
 
     #[test]
     fn own_transcript_is_contradicted_only_by_t_plus_one_senders() {

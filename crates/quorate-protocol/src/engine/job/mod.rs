@@ -20,6 +20,7 @@ mod state;
 mod transitions;
 
 use quorate_circuit::Phase;
+use quorate_types::ids::PartySet;
 
 pub(crate) use self::commit::{Summary, get_summary_key};
 pub(crate) use self::preparation::PreparationGrant;
@@ -32,7 +33,6 @@ use super::resources::JobContext;
 use super::snapshot::Snapshot;
 use super::{Assignment, RunState, RunStatus};
 use crate::context::Context;
-use crate::ids::PartySet;
 use crate::preparation::AttemptState;
 
 /// One plan or one preparation.

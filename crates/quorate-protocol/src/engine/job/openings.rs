@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
 use super::layers::Layers;
 use super::state::JobView;
 use crate::engine::error::AttemptError;
@@ -9,8 +12,6 @@ use crate::engine::message::{Body, LayerHeader, Piece, PieceKind};
 use crate::engine::opening::OwnShares;
 use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::task::JobOutput;
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 const ALL_LAYERS: Range<u32> = 0..u32::MAX;
 

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use crate::context::Context;
 use crate::engine::attempt::{Attempt, AttemptNumbering};
 use crate::engine::corroboration::Corroboration;
 use crate::engine::progress::{Position, Progress, Readiness};
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
 
 /// The last report of each peer.
 pub(crate) struct PeerReports {

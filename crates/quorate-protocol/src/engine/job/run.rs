@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet};
 
 use super::catch_up::CatchUp;
 use super::certifier::Certifier;
@@ -17,7 +18,6 @@ use crate::engine::message::{Body, Piece, PieceKind};
 use crate::engine::progress::Position;
 use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
-use crate::ids::{PartyId, PartySet};
 
 /// The volatile state of one attempt.
 pub(crate) struct Run {

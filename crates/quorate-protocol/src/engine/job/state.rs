@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use quorate_circuit::Phase;
+use quorate_types::ids::{PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
 
 use super::channel::Channel;
 use super::commit::Commit;
@@ -18,8 +20,6 @@ use crate::engine::outcome::OutcomeAgreement;
 use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::evaluation::PreparedMasks;
-use crate::ids::{PartySet, PlanDigest};
-use crate::time::Timestamp;
 
 /// In the job order, a stage of this size counts as much as one layer. A large stage therefore
 /// yields to smaller ones, but only to those that are due a bounded time after it.

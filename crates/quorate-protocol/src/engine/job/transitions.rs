@@ -1,6 +1,7 @@
 //! The changes of a job's attempt and phase.
 
 use quorate_circuit::stage::InputId;
+use quorate_types::ids::PartySet;
 
 use super::run::Run;
 use super::state::RunPhase;
@@ -14,7 +15,6 @@ use crate::engine::outcome::Outcome;
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
-use crate::ids::PartySet;
 
 impl Job {
     /// Restores a job whose result was committed before the party started.

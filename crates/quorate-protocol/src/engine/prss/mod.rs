@@ -7,6 +7,7 @@ mod source;
 use std::time::Duration;
 
 use quorate_circuit::machine::BitShares;
+use quorate_types::ids::PartySet;
 
 use super::job::JobState;
 use super::mode::{ModeEvent, ModeProperties, RandomnessMode, Transition};
@@ -14,7 +15,6 @@ use super::progress::Position;
 use super::resources::JobContext;
 use super::task::SnapshotSource;
 use crate::context::Context;
-use crate::ids::PartySet;
 
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     always_has_epochs: false,

@@ -1,6 +1,7 @@
 //! Deriving a job's randomness from the PRSS keys of its plan's key epoch.
 
 use quorate_math::PrssKeys;
+use quorate_types::ids::{Digest, PlanDigest};
 
 use super::PrssMode;
 use super::slot::SingleSlot;
@@ -9,7 +10,6 @@ use crate::engine::slots::Slots;
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::{Assignment, RandomnessSource};
 use crate::evaluation::JobRandomness;
-use crate::ids::{Digest, PlanDigest};
 use crate::preparation::PreparationId;
 
 impl RandomnessSource for PrssKeys {
@@ -57,21 +57,21 @@ impl RandomnessSource for PrssKeys {
 
 #[cfg(test)]
 mod tests {
-    use quorate_circuit::Builder;
+    use std::sync::Arc;
+
     use quorate_circuit::report::ReportParameters;
     use quorate_circuit::stage::VariableId;
+    use quorate_circuit::{Builder, Phase, Program, ProgramContext};
     use quorate_math::{
         Field, PermutationShape, PrssDealer, SharingParameters, Subset, reconstruct_vector,
     };
+    use quorate_types::ids::PartySet;
+    use quorate_types::time::Timestamp;
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
     use crate::evaluation::{Checkpoint, StageEvaluator};
-    use crate::ids::PartySet;
-    use crate::time::Timestamp;
-    use quorate_circuit::{Phase, Program, ProgramContext};
-    use std::sync::Arc;
 
     /// Opens the PRSS permutation of the plan with the digest byte `plan`, or of its preparation if
     /// `plan` equals `preparation`. Returns it with a masked copy.

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_math::{Field, PrssDealer, SharingParameters};
+use quorate_types::ids::{Digest, JobDigest, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
 use rand::SeedableRng;
 
 use super::tentative_plan::{Mode, build_assignment};
 use crate::action::{Action, Outbox};
 use crate::context::Context;
-use crate::dealing::PairwiseKeys;
 use crate::decided_plan::DecidedPlan;
 use crate::engine::certificate::{Certificate, CheckClaim, CheckVote};
 use crate::engine::dealt::Decision;
@@ -22,9 +25,6 @@ use crate::engine::resources::{JobContext, Resources};
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::SnapshotSource;
 use crate::engine::{Attempt, Body, DealtSource, PieceKind, RandomnessSource};
-use crate::ids::{Digest, JobDigest, PartyId};
-use crate::roster::Roster;
-use crate::time::Timestamp;
 
 const POSITION: Position = Position {
     attempt: Attempt(0),

@@ -6,18 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use crate::action::{Action, Outbox};
-use crate::context::Context;
-use crate::decided_plan::DecidedPlan;
-use crate::engine::{
-    self, Assignment, Body, DealtSource, Engine, EngineConfig, EngineEvent, OpenJob,
-    PreparationGrant, RandomnessSource,
-};
-use crate::message::Message;
-use crate::message::TaskOutput;
-use crate::preparation::{Preparation, PreparationId};
-use crate::register::ContinuityValue;
-use crate::storage::StoredState;
 use bytes::Bytes;
 use quorate_api::input_shares::{InputShares, mask_input};
 use quorate_api::pairwise_keys::PairwiseKeys;
@@ -30,6 +18,18 @@ use quorate_types::roster::Roster;
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+
+use crate::action::{Action, Outbox};
+use crate::context::Context;
+use crate::decided_plan::DecidedPlan;
+use crate::engine::{
+    Assignment, Body, DealtSource, Engine, EngineConfig, EngineEvent, OpenJob, PreparationGrant,
+    RandomnessSource, {self},
+};
+use crate::message::{Message, TaskOutput};
+use crate::preparation::{Preparation, PreparationId};
+use crate::register::ContinuityValue;
+use crate::storage::StoredState;
 
 const PARTY_COUNT: usize = 4;
 const THRESHOLD: usize = 1;

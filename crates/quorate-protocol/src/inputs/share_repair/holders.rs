@@ -1,13 +1,13 @@
 //! Which peers hold their shares of one input part.
 
 use quorate_math::SharingParameters;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use crate::content::LOSS_ROUND_COUNT;
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::HOLDER_QUERY_INTERVALS;
 use crate::retry::Backoff;
-use crate::time::Timestamp;
 
 #[derive(Default)]
 pub(super) struct Holders {

@@ -8,7 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::dealt_bundle::DealtPart;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_math::Field;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::{Timestamp, scale_timeout};
 use serde::{Deserialize, Serialize};
 
 use self::holders::Holders;
@@ -17,11 +21,9 @@ use super::dealt::PartId;
 use crate::action::Delivery;
 use crate::content::{PartialData, Urgency, get_byte_range};
 use crate::context::Context;
-use crate::dealing::{DealtPart, PairwiseKeys, ShareRecovery};
-use crate::ids::{Digest, PartyId, PartySet};
+use crate::dealing::ShareRecovery;
 use crate::peers::timeouts::{BACKGROUND_REPAIR_DELAY, URGENT_REPAIR_DELAY};
 use crate::retry::RequestTable;
-use crate::time::{Timestamp, scale_timeout};
 
 /// The most parts in one query, if a job waits for them and if none does.
 const MAX_QUERIED_PART_COUNTS: [usize; 2] = [256, 32];

@@ -3,17 +3,19 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use quorate_api::dealt_bundle::{DealtBundle, DealtHeader};
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::SharingParameters;
+use quorate_types::roster::Roster;
+use quorate_types::time::TICK_INTERVAL;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::action::{self, Action, Outbox};
-use crate::dealing::{DealtBundle, DealtHeader};
+use crate::action::{
+    Action, Outbox, {self},
+};
 use crate::message::{DirectoryMessage, Message};
-use crate::roster::Roster;
-use crate::time::TICK_INTERVAL;
 
 const RECEIVER: PartyId = PartyId(0);
 const SHARE_BYTES: usize = 1_000_000;

@@ -1,7 +1,8 @@
 //! Four routers that exchange heartbeats over cut links.
 
+use quorate_types::time::TICK_INTERVAL;
+
 use super::*;
-use crate::time::TICK_INTERVAL;
 
 const START: Timestamp = Timestamp(1_000_000_000);
 

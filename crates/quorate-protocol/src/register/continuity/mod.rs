@@ -12,6 +12,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_types::entropy::Entropy;
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -22,11 +25,8 @@ use super::incarnation::{Incarnation, IncarnationVector};
 use super::quorums::Quorums;
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
-use crate::entropy::Entropy;
-use crate::ids::{Digest, PartyId, PartySet, PlanDigest};
 use crate::peers::timeouts::{RENEWAL_ANSWER_TIMEOUT, RENEWAL_TIMEOUT};
 use crate::retry::RetryTimer;
-use crate::time::Timestamp;
 
 /// Only a renewal removes endorsements. It happens at this count once no job has become due for
 /// [`IDLE_DURATION`], and at [`MAX_ENDORSEMENT_COUNT`] in any case.

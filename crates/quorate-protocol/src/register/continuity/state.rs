@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{PartyId, PartySet, PlanDigest};
 use crate::register::incarnation::{Incarnation, IncarnationVector};
 use crate::register::quorums::Quorums;
 

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet, encode_value};
+use quorate_types::time::Timestamp;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::action::{Action, Outbox};
 use crate::context::Context;
-use crate::ids::{PartyId, PartySet, encode_value};
 use crate::register::message::Body;
 use crate::register::{Message, RegisterEvent, RegisterKey, Registers};
 use crate::storage::{DiskCondition, RecordKey, StoredState, WriteError, WriteId};
-use crate::time::Timestamp;
 
 pub(crate) const HOP_MS: u64 = 50;
 pub(crate) const WRITE_MS: u64 = 2;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::{Digest, PlanDigest};
 use rand::Rng;
 
 use super::cluster::{Cluster, HOP_MS};
-use crate::ids::{Digest, PlanDigest};
 use crate::register::continuity::MAX_ENDORSEMENT_COUNT;
 use crate::register::{ContinuityValue, Registers};
 

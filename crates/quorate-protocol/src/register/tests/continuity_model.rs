@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::ids::{Digest, PartyId, PlanDigest};
 use crate::register::ContinuityValue;
 use crate::register::continuity::{ContinuityState, Endorsement, JobKey, Origin};
 use crate::register::incarnation::{Incarnation, IncarnationVector};

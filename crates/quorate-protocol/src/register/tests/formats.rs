@@ -1,7 +1,8 @@
 //! Snapshots of the wire and disk formats.
 
+use quorate_types::ids::{PartyId, encode_value};
+
 use super::cluster::{ABSENT, Cluster, INPUT, build_key};
-use crate::ids::{PartyId, encode_value};
 use crate::register::Message;
 use crate::register::incarnation::{Incarnation, VectorEncoding};
 use crate::register::log::{Cursor, Entry, Subject};

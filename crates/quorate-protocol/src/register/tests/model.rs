@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
+use quorate_types::ids::{PartyId, PartySet};
 use stateright::{Model, Property};
 
-use crate::ids::{PartyId, PartySet};
 use crate::register::instance::Instance;
 use crate::register::quorums::Quorums;
 use crate::register::vote::{Proposal, Vote};

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quorate_types::ids::{PartyId, PartySet};
 use rand::Rng;
 
 use super::cluster::{ABSENT, Cluster};
-use crate::ids::{PartyId, PartySet};
 use crate::register::{RegisterKey, Registers};
 use crate::storage::{DiskCondition, StoredState};
 

@@ -1,7 +1,8 @@
 //! Restarts with intact, lost and restored disks.
 
+use quorate_types::ids::{PartyId, PartySet};
+
 use super::cluster::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, build_key};
-use crate::ids::{PartyId, PartySet};
 use crate::register::log::{Entry, Subject};
 use crate::register::records::RECORD_PREFIX;
 use crate::register::vote::EndorsementState;

@@ -233,7 +233,7 @@ fn a_delayed_vote_is_sent_only_if_the_quorum_needs_it() {
         let mut cluster = Cluster::start_cluster(11, 3);
         cluster.crash_parties(11 - crashed_count..11);
         let registers = cluster.nodes[0].registers.as_mut().unwrap();
-        registers.delay_votes_until(crate::time::Timestamp(u64::MAX));
+        registers.delay_votes_until(quorate_types::time::Timestamp(u64::MAX));
         cluster.reset_counters();
         cluster.propose_value(0..7, 0, INPUT);
         cluster.wait_for_decision(0);
@@ -251,9 +251,9 @@ fn a_party_that_delays_votes_sends_no_value_in_a_retry_or_a_pull() {
     const VALUE_BYTES: usize = 10_000;
     let mut cluster = Cluster::start_cluster(11, 3);
     cluster.latency_ms = 700..=700;
-    cluster.standbys.insert(crate::ids::PartyId(0));
+    cluster.standbys.insert(quorate_types::ids::PartyId(0));
     let registers = cluster.nodes[0].registers.as_mut().unwrap();
-    registers.delay_votes_until(crate::time::Timestamp(u64::MAX));
+    registers.delay_votes_until(quorate_types::time::Timestamp(u64::MAX));
     cluster.propose_value(0..11, 0, vec![0; VALUE_BYTES].into());
     cluster.wait_for_decision(0);
     cluster.run_for(3000);
@@ -269,7 +269,7 @@ fn a_lagging_party_catches_up_while_all_parties_delay_votes() {
     cluster.propose_value(0..3, 0, INPUT);
     cluster.run_for(1000);
     cluster.call_parties(0..4, |registers| {
-        registers.delay_votes_until(crate::time::Timestamp(u64::MAX))
+        registers.delay_votes_until(quorate_types::time::Timestamp(u64::MAX))
     });
     cluster.heal_links();
     assert!(cluster.wait_for_decision(0) < 1000);

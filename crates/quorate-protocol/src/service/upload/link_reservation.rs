@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::time::Timestamp;
+use quorate_types::time::Timestamp;
 
 /// A reservation outlasts the need by at least this time.
 pub(super) const MIN_DURATION: Duration = Duration::from_secs(1);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use quorate_types::ids::{Digest, JobDigest, PartySet, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::continuity::ContinuityGuard;
@@ -10,7 +11,6 @@ use crate::dealing::{Demand, SegmentId};
 use crate::engine::EngineEvent;
 use crate::engine::attempt::{Attempt, AttemptNumbering, EPOCHS_PER_RETRY};
 use crate::engine::progress::Position;
-use crate::ids::{Digest, JobDigest, PartySet, encode_value};
 use crate::register::ContinuityValue;
 
 /// Register `number * REGISTER_STRIDE` decides the base of attempt `number`. The registers after it

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::PlanDigest;
+
 use crate::engine::attempt::Attempt;
-use crate::ids::PlanDigest;
 use crate::register::ContinuityValue;
 
 /// Which attempts of one job may consume segments.
@@ -69,8 +70,9 @@ impl ContinuityGuard {
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::ids::Digest;
+
     use super::*;
-    use crate::ids::Digest;
 
     const PLAN: PlanDigest = PlanDigest(Digest([1; 32]));
     const FIRST: ContinuityValue = ContinuityValue::from_bytes([1; 16]);

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::entry::{Entry, Part};
 use super::{PoolBody, PoolOutput, PoolState};
@@ -11,10 +13,8 @@ use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
 use crate::dealing::{PartId, SegmentId};
 use crate::engine::resources::JobContext;
-use crate::ids::{Digest, PartyId, PartySet};
 use crate::peers::timeouts::{CORRECTION_TIMEOUT, LATE_DEALING_TIMEOUT, MAX_RETRY_INTERVAL};
 use crate::retry::Backoff;
-use crate::time::Timestamp;
 
 /// This party's requests for the corrections of one segment.
 #[derive(Default)]

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
 use super::entry::Entry;
 use super::{Claim, Consumer, Decision, PoolBody, PoolState};
 use crate::dealing::SegmentId;
 use crate::engine::attempt::AttemptNumbering;
 use crate::engine::resources::JobContext;
-use crate::ids::{PartyId, PartySet};
 use crate::peers::timeouts::{PROPOSER_TIMEOUT, SPARE_HOLDER_TIMEOUT};
 use crate::retry::ProposerDelay;
-use crate::time::Timestamp;
 
 /// Keeps the rate of announcements that a party receives constant in large clusters.
 const ANNOUNCEMENT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(1);

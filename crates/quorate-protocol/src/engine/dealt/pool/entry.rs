@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::corrections::Requests;
 use super::dealers::Selection;
 use crate::context::Context;
-use crate::dealing::{PairwiseKeys, Segment, SegmentId};
-use crate::ids::{PartyId, PartySet};
-use crate::time::Timestamp;
+use crate::dealing::{Segment, SegmentId};
 
 pub(crate) struct Entry {
     /// The dealers in the segment's claim.

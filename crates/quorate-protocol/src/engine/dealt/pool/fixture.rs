@@ -1,15 +1,16 @@
 //! The pool of one job at party 0 of 4, with t = 1.
 
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_math::Field;
+use quorate_types::ids::{Digest, JobDigest, PartySet};
 
 use super::{Claim, Decision, Forecast, PoolBody, PoolState};
 use crate::action::Action;
-use crate::dealing::{Demand, PairwiseKeys, SegmentId};
+use crate::dealing::{Demand, SegmentId};
 use crate::engine::resources::JobContext;
 use crate::engine::tests::components::run_test;
 use crate::engine::tests::tentative_plan::Mode;
 use crate::engine::{Attempt, Body, Message};
-use crate::ids::{Digest, JobDigest, PartySet};
 use crate::register::ContinuityValue;
 
 pub(super) const JOB: JobDigest = JobDigest(Digest([1; 32]));

@@ -22,6 +22,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
+use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use self::claims::Claim;
@@ -37,13 +40,11 @@ pub(crate) use self::open_jobs::OpenJobs;
 use self::state::PoolState;
 use self::window::Window;
 use crate::context::Context;
-use crate::dealing::{Demand, PairwiseKeys, PartId, Segment, SegmentId};
+use crate::dealing::{Demand, PartId, Segment, SegmentId};
 use crate::engine::attempt::Attempt;
 use crate::engine::resources::JobContext;
 use crate::engine::withheld::Withheld;
-use crate::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use crate::register::ContinuityValue;
-use crate::time::Timestamp;
 
 /// A message about the segments of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::{Timestamp, scale_timeout};
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::ReplacementTimer;
 use crate::engine::attempt::{Attempt, AttemptNumbering};
-use crate::ids::{PartyId, PartySet};
 use crate::preparation::AttemptState;
-use crate::time::{Timestamp, scale_timeout};
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A report expires after this many intervals.

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use quorate_types::ids::{JobDigest, PlanDigest};
+
 use super::open_epoch::Observation;
 use super::{Consumer, Decision, MAX_STAGE_COUNT, PoolBody, SegmentPool, forecast_stages};
 use crate::context::Context;
 use crate::engine::OpenJob;
 use crate::engine::resources::JobContext;
-use crate::ids::{JobDigest, PlanDigest};
 use crate::preparation::AttemptState;
 use crate::register::ContinuityValue;
 

@@ -5,16 +5,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_api::pairwise_keys::PairwiseKeys;
+use quorate_types::ids::{JobDigest, PartySet};
+use quorate_types::time::Timestamp;
 
 use super::claims::Claims;
 use super::{Consumer, Entry, PoolBody, PoolOutput, Window};
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::dealing::{PairwiseKeys, SegmentId};
+use crate::dealing::SegmentId;
 use crate::engine::message::Message;
 use crate::engine::task::{Output, spawn_task};
-use crate::ids::{JobDigest, PartySet};
-use crate::time::Timestamp;
 
 pub(super) struct PoolState {
     pub job: JobDigest,

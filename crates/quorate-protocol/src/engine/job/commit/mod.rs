@@ -7,13 +7,14 @@ mod writing;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_types::ids::PartyId;
+use quorate_types::time::Timestamp;
+
 pub(crate) use self::summary::{Summary, get_summary_key};
 use crate::engine::progress::Position;
 use crate::engine::slots::Slots;
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::ids::PartyId;
 use crate::storage::WriteId;
-use crate::time::Timestamp;
 
 /// After this many failures of one read, the job continues as if the snapshot were missing.
 const MAX_FAILED_READ_COUNT: u32 = 5;

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use quorate_types::ids::PlanDigest;
+use quorate_types::time::Timestamp;
+
 use super::{Commit, MAX_FAILED_READ_COUNT, Summary, get_summary_key};
 use crate::action::Action;
 use crate::context::Context;
 use crate::engine::attempt::Attempt;
 use crate::engine::progress::Position;
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::ids::PlanDigest;
 use crate::storage::{BlobName, ReadError, ReadResult};
-use crate::time::Timestamp;
 
 /// What a job learns from reading its disk.
 #[derive(Default)]

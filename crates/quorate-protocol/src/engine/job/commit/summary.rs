@@ -1,11 +1,11 @@
 //! The record of a job whose result is committed.
 
+use quorate_types::ids::{PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::progress::Position;
-use crate::ids::{PartySet, PlanDigest};
 use crate::storage::RecordKey;
-use crate::time::Timestamp;
 
 /// Returns the key of a job's [`Summary`]: the module's prefix, the format version and the plan.
 pub(crate) fn get_summary_key(plan: PlanDigest) -> RecordKey {

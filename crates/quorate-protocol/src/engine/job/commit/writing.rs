@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::time::Timestamp;
+
 use super::{Commit, Summary, get_summary_key};
 use crate::engine::EngineEvent;
 use crate::engine::job::committee::Committee;
@@ -12,10 +15,8 @@ use crate::engine::resources::JobContext;
 use crate::engine::round::compute_result_shares;
 use crate::engine::slots::KnownPositions;
 use crate::engine::task::JobOutput;
-use crate::ids::{PartyId, encode_value};
 use crate::peers::timeouts::{COMMIT_RETRY_DELAY, SLOW_WRITE_DURATION};
 use crate::storage::{BlobName, WriteId};
-use crate::time::Timestamp;
 
 /// A committed result stays in memory for this long after its last use.
 const CACHE_DURATION: Duration = Duration::from_secs(3);
