@@ -230,7 +230,7 @@ Each new opening, label and policy rule was traced in the code, with a client an
 - The fixes of findings 15, 17 and 19, which the reviewing model wrote.
 - The client's half of amendments, the transfer's sender, the HTTP server, the Python package and the file parser.
 
-## Fifth review: 5f41163 to 5275be8
+## Fifth review: 5f41163 to 33708dd
 
 This review is model-labelled too, by a model that wrote none of the changes. It found one leak, which needs a rollback of many disks, and fixed it.
 
@@ -253,6 +253,7 @@ Each new opening, label and register was traced in the code, with a client and a
 | dealers' integers from seeds | a coalition without the dealer lacks its own subset's seed; the bits and the checksum have other keystream positions |
 | 61 bits per amount | only masked bytes are packed, so the length says nothing |
 | archive | the entry ends voting in the job's group and its reports' groups, so no ID, claim or restatement is decided again; a loaded job checks its recipients as before |
+| the pool's components, `ShareSource` | the rules for claims, binding and keys moved unchanged |
 | four restatements | the source must equal the occurrence's own ID, so a report's ID gives no further registers; a set discloses up to 5k rows per report |
 
 ### Findings
@@ -273,6 +274,7 @@ Findings 21 and 22 have unit tests. The simulator's observer does not inspect th
 | `chaos` compares jobs by their due cause. | Stricter, unless a size has no sample that was due by its deadline. Such jobs are then not checked. |
 | Its first two reports of a size have the largest k below that size. | Yes: the reference was the slowest of the size already. A report of all rows is still compared with longer ones. |
 | Its reference is at least 450 ms, or the time after a deadline. | No looser than before the due causes. A shorter job may take 1.35 s, which is more than three times its own time; only the simulator checks those exactly. |
+| It ignores a sample that ended before its deadline. | Yes: that sample was zero, and could only cause a false miss. |
 | Its programs filter first. | No: their class counted the rounds of the radix select. It now counts their own. |
 | A carried input does not count as saved; an amendable job may have a closing. | Yes: both states are correct, and only new workloads reach them. Such a job must now be collecting. |
 | `hundred` starts its outages after a third of the healthy time. | Stricter: a job could end before them. Without a healthy round they start at due. |
@@ -282,6 +284,7 @@ Findings 21 and 22 have unit tests. The simulator's observer does not inspect th
 | A party with an inconsistent input share sends no share. | Stricter: it covers layer 0, the radix select and the result. |
 | The job whose program is lost keeps its other blobs. | No. The original test is restored beside it. |
 | Two tests of prepared masks no longer call `has_prepared_mask`. | Yes: the engine did not use it. They pin the same rounds, and `tentative_plan.rs` tests the wait. |
+| Two stall tests inject their faults at events and by message filters. | Yes: the assertions are unchanged. That they now fail without their fixes was not checked again. |
 | The stock of open jobs has a quarter of twice the budget. | Yes: the limit is 100 KiB as before. |
 | The snapshots of a dealt header and of the filter's stages. | Yes: the header gained its proofs, the digest of a dealing is unchanged, and the tournament was never released. |
 
