@@ -20,11 +20,11 @@ use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
 use crate::client::{Client, get_member_name};
-use crate::creation::JobParameters;
+use crate::creation::{JobParameters, await_completion};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
-use crate::job::Job;
+use crate::job::{Job, accept_occurrence, download_job, read_schedule};
 use crate::options::{build_error, parse_rounding_unit, split_names};
 use crate::report::ReportOptions;
 
@@ -193,130 +193,123 @@ fn restore_definition(roster: &Roster, report: &SetReport) -> ReportDefinition {
     }
 }
 
-impl<E: Environment> Client<E> {
-    /// Changes the series `id` from its next occurrence on, and returns that occurrence.
-    /// Repeating the call is a success, and makes no further amendment.
-    pub async fn amend_series(
-        &self,
-        id: &JobId,
-        options: AmendmentOptions,
-        list: Option<ListSource>,
-        deadline: Timestamp,
-    ) -> Result<Job, ClientError> {
-        let (_, mut instance) = self.read_schedule(id, true, deadline).await?;
-        if instance.definition.signer != self.member {
-            return Err(Refusal::NotCreator(id.clone()).into());
+pub(crate) async fn amend_series<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    options: AmendmentOptions,
+    list: Option<ListSource>,
+    deadline: Timestamp,
+) -> Result<Job, ClientError> {
+    let (_, mut instance) = read_schedule(client, id, true, deadline).await?;
+    if instance.definition.signer != client.member {
+        return Err(Refusal::NotCreator(id.clone()).into());
+    }
+    let mut occurrence = (instance
+        .occurrence
+        .filter(|_| id.get_occurrence().is_none()))
+    .ok_or_else(|| Refusal::NotSeries(id.clone()))?;
+    occurrence +=
+        u32::from(instance.get_amendment_deadline() <= Some(client.environment.get_wall_time()));
+    let changes = Arc::new((options, list));
+    loop {
+        instance.occurrence = Some(occurrence);
+        let current = read_latest_amendment(client, instance.clone(), deadline).await?;
+        let (roster, policy, creator) =
+            (client.roster.clone(), client.policy.clone(), client.member);
+        let (changes, job) = (changes.clone(), current.clone());
+        let build = move || {
+            let parameters = changes
+                .0
+                .build_parameters(&roster, &job, changes.1.as_ref())?;
+            let list = parameters.counterparties.clone();
+            parameters
+                .build_specification(&roster, creator, &policy)
+                .map(|built| (built, list))
+        };
+        let ((mut specification, program, blobs), counterparties) =
+            client.environment.run_blocking(build).await?;
+        let old = &current.instance.definition.value;
+        specification.origin = old.specification.origin.clone();
+        if specification == old.specification {
+            return Ok(current);
         }
-        let mut occurrence = (instance
-            .occurrence
-            .filter(|_| id.get_occurrence().is_none()))
-        .ok_or_else(|| Refusal::NotSeries(id.clone()))?;
-        occurrence +=
-            u32::from(instance.get_amendment_deadline() <= Some(self.environment.get_wall_time()));
-        let changes = Arc::new((options, list));
-        loop {
-            instance.occurrence = Some(occurrence);
-            let current = self
-                .read_latest_amendment(instance.clone(), deadline)
-                .await?;
-            let (roster, policy, creator) = (self.roster.clone(), self.policy.clone(), self.member);
-            let (changes, job) = (changes.clone(), current.clone());
-            let build = move || {
-                let parameters = changes
-                    .0
-                    .build_parameters(&roster, &job, changes.1.as_ref())?;
-                let list = parameters.counterparties.clone();
-                parameters
-                    .build_specification(&roster, creator, &policy)
-                    .map(|built| (built, list))
-            };
-            let ((mut specification, program, blobs), counterparties) =
-                self.environment.run_blocking(build).await?;
-            let old = &current.instance.definition.value;
-            specification.origin = old.specification.origin.clone();
-            if specification == old.specification {
-                return Ok(current);
+        specification.origin = old.specification.build_next_origin(occurrence);
+        let created_at = old.created_at;
+        instance.definition = Signed::new(
+            &client.identity,
+            creator,
+            Definition {
+                specification,
+                created_at,
+            },
+        );
+        await_completion(
+            client,
+            "storing the job's content",
+            RequestBody::StoreContent(blobs),
+            deadline,
+        )
+        .await?;
+        match propose_amendment(client, &instance, &program, deadline).await? {
+            Some(decided) if decided == instance.definition => {
+                let (instance, program) = (Arc::new(instance), Arc::new(program));
+                return Ok(Job {
+                    instance,
+                    program,
+                    counterparties,
+                    ..current
+                });
             }
-            specification.origin = old.specification.build_next_origin(occurrence);
-            let created_at = old.created_at;
-            instance.definition = Signed::new(
-                &self.identity,
-                creator,
-                Definition {
-                    specification,
-                    created_at,
-                },
-            );
-            self.await_completion(
-                "storing the job's content",
-                RequestBody::StoreContent(blobs),
-                deadline,
-            )
-            .await?;
-            match self
-                .propose_amendment(&instance, &program, deadline)
-                .await?
-            {
-                Some(decided) if decided == instance.definition => {
-                    let (instance, program) = (Arc::new(instance), Arc::new(program));
-                    return Ok(Job {
-                        instance,
-                        program,
-                        counterparties,
-                        ..current
-                    });
-                }
-                Some(_) => {}
-                None => occurrence += 1,
-            }
+            Some(_) => {}
+            None => occurrence += 1,
         }
     }
+}
 
-    /// Returns the occurrence `instance` under every amendment that has succeeded.
-    async fn read_latest_amendment(
-        &self,
-        instance: JobInstance,
-        deadline: Timestamp,
-    ) -> Result<Job, ClientError> {
-        let request = RequestBody::GetOccurrence {
-            job: instance.get_id(),
-            requires_final: false,
-        };
-        let mut exchange = Exchange::start_request(self, "reading the series", request, deadline);
-        let answers = exchange
-            .collect_quorum(|_, answer| self.accept_occurrence(&instance, answer))
-            .await?;
-        let (party, latest) = (answers.into_iter().rev())
-            .max_by_key(|(_, instance)| instance.get_specification().get_amendment_number())
-            .ok_or_else(|| exchange.build_timeout_error())?;
-        self.download_job(party, latest, deadline).await
-    }
+/// Returns the occurrence `instance` under every amendment that has succeeded.
+async fn read_latest_amendment<E: Environment>(
+    client: &Client<E>,
+    instance: JobInstance,
+    deadline: Timestamp,
+) -> Result<Job, ClientError> {
+    let request = RequestBody::GetOccurrence {
+        job: instance.get_id(),
+        requires_final: false,
+    };
+    let mut exchange = Exchange::start_request(client, "reading the series", request, deadline);
+    let answers = exchange
+        .collect_quorum(|_, answer| accept_occurrence(client, &instance, answer))
+        .await?;
+    let (party, latest) = (answers.into_iter().rev())
+        .max_by_key(|(_, instance)| instance.get_specification().get_amendment_number())
+        .ok_or_else(|| exchange.build_timeout_error())?;
+    download_job(client, party, latest, deadline).await
+}
 
-    /// Returns the definition that the occurrence then has, or `None` if it can no longer be amended.
-    async fn propose_amendment(
-        &self,
-        instance: &JobInstance,
-        program: &Program,
-        deadline: Timestamp,
-    ) -> Result<Option<Signed<Definition>>, ClientError> {
-        let tables = match program {
-            Program::ReportSet(set) => set
-                .reports
-                .iter()
-                .map(|report| get_table_id(report))
-                .collect(),
-            _ => Vec::new(),
-        };
-        let definition = instance.definition.clone();
-        let request = RequestBody::AmendSeries(Box::new(AmendmentProposal { definition, tables }));
-        let mut answers = Exchange::start_request(self, "amending the series", request, deadline)
-            .collect_quorum(|_, answer| match answer {
-                ResponseBody::Superseded => Some(None),
-                answer => self.accept_occurrence(instance, answer).map(Some),
-            })
-            .await?;
-        Ok(answers
-            .pop()
-            .and_then(|(_, decided)| Some(decided?.definition)))
-    }
+/// Returns the definition that the occurrence then has, or `None` if it can no longer be amended.
+async fn propose_amendment<E: Environment>(
+    client: &Client<E>,
+    instance: &JobInstance,
+    program: &Program,
+    deadline: Timestamp,
+) -> Result<Option<Signed<Definition>>, ClientError> {
+    let tables = match program {
+        Program::ReportSet(set) => set
+            .reports
+            .iter()
+            .map(|report| get_table_id(report))
+            .collect(),
+        _ => Vec::new(),
+    };
+    let definition = instance.definition.clone();
+    let request = RequestBody::AmendSeries(Box::new(AmendmentProposal { definition, tables }));
+    let mut answers = Exchange::start_request(client, "amending the series", request, deadline)
+        .collect_quorum(|_, answer| match answer {
+            ResponseBody::Superseded => Some(None),
+            answer => accept_occurrence(client, instance, answer).map(Some),
+        })
+        .await?;
+    Ok(answers
+        .pop()
+        .and_then(|(_, decided)| Some(decided?.definition)))
 }

@@ -65,131 +65,119 @@ pub struct PartyHealth {
     pub missing_blob_count: Option<usize>,
 }
 
-impl<E: Environment> Client<E> {
-    /// Asks every party for its health. It fails only if no party answers.
-    pub async fn get_cluster_status(
-        &self,
-        deadline: Timestamp,
-    ) -> Result<ClusterStatus, ClientError> {
-        let started_at = self.environment.get_time();
-        let accept = |answer| match answer {
-            ResponseBody::PartyStatus(status) => {
-                Some((status, self.environment.get_time() - started_at))
-            }
-            _ => None,
-        };
-        let parties = self.roster.get_parties();
-        let mut exchange = Exchange::start_request(
-            self,
-            "reading the cluster's status",
-            RequestBody::GetPartyStatus,
-            deadline,
-        );
-        let answers = exchange
-            .collect_available(parties.len(), accept, |_| GRACE_PERIOD)
-            .await?;
-        let quorum_size = self.get_quorum_size();
-        let is_below_quorum =
-            |status: &PartyStatus| status.responsive_peers.len() + 1 < quorum_size;
-        // Without a quorum, a party cannot finish its recovery, which is then no fault of its own.
-        let available = answers.iter().filter(|(_, (status, _))| {
-            status.disk_error.is_none() && (status.is_ready || is_below_quorum(status))
-        });
-        let available_links =
-            available.map(|(party, (status, _))| (*party, status.links.direct_peers));
-        let available_parties = find_largest_group(&available_links.collect(), parties);
-        let is_paused = answers
-            .iter()
-            .all(|(_, (status, _))| is_below_quorum(status));
-        let ready = answers.iter().filter(|(party, (status, _))| {
-            self.is_party_ready(status)
-                || (is_paused && status.is_ready && available_parties.contains(*party))
-        });
-        let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
-        let complete = ready.filter(|(_, (status, _))| status.missing_blob_count == 0);
-        let complete_links: BTreeMap<PartyId, PartySet> = complete
-            .map(|(party, (status, _))| (*party, status.links.direct_peers))
-            .collect();
-        let available_count = ready_parties
-            .len()
-            .max(available_parties.len().min(quorum_size - 1));
-        let build_health = |party: PartyId| {
-            let answer = answers.iter().find(|(other, _)| *other == party);
-            let (status, response_time) = answer.map(|(_, (status, time))| (status, *time)).unzip();
-            let slack_after_stop = find_largest_group(&complete_links, parties.without_party(party))
-                .len() as isize
-                - quorum_size as isize;
-            let get_round_trip_time = |peer: PartyId| {
-                let links = &status?.links;
-                let time = (*links.round_trip_times.get(peer.to_index())?)?;
-                (links.direct_peers.contains(peer)).then_some(time.as_micros() as u64)
-            };
-            let peers = status
-                .map(|status| status.responsive_peers)
-                .unwrap_or_default();
-            let fault_reports = answers
-                .iter()
-                .filter(|(_, (status, _))| status.faulty_parties.contains(party));
-            PartyHealth {
-                name: get_member_name(&self.roster, party.into()),
-                is_responsive: status.is_some(),
-                is_ready: ready_parties.contains(party),
-                disk_error: status.and_then(|status| Some(status.disk_error.as_ref()?.to_string())),
-                is_faulty: fault_reports.count() > self.roster.get_parameters().threshold,
-                is_safe_to_stop: slack_after_stop >= 0,
-                slack_after_stop,
-                response_time_milliseconds: response_time.map(|time| time.as_millis() as u64),
-                responsive_peers: get_bank_names(&self.roster, peers.iter().map(PartyId::to_index)),
-                round_trip_times_microseconds: parties.iter().map(get_round_trip_time).collect(),
-                key_epoch: status.and_then(|status| status.key_epoch),
-                clock_error_seconds: status.map(|status| status.links.clock_error_seconds),
-                active_job_count: status.map(|status| status.active_job_count),
-                missing_blob_count: status.map(|status| status.missing_blob_count),
-            }
-        };
-        Ok(ClusterStatus {
-            quorum_size,
-            ready_count: ready_parties.len(),
-            slack: available_count as isize - quorum_size as isize,
-            parties: parties.iter().map(build_health).collect(),
-        })
-    }
-
-    /// Waits until 2t+1 parties are ready, so that the cluster accepts and runs jobs.
-    pub async fn wait_until_ready(&self, deadline: Timestamp) -> Result<(), ClientError> {
-        self.wait_until_parties_ready(self.get_quorum_size(), deadline)
-            .await
-    }
-
-    /// Waits until `party_count` parties have reported that they are ready.
-    pub async fn wait_until_parties_ready(
-        &self,
-        party_count: usize,
-        deadline: Timestamp,
-    ) -> Result<(), ClientError> {
-        let mut exchange = Exchange::start_request(
-            self,
-            "waiting for the parties",
-            RequestBody::GetPartyStatus,
-            deadline,
-        );
-        let mut ready_count = 0;
-        while ready_count < party_count {
-            match exchange.receive_answer().await? {
-                (_, ResponseBody::PartyStatus(status)) if self.is_party_ready(&status) => {
-                    ready_count += 1
-                }
-                (party, _) => exchange.repeat_request(party, READINESS_POLL_INTERVAL),
-            }
+pub(crate) async fn get_cluster_status<E: Environment>(
+    client: &Client<E>,
+    deadline: Timestamp,
+) -> Result<ClusterStatus, ClientError> {
+    let started_at = client.environment.get_time();
+    let accept = |answer| match answer {
+        ResponseBody::PartyStatus(status) => {
+            Some((status, client.environment.get_time() - started_at))
         }
-        Ok(())
-    }
+        _ => None,
+    };
+    let parties = client.roster.get_parties();
+    let mut exchange = Exchange::start_request(
+        client,
+        "reading the cluster's status",
+        RequestBody::GetPartyStatus,
+        deadline,
+    );
+    let answers = exchange
+        .collect_available(parties.len(), accept, |_| GRACE_PERIOD)
+        .await?;
+    let quorum_size = client.get_quorum_size();
+    let is_below_quorum = |status: &PartyStatus| status.responsive_peers.len() + 1 < quorum_size;
+    // Without a quorum, a party cannot finish its recovery, which is then no fault of its own.
+    let available = answers.iter().filter(|(_, (status, _))| {
+        status.disk_error.is_none() && (status.is_ready || is_below_quorum(status))
+    });
+    let available_links = available.map(|(party, (status, _))| (*party, status.links.direct_peers));
+    let available_parties = find_largest_group(&available_links.collect(), parties);
+    let is_paused = answers
+        .iter()
+        .all(|(_, (status, _))| is_below_quorum(status));
+    let ready = answers.iter().filter(|(party, (status, _))| {
+        is_party_ready(client, status)
+            || (is_paused && status.is_ready && available_parties.contains(*party))
+    });
+    let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
+    let complete = ready.filter(|(_, (status, _))| status.missing_blob_count == 0);
+    let complete_links: BTreeMap<PartyId, PartySet> = complete
+        .map(|(party, (status, _))| (*party, status.links.direct_peers))
+        .collect();
+    let available_count = ready_parties
+        .len()
+        .max(available_parties.len().min(quorum_size - 1));
+    let build_health = |party: PartyId| {
+        let answer = answers.iter().find(|(other, _)| *other == party);
+        let (status, response_time) = answer.map(|(_, (status, time))| (status, *time)).unzip();
+        let slack_after_stop = find_largest_group(&complete_links, parties.without_party(party))
+            .len() as isize
+            - quorum_size as isize;
+        let get_round_trip_time = |peer: PartyId| {
+            let links = &status?.links;
+            let time = (*links.round_trip_times.get(peer.to_index())?)?;
+            (links.direct_peers.contains(peer)).then_some(time.as_micros() as u64)
+        };
+        let peers = status
+            .map(|status| status.responsive_peers)
+            .unwrap_or_default();
+        let fault_reports = answers
+            .iter()
+            .filter(|(_, (status, _))| status.faulty_parties.contains(party));
+        PartyHealth {
+            name: get_member_name(&client.roster, party.into()),
+            is_responsive: status.is_some(),
+            is_ready: ready_parties.contains(party),
+            disk_error: status.and_then(|status| Some(status.disk_error.as_ref()?.to_string())),
+            is_faulty: fault_reports.count() > client.roster.get_parameters().threshold,
+            is_safe_to_stop: slack_after_stop >= 0,
+            slack_after_stop,
+            response_time_milliseconds: response_time.map(|time| time.as_millis() as u64),
+            responsive_peers: get_bank_names(&client.roster, peers.iter().map(PartyId::to_index)),
+            round_trip_times_microseconds: parties.iter().map(get_round_trip_time).collect(),
+            key_epoch: status.and_then(|status| status.key_epoch),
+            clock_error_seconds: status.map(|status| status.links.clock_error_seconds),
+            active_job_count: status.map(|status| status.active_job_count),
+            missing_blob_count: status.map(|status| status.missing_blob_count),
+        }
+    };
+    Ok(ClusterStatus {
+        quorum_size,
+        ready_count: ready_parties.len(),
+        slack: available_count as isize - quorum_size as isize,
+        parties: parties.iter().map(build_health).collect(),
+    })
+}
 
-    fn is_party_ready(&self, status: &PartyStatus) -> bool {
-        status.is_ready
-            && status.disk_error.is_none()
-            && status.responsive_peers.len() + 1 >= self.get_quorum_size()
+pub(crate) async fn wait_until_parties_ready<E: Environment>(
+    client: &Client<E>,
+    party_count: usize,
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    let mut exchange = Exchange::start_request(
+        client,
+        "waiting for the parties",
+        RequestBody::GetPartyStatus,
+        deadline,
+    );
+    let mut ready_count = 0;
+    while ready_count < party_count {
+        match exchange.receive_answer().await? {
+            (_, ResponseBody::PartyStatus(status)) if is_party_ready(client, &status) => {
+                ready_count += 1
+            }
+            (party, _) => exchange.repeat_request(party, READINESS_POLL_INTERVAL),
+        }
     }
+    Ok(())
+}
+
+fn is_party_ready<E: Environment>(client: &Client<E>, status: &PartyStatus) -> bool {
+    status.is_ready
+        && status.disk_error.is_none()
+        && status.responsive_peers.len() + 1 >= client.get_quorum_size()
 }
 
 /// Returns the largest set of `candidates` in `links` that two-way links connect.

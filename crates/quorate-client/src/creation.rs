@@ -7,10 +7,10 @@ use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_DURATION;
-use quorate_api::refusal::Refusal;
+use quorate_api::policy::Policy;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::{
-    Definition, JobInstance, Origin, Recipient, Series, Specification, find_suppliers,
+    Definition, Origin, Recipient, Series, Specification, find_suppliers,
 };
 use quorate_circuit::Program;
 use quorate_files::{CounterpartyList, ResolvedReport};
@@ -23,10 +23,8 @@ use crate::client::{Client, get_member_name};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
-use crate::job::Job;
 use crate::report;
 use crate::report_set::build_set;
-use quorate_api::policy::Policy;
 
 pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
 const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
@@ -185,7 +183,7 @@ impl JobParameters {
 
 /// Returns the program of `decided`, if `requested` with its `program` repeats it. A client of another
 /// version may have chosen another algorithm for the same report.
-fn find_repeated_program(
+pub(crate) fn find_repeated_program(
     decided: &Specification,
     requested: &Specification,
     program: Program,
@@ -208,121 +206,67 @@ fn find_repeated_program(
         .and_then(|program| decided.select_stages(program).ok())
 }
 
-impl<E: Environment> Client<E> {
-    /// Creates a job or a series. Repeating the call with equal `parameters` is a success.
-    pub async fn create_job(
-        &self,
-        parameters: &JobParameters,
-        deadline: Timestamp,
-    ) -> Result<Job, ClientError> {
-        if self.roster.get_party(self.member).is_some() {
-            return Err(Refusal::BankAsCreator.into());
-        }
-        let (owned, roster, creator) = (parameters.clone(), self.roster.clone(), self.member);
-        let policy = self.policy.clone();
-        let build = move || owned.build_specification(&roster, creator, &policy);
-        let (specification, program, blobs) = self.environment.run_blocking(build).await?;
-        (self.store_content(&specification, blobs, deadline)).await?;
+/// Stores the `blobs` of `specification` at a quorum. A large list goes only to the parties that
+/// ask for it.
+pub(crate) async fn store_content<E: Environment>(
+    client: &Client<E>,
+    specification: &Specification,
+    mut blobs: Vec<Bytes>,
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    let request = RequestBody::StoreContent(blobs.clone());
+    let size_bytes = request.get_upload_size_bytes() as u64;
+    let mut exchange = Exchange::new(client, "storing the job's content", request, deadline);
+    if let Some(list) = specification.counterparties
+        && list.size_bytes >= MIN_OFFERED_LIST_BYTES
+        && size_bytes - list.size_bytes <= MAX_OFFER_BYTES
+    {
+        blobs.remove(LIST_BLOB_INDEX);
+        exchange.set_offer(RequestBody::OfferList(list.digest, blobs));
+    }
+    exchange.send_request(client.roster.get_parties());
+    let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
+    exchange.collect_quorum(accept).await.map(drop)
+}
 
-        let decided = self
-            .propose_definition(specification.clone(), deadline)
-            .await?;
-        let created = decided.and_then(|decided| {
-            let program =
-                find_repeated_program(&decided.value.specification, &specification, program)?;
-            let now = self.environment.get_wall_time();
-            Some((
-                JobInstance::resolve_id(decided, &parameters.id, now)?,
-                program,
-            ))
-        });
-        if let Some((content, list)) =
-            (specification.counterparties).zip(parameters.counterparties.as_ref())
-        {
-            self.list_cache.replace_list(content, list);
-        }
-        let (instance, program) = created.ok_or(Refusal::ConflictingJob(specification.id))?;
-        Ok(Job {
-            instance: Arc::new(instance),
-            program: Arc::new(program),
-            counterparties: parameters.counterparties.clone(),
-            approved_program: None,
-            has_restatement_consent: false,
+/// Proposes a new job. Returns the decided definition of its ID, unless another member created it.
+pub(crate) async fn propose_definition<E: Environment>(
+    client: &Client<E>,
+    specification: Specification,
+    deadline: Timestamp,
+) -> Result<Option<Signed<Definition>>, ClientError> {
+    let creator = client.member;
+    let definition = Definition {
+        specification,
+        created_at: client.environment.get_wall_time(),
+    };
+    definition.validate_fields(&client.roster)?;
+    let request =
+        RequestBody::CreateJob(Box::new(Signed::new(&client.identity, creator, definition)));
+    // After a quorum has learned the decision, every later quorum contains a party that knows it.
+    let mut answers = Exchange::start_request(client, "creating the job", request, deadline)
+        .collect_quorum(|_, answer| match answer {
+            ResponseBody::Definition(decided)
+                if decided.verify_signature(&client.roster).is_ok() =>
+            {
+                Some(*decided)
+            }
+            _ => None,
         })
-    }
+        .await?;
+    Ok(answers
+        .pop()
+        .map(|(_, decided)| decided)
+        .filter(|decided| decided.signer == creator))
+}
 
-    /// Stores the `blobs` of `specification` at a quorum. A large list goes only to the parties that
-    /// ask for it.
-    async fn store_content(
-        &self,
-        specification: &Specification,
-        mut blobs: Vec<Bytes>,
-        deadline: Timestamp,
-    ) -> Result<(), ClientError> {
-        let request = RequestBody::StoreContent(blobs.clone());
-        let size_bytes = request.get_upload_size_bytes() as u64;
-        let mut exchange = Exchange::new(self, "storing the job's content", request, deadline);
-        if let Some(list) = specification.counterparties
-            && list.size_bytes >= MIN_OFFERED_LIST_BYTES
-            && size_bytes - list.size_bytes <= MAX_OFFER_BYTES
-        {
-            blobs.remove(LIST_BLOB_INDEX);
-            exchange.set_offer(RequestBody::OfferList(list.digest, blobs));
-        }
-        exchange.send_request(self.roster.get_parties());
-        let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
-        exchange.collect_quorum(accept).await.map(drop)
-    }
-
-    /// Proposes a new job. Returns the decided definition of its ID, unless another member created it.
-    pub(crate) async fn propose_definition(
-        &self,
-        specification: Specification,
-        deadline: Timestamp,
-    ) -> Result<Option<Signed<Definition>>, ClientError> {
-        let creator = self.member;
-        let definition = Definition {
-            specification,
-            created_at: self.environment.get_wall_time(),
-        };
-        definition.validate_fields(&self.roster)?;
-        let request =
-            RequestBody::CreateJob(Box::new(Signed::new(&self.identity, creator, definition)));
-        // After a quorum has learned the decision, every later quorum contains a party that knows it.
-        let mut answers = Exchange::start_request(self, "creating the job", request, deadline)
-            .collect_quorum(|_, answer| match answer {
-                ResponseBody::Definition(decided)
-                    if decided.verify_signature(&self.roster).is_ok() =>
-                {
-                    Some(*decided)
-                }
-                _ => None,
-            })
-            .await?;
-        Ok(answers
-            .pop()
-            .map(|(_, decided)| decided)
-            .filter(|decided| decided.signer == creator))
-    }
-
-    /// Cancels a job or one occurrence before it is due, or ends a series.
-    pub async fn cancel_job(&self, id: &JobId, deadline: Timestamp) -> Result<(), ClientError> {
-        self.await_completion(
-            "cancelling the job",
-            RequestBody::CancelJob(id.clone()),
-            deadline,
-        )
-        .await
-    }
-
-    pub(crate) async fn await_completion(
-        &self,
-        activity: &'static str,
-        request: RequestBody,
-        deadline: Timestamp,
-    ) -> Result<(), ClientError> {
-        let mut exchange = Exchange::start_request(self, activity, request, deadline);
-        let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
-        exchange.collect_quorum(accept).await.map(drop)
-    }
+pub(crate) async fn await_completion<E: Environment>(
+    client: &Client<E>,
+    activity: &'static str,
+    request: RequestBody,
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    let mut exchange = Exchange::start_request(client, activity, request, deadline);
+    let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
+    exchange.collect_quorum(accept).await.map(drop)
 }

@@ -3,14 +3,13 @@
 use quorate_api::bundle::BundleError;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
+use quorate_api::policy::PolicyViolation;
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::SpecificationError;
 use quorate_circuit::ProgramError;
 use quorate_files::FileError;
 use quorate_transport::TransportError;
 use quorate_transport::membership::ConfigError;
-
-use quorate_api::policy::PolicyViolation;
 
 /// Why an operation did not succeed.
 #[derive(Debug, thiserror::Error)]

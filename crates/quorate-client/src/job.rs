@@ -11,6 +11,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::JobInstance;
 use quorate_circuit::Program;
+use quorate_circuit::custom::CustomProgram;
 use quorate_files::CounterpartyList;
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
@@ -19,7 +20,6 @@ use crate::client::Client;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
-use crate::options::parse_time;
 use crate::status::format_time;
 
 /// A download is also requested from further parties after each such interval without progress.
@@ -78,288 +78,281 @@ impl Job {
             ..self.clone()
         })
     }
+
+    /// Returns the user's program that the job runs, or `None` for a report.
+    pub fn get_custom_program(&self) -> Option<&CustomProgram> {
+        match &*self.program {
+            Program::Custom(program) => Some(program),
+            Program::Report(_) | Program::ReportSet(_) => None,
+        }
+    }
+
+    /// Like [`Self::get_custom_program`], with an error for a report.
+    pub fn require_custom_program(&self) -> Result<&CustomProgram, ClientError> {
+        (self.get_custom_program()).ok_or_else(|| ClientError::NotCustomProgram(self.get_id()))
+    }
+
+    /// Returns the job with the bank's approval of the program with this `digest`, in addition to
+    /// those of [`crate::Policy::programs`]. The digest must come from a copy that the bank has
+    /// reviewed, not from the job.
+    pub fn with_approval(self, digest: Digest) -> Self {
+        Self {
+            approved_program: Some(digest),
+            ..self
+        }
+    }
+
+    /// Records whether the bank accepts that a restatement shows its correction to the recipients.
+    pub fn with_restatement_consent(self, has_restatement_consent: bool) -> Self {
+        Self {
+            has_restatement_consent,
+            ..self
+        }
+    }
 }
 
-impl<E: Environment> Client<E> {
-    /// Reads the job `id`. The ID of a series names the occurrence that opened last, or the next one
-    /// within [`crate::Series::get_timer_tolerance`] of its opening.
-    pub async fn get_job(&self, id: &JobId, deadline: Timestamp) -> Result<Job, ClientError> {
-        self.get_job_as_of(id, None, deadline).await
-    }
-
-    /// Like [`Self::get_job`], for amounts that refer to the RFC 3339 time `as_of`. That time selects
-    /// the occurrence of a series, and must fit any other job.
-    pub async fn get_job_as_of(
-        &self,
-        id: &JobId,
-        as_of: Option<&str>,
-        deadline: Timestamp,
-    ) -> Result<Job, ClientError> {
-        let as_of = parse_time("as_of", as_of)?;
-        let (party, mut instance) = self.read_schedule(id, true, deadline).await?;
-        if let Some(as_of) = as_of {
-            let is_named =
-                |found: &JobInstance| id.get_occurrence().is_none() || found.get_id() == *id;
-            instance = (instance.find_by_as_of_time(as_of).filter(is_named))
-                .ok_or_else(|| build_as_of_error(&instance, as_of))?;
-        }
-        let (party, instance) = self
-            .read_amendments((party, instance), false, deadline)
-            .await?;
-        self.download_job(party, instance, deadline).await
-    }
-
-    /// Downloads the program and the counterparty list of `instance`, from `first_party` if it responds.
-    pub(crate) async fn download_job(
-        &self,
-        first_party: PartyId,
-        instance: JobInstance,
-        deadline: Timestamp,
-    ) -> Result<Job, ClientError> {
-        let (id, specification) = (instance.get_id(), instance.get_specification());
-        let download_program = async {
-            let data = self
-                .download_content(&id, specification.program, first_party, deadline)
-                .await?;
-            let (roster, specification) = (self.roster.clone(), specification.clone());
-            let decode_program = move || specification.decode_program(&roster, &data);
-            let program = self.environment.run_blocking(decode_program).await;
-            Ok(program.map_err(Refusal::Specification)?)
-        };
-        let download_list = async {
-            match specification.counterparties {
-                Some(content) => (self
-                    .download_list(&id, content, first_party, deadline)
-                    .await)
-                    .map(Some),
-                None => Ok(None),
+/// Downloads the program and the counterparty list of `instance`, from `first_party` if it responds.
+pub(crate) async fn download_job<E: Environment>(
+    client: &Client<E>,
+    first_party: PartyId,
+    instance: JobInstance,
+    deadline: Timestamp,
+) -> Result<Job, ClientError> {
+    let (id, specification) = (instance.get_id(), instance.get_specification());
+    let download_program = async {
+        let data =
+            download_content(client, &id, specification.program, first_party, deadline).await?;
+        let (roster, specification) = (client.roster.clone(), specification.clone());
+        let decode_program = move || specification.decode_program(&roster, &data);
+        let program = client.environment.run_blocking(decode_program).await;
+        Ok(program.map_err(Refusal::Specification)?)
+    };
+    let download_list = async {
+        match specification.counterparties {
+            Some(content) => {
+                (download_list(client, &id, content, first_party, deadline).await).map(Some)
             }
-        };
-        let (program, counterparties) = tokio::try_join!(download_program, download_list)?;
-        Ok(Job {
-            instance: Arc::new(instance),
-            program: Arc::new(program),
-            counterparties,
-            approved_program: None,
-            has_restatement_consent: false,
-        })
-    }
-
-    async fn download_list(
-        &self,
-        job: &JobId,
-        content: ContentId,
-        first_party: PartyId,
-        deadline: Timestamp,
-    ) -> Result<Arc<CounterpartyList>, ClientError> {
-        if let Some(list) = self.list_cache.get_list(content) {
-            return Ok(list);
+            None => Ok(None),
         }
-        let data = self
-            .download_through_cache(job, content, first_party, deadline)
-            .await?;
-        let decode_list = move || postcard::from_bytes(&data).map(Arc::new);
-        let list = (self.environment.run_blocking(decode_list).await)
-            .map_err(|_| ClientError::InvalidCounterparties(job.clone()))?;
-        self.list_cache.replace_list(content, &list);
-        Ok(list)
-    }
+    };
+    let (program, counterparties) = tokio::try_join!(download_program, download_list)?;
+    Ok(Job {
+        instance: Arc::new(instance),
+        program: Arc::new(program),
+        counterparties,
+        approved_program: None,
+        has_restatement_consent: false,
+    })
+}
 
-    /// Like [`Self::read_schedule`], with the amendments of the occurrence.
-    pub(crate) async fn read_instance(
-        &self,
-        id: &JobId,
-        should_wait: bool,
-        deadline: Timestamp,
-    ) -> Result<(PartyId, JobInstance), ClientError> {
-        let scheduled = self.read_schedule(id, should_wait, deadline).await?;
-        let id = scheduled.1.get_id();
-        match self.read_amendments(scheduled, should_wait, deadline).await {
-            Err(ClientError::Timeout { .. }) if should_wait => Err(ClientError::Unfinished(id)),
-            outcome => outcome,
-        }
+async fn download_list<E: Environment>(
+    client: &Client<E>,
+    job: &JobId,
+    content: ContentId,
+    first_party: PartyId,
+    deadline: Timestamp,
+) -> Result<Arc<CounterpartyList>, ClientError> {
+    if let Some(list) = client.list_cache.get_list(content) {
+        return Ok(list);
     }
+    let data = download_through_cache(client, job, content, first_party, deadline).await?;
+    let decode_list = move || postcard::from_bytes(&data).map(Arc::new);
+    let list = (client.environment.run_blocking(decode_list).await)
+        .map_err(|_| ClientError::InvalidCounterparties(job.clone()))?;
+    client.list_cache.replace_list(content, &list);
+    Ok(list)
+}
 
-    /// Gives `instance` the definition of its occurrence. That is final with `should_wait` or after the
-    /// amendment deadline, and otherwise the latest that one party knows.
-    async fn read_amendments(
-        &self,
-        (party, instance): (PartyId, JobInstance),
-        should_wait: bool,
-        deadline: Timestamp,
-    ) -> Result<(PartyId, JobInstance), ClientError> {
-        let Some(amendment_deadline) = instance.get_amendment_deadline() else {
+/// Like [`read_schedule`], with the amendments of the occurrence.
+pub(crate) async fn read_instance<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    should_wait: bool,
+    deadline: Timestamp,
+) -> Result<(PartyId, JobInstance), ClientError> {
+    let scheduled = read_schedule(client, id, should_wait, deadline).await?;
+    let id = scheduled.1.get_id();
+    match read_amendments(client, scheduled, should_wait, deadline).await {
+        Err(ClientError::Timeout { .. }) if should_wait => Err(ClientError::Unfinished(id)),
+        outcome => outcome,
+    }
+}
+
+/// Gives `instance` the definition of its occurrence. That is final with `should_wait` or after the
+/// amendment deadline, and otherwise the latest that one party knows.
+pub(crate) async fn read_amendments<E: Environment>(
+    client: &Client<E>,
+    (party, instance): (PartyId, JobInstance),
+    should_wait: bool,
+    deadline: Timestamp,
+) -> Result<(PartyId, JobInstance), ClientError> {
+    let Some(amendment_deadline) = instance.get_amendment_deadline() else {
+        return Ok((party, instance));
+    };
+    let request = RequestBody::GetOccurrence {
+        job: instance.get_id(),
+        requires_final: should_wait || client.environment.get_wall_time() >= amendment_deadline,
+    };
+    let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
+    loop {
+        let (party, answer) = exchange.receive_answer().await?;
+        if let Some(instance) = accept_occurrence(client, &instance, answer) {
             return Ok((party, instance));
-        };
-        let request = RequestBody::GetOccurrence {
-            job: instance.get_id(),
-            requires_final: should_wait || self.environment.get_wall_time() >= amendment_deadline,
-        };
-        let mut exchange = Exchange::start_request(self, "reading the job", request, deadline);
-        loop {
-            let (party, answer) = exchange.receive_answer().await?;
-            if let Some(instance) = self.accept_occurrence(&instance, answer) {
-                return Ok((party, instance));
-            }
-        }
-    }
-
-    /// Returns `instance` with the definition in `answer`, if the creator has signed that for the series.
-    pub(crate) fn accept_occurrence(
-        &self,
-        instance: &JobInstance,
-        answer: ResponseBody,
-    ) -> Option<JobInstance> {
-        let ResponseBody::Definition(definition) = answer else {
-            return None;
-        };
-        let is_valid = definition.signer == instance.definition.signer
-            && definition.value.specification.id == instance.get_specification().id
-            && definition.verify_signature(&self.roster).is_ok();
-        is_valid.then_some(JobInstance {
-            definition: *definition,
-            occurrence: instance.occurrence,
-        })
-    }
-
-    /// Returns the job `id` with the definition that it was created with.
-    ///
-    /// A decided definition is final and signed, so the first answer suffices. The ID of a series is
-    /// resolved for the time of the call, plus the timer tolerance if `allows_early_timer`.
-    pub(crate) async fn read_schedule(
-        &self,
-        id: &JobId,
-        allows_early_timer: bool,
-        deadline: Timestamp,
-    ) -> Result<(PartyId, JobInstance), ClientError> {
-        let mut time = self.environment.get_wall_time();
-        let request = RequestBody::GetDefinition(id.clone());
-        let mut exchange = Exchange::start_request(self, "reading the job", request, deadline);
-        loop {
-            if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
-                && definition.value.specification.id == id.with_occurrence(None)
-                && definition.verify_signature(&self.roster).is_ok()
-            {
-                if allows_early_timer {
-                    time = time + definition.value.get_timer_tolerance();
-                }
-                let instance = JobInstance::resolve_id(*definition, id, time);
-                return Ok((
-                    party,
-                    instance.ok_or_else(|| Refusal::UnknownJob(id.clone()))?,
-                ));
-            }
-        }
-    }
-
-    /// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.
-    pub(crate) async fn download_through_cache(
-        &self,
-        job: &JobId,
-        content: ContentId,
-        first_party: PartyId,
-        deadline: Timestamp,
-    ) -> Result<Bytes, ClientError> {
-        let Some(disk) = self.list_cache.get_disk(content) else {
-            return self
-                .download_content(job, content, first_party, deadline)
-                .await;
-        };
-        let name = content.digest.to_string();
-        let read_file = || {
-            let (disk, name) = (disk.clone(), name.clone());
-            let is_intact = move |data: &Vec<u8>| ContentId::from_bytes(data) == content;
-            (self.environment).run_blocking(move || disk.read_file(&name).filter(is_intact))
-        };
-        // The process that holds the lock may be frozen.
-        let max_wait =
-            HEDGE_DELAY + Duration::from_millis(content.size_bytes / SLOWEST_BYTES_PER_MILLISECOND);
-        let wait_until = self.compute_deadline(max_wait);
-        let mut lock = None;
-        loop {
-            if let Some(data) = read_file().await {
-                return Ok(data.into());
-            }
-            if lock.is_some() {
-                break;
-            }
-            let now = self.environment.get_time();
-            match disk.try_lock(&name) {
-                Ok(file) => lock = Some(file),
-                Err(TryLockError::WouldBlock)
-                    if now < wait_until.min(self.progress.extend_deadline(deadline)) =>
-                {
-                    self.progress.record_activity(now);
-                    self.sleep_until(now + LOCK_POLL_INTERVAL).await;
-                }
-                Err(_) => break,
-            }
-        }
-        let data = self
-            .download_content(job, content, first_party, deadline)
-            .await?;
-        let (disk, copy) = (disk.clone(), data.clone());
-        self.environment
-            .run_blocking(move || disk.write_file(&name, &copy))
-            .await;
-        Ok(data)
-    }
-
-    pub(crate) async fn download_content(
-        &self,
-        job: &JobId,
-        content: ContentId,
-        first_party: PartyId,
-        deadline: Timestamp,
-    ) -> Result<Bytes, ClientError> {
-        let request = RequestBody::GetContent(job.clone(), content.digest);
-        let mut exchange = Exchange::new(self, "downloading the job's content", request, deadline);
-        let others = self.roster.get_parties().without_party(first_party);
-        let mut parties = std::iter::once(first_party).chain(others.iter());
-        let is_bank = self.roster.get_party(self.member).is_some();
-        let max_bytes = if is_bank {
-            MAX_BANK_COPY_BYTES
-        } else {
-            MAX_COPY_BYTES
-        };
-        let max_count = self.roster.get_parties().len() - self.get_quorum_size() + 1;
-        let mut party_count =
-            ((max_bytes / content.size_bytes.max(1)) as usize).clamp(1, max_count);
-        let mut previous_bytes = self.environment.get_received_bytes();
-        loop {
-            let received_bytes = self.environment.get_received_bytes();
-            if received_bytes - std::mem::replace(&mut previous_bytes, received_bytes)
-                >= MIN_PROGRESS_BYTES
-            {
-                exchange.record_progress();
-                // Only a bank's link may be slow, so for another member it is the first party's.
-                if party_count == 2 && !is_bank {
-                    exchange.send_request(parties.by_ref().take(1).collect());
-                    party_count += 1;
-                }
-            } else {
-                // The number of parties doubles, so that a run of unresponsive ones costs few delays.
-                exchange.send_request(parties.by_ref().take(party_count).collect());
-                party_count = (2 * party_count).min(others.len());
-            }
-            let hedge_at = self.compute_deadline(HEDGE_DELAY);
-            match exchange.receive_answer_before(hedge_at).await? {
-                Some((_, ResponseBody::Content(data))) => {
-                    let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
-                    if let Some(data) = self.environment.run_blocking(verify).await {
-                        return Ok(data);
-                    }
-                }
-                None if hedge_at >= exchange.get_deadline() => {
-                    return Err(exchange.build_timeout_error());
-                }
-                _ => {}
-            }
         }
     }
 }
 
-fn build_as_of_error(instance: &JobInstance, as_of: Timestamp) -> ClientError {
+/// Returns `instance` with the definition in `answer`, if the creator has signed that for the series.
+pub(crate) fn accept_occurrence<E: Environment>(
+    client: &Client<E>,
+    instance: &JobInstance,
+    answer: ResponseBody,
+) -> Option<JobInstance> {
+    let ResponseBody::Definition(definition) = answer else {
+        return None;
+    };
+    let is_valid = definition.signer == instance.definition.signer
+        && definition.value.specification.id == instance.get_specification().id
+        && definition.verify_signature(&client.roster).is_ok();
+    is_valid.then_some(JobInstance {
+        definition: *definition,
+        occurrence: instance.occurrence,
+    })
+}
+
+/// Returns the job `id` with the definition that it was created with.
+///
+/// A decided definition is final and signed, so the first answer suffices. The ID of a series is
+/// resolved for the time of the call, plus the timer tolerance if `allows_early_timer`.
+pub(crate) async fn read_schedule<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    allows_early_timer: bool,
+    deadline: Timestamp,
+) -> Result<(PartyId, JobInstance), ClientError> {
+    let mut time = client.environment.get_wall_time();
+    let request = RequestBody::GetDefinition(id.clone());
+    let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
+    loop {
+        if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
+            && definition.value.specification.id == id.with_occurrence(None)
+            && definition.verify_signature(&client.roster).is_ok()
+        {
+            if allows_early_timer {
+                time = time + definition.value.get_timer_tolerance();
+            }
+            let instance = JobInstance::resolve_id(*definition, id, time);
+            return Ok((
+                party,
+                instance.ok_or_else(|| Refusal::UnknownJob(id.clone()))?,
+            ));
+        }
+    }
+}
+
+/// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.
+pub(crate) async fn download_through_cache<E: Environment>(
+    client: &Client<E>,
+    job: &JobId,
+    content: ContentId,
+    first_party: PartyId,
+    deadline: Timestamp,
+) -> Result<Bytes, ClientError> {
+    let Some(disk) = client.list_cache.get_disk(content) else {
+        return download_content(client, job, content, first_party, deadline).await;
+    };
+    let name = content.digest.to_string();
+    let read_file = || {
+        let (disk, name) = (disk.clone(), name.clone());
+        let is_intact = move |data: &Vec<u8>| ContentId::from_bytes(data) == content;
+        (client.environment).run_blocking(move || disk.read_file(&name).filter(is_intact))
+    };
+    // The process that holds the lock may be frozen.
+    let max_wait =
+        HEDGE_DELAY + Duration::from_millis(content.size_bytes / SLOWEST_BYTES_PER_MILLISECOND);
+    let wait_until = client.compute_deadline(max_wait);
+    let mut lock = None;
+    loop {
+        if let Some(data) = read_file().await {
+            return Ok(data.into());
+        }
+        if lock.is_some() {
+            break;
+        }
+        let now = client.environment.get_time();
+        match disk.try_lock(&name) {
+            Ok(file) => lock = Some(file),
+            Err(TryLockError::WouldBlock)
+                if now < wait_until.min(client.progress.extend_deadline(deadline)) =>
+            {
+                client.progress.record_activity(now);
+                client.sleep_until(now + LOCK_POLL_INTERVAL).await;
+            }
+            Err(_) => break,
+        }
+    }
+    let data = download_content(client, job, content, first_party, deadline).await?;
+    let (disk, copy) = (disk.clone(), data.clone());
+    client
+        .environment
+        .run_blocking(move || disk.write_file(&name, &copy))
+        .await;
+    Ok(data)
+}
+
+pub(crate) async fn download_content<E: Environment>(
+    client: &Client<E>,
+    job: &JobId,
+    content: ContentId,
+    first_party: PartyId,
+    deadline: Timestamp,
+) -> Result<Bytes, ClientError> {
+    let request = RequestBody::GetContent(job.clone(), content.digest);
+    let mut exchange = Exchange::new(client, "downloading the job's content", request, deadline);
+    let others = client.roster.get_parties().without_party(first_party);
+    let mut parties = std::iter::once(first_party).chain(others.iter());
+    let is_bank = client.roster.get_party(client.member).is_some();
+    let max_bytes = if is_bank {
+        MAX_BANK_COPY_BYTES
+    } else {
+        MAX_COPY_BYTES
+    };
+    let max_count = client.roster.get_parties().len() - client.get_quorum_size() + 1;
+    let mut party_count = ((max_bytes / content.size_bytes.max(1)) as usize).clamp(1, max_count);
+    let mut previous_bytes = client.environment.get_received_bytes();
+    loop {
+        let received_bytes = client.environment.get_received_bytes();
+        if received_bytes - std::mem::replace(&mut previous_bytes, received_bytes)
+            >= MIN_PROGRESS_BYTES
+        {
+            exchange.record_progress();
+            // Only a bank's link may be slow, so for another member it is the first party's.
+            if party_count == 2 && !is_bank {
+                exchange.send_request(parties.by_ref().take(1).collect());
+                party_count += 1;
+            }
+        } else {
+            // The number of parties doubles, so that a run of unresponsive ones costs few delays.
+            exchange.send_request(parties.by_ref().take(party_count).collect());
+            party_count = (2 * party_count).min(others.len());
+        }
+        let hedge_at = client.compute_deadline(HEDGE_DELAY);
+        match exchange.receive_answer_before(hedge_at).await? {
+            Some((_, ResponseBody::Content(data))) => {
+                let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
+                if let Some(data) = client.environment.run_blocking(verify).await {
+                    return Ok(data);
+                }
+            }
+            None if hedge_at >= exchange.get_deadline() => {
+                return Err(exchange.build_timeout_error());
+            }
+            _ => {}
+        }
+    }
+}
+
+pub(crate) fn build_as_of_error(instance: &JobInstance, as_of: Timestamp) -> ClientError {
     let actual = match (instance.get_as_of_time(), instance.occurrence) {
         (Some(time), _) => format!("is as of {}", format_time(time)),
         (None, Some(_)) => format!("opens at {}", format_time(instance.get_opening_time())),

@@ -39,11 +39,6 @@ mod summary;
 mod upload;
 mod upload_seeds;
 
-pub use quorate_api::job_id::JobId;
-pub use quorate_api::request::JobState;
-pub use quorate_api::specification::Series;
-pub use quorate_api::statement::{InputReceipt, ResultCertificate};
-
 pub use amendment::{AmendmentOptions, ListSource};
 pub use audit::{
     AuditDocument, AuditError, AuditFormat, InputSummary, InputUsage, MAX_AUDIT_DOCUMENT_BYTES,
@@ -61,7 +56,11 @@ pub use options::JobOptions;
 pub use parsing_turn::ParsingTurn;
 pub use program::compute_program_digest;
 pub use program_summary::{ArraySummary, ProgramSummary};
+pub use quorate_api::job_id::JobId;
 pub use quorate_api::policy::{FloorRule, Policy, PolicyViolation};
+pub use quorate_api::request::JobState;
+pub use quorate_api::specification::Series;
+pub use quorate_api::statement::{InputReceipt, ResultCertificate};
 pub use report::ReportOptions;
 pub use restatement::RestatementOptions;
 pub use result::JobResult;

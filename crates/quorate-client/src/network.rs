@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use quorate_api::policy::Policy;
 use quorate_api::request::{Request, RequestBody, Response};
 use quorate_transport::membership::{MembershipConfig, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
@@ -21,7 +22,6 @@ use crate::client::Client;
 use crate::disk_cache::find_cache_directory;
 use crate::environment::{Channel, ChannelEvent, Environment};
 use crate::error::ClientError;
-use quorate_api::policy::Policy;
 
 /// How long [`NetworkClient::close`] waits for uploads. Parties fetch the rest from each other.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -42,54 +42,40 @@ pub struct ClientConfig {
 /// A client with one persistent connection to each party. Clones share the connections.
 pub type NetworkClient = Client<NetworkEnvironment>;
 
-impl NetworkClient {
-    /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
-    pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
-        Self::read_config(path, Dialing::AllParties)
-    }
+pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkClient, ClientError> {
+    let config: ClientConfig = read_toml_file(path)?;
+    let membership = config
+        .membership
+        .load_membership(path.parent().unwrap_or(path))?;
+    let (endpoint, events) = ClientEndpoint::start_dialing(membership.transport, dialing)?;
+    let (endpoint, channels) = (Arc::new(endpoint), Arc::new(ChannelTable::default()));
+    tokio::spawn(route_events(events, channels.clone()));
+    let environment = NetworkEnvironment { endpoint, channels };
+    let client = NetworkClient::new(
+        environment,
+        membership.roster,
+        membership.identity,
+        config.policy,
+    )?;
+    Ok(match find_cache_directory() {
+        Some(directory) => client.with_cache_directory(&directory),
+        None => client,
+    })
+}
 
-    /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
-    /// connections of the bank's own party, and dials the others only if that party fails it.
-    pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
-        Self::read_config(path, Dialing::OwnPartyFirst)
+pub(crate) async fn drain_uploads(client: &NetworkClient) {
+    if !(client.environment.channels.has_sent_upload).load(Ordering::Relaxed) {
+        return;
     }
-
-    fn read_config(path: &Path, dialing: Dialing) -> Result<Self, ClientError> {
-        let config: ClientConfig = read_toml_file(path)?;
-        let membership = config
-            .membership
-            .load_membership(path.parent().unwrap_or(path))?;
-        let (endpoint, events) = ClientEndpoint::start_dialing(membership.transport, dialing)?;
-        let (endpoint, channels) = (Arc::new(endpoint), Arc::new(ChannelTable::default()));
-        tokio::spawn(route_events(events, channels.clone()));
-        let environment = NetworkEnvironment { endpoint, channels };
-        let client = Self::new(
-            environment,
-            membership.roster,
-            membership.identity,
-            config.policy,
-        )?;
-        Ok(match find_cache_directory() {
-            Some(directory) => client.with_cache_directory(&directory),
-            None => client,
-        })
-    }
-
-    /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.
-    pub async fn close(self) {
-        if !(self.environment.channels.has_sent_upload).load(Ordering::Relaxed) {
-            return;
-        }
-        let drained = self.environment.endpoint.wait_until_drained();
-        let is_dealt = self.roster.get_parameters().is_dealt;
-        let timeout = if is_dealt {
-            DEALT_DRAIN_TIMEOUT
-        } else {
-            DRAIN_TIMEOUT
-        };
-        if tokio::time::timeout(timeout, drained).await.is_err() {
-            tracing::debug!("some parties have not received every upload");
-        }
+    let drained = client.environment.endpoint.wait_until_drained();
+    let is_dealt = client.roster.get_parameters().is_dealt;
+    let timeout = if is_dealt {
+        DEALT_DRAIN_TIMEOUT
+    } else {
+        DRAIN_TIMEOUT
+    };
+    if tokio::time::timeout(timeout, drained).await.is_err() {
+        tracing::debug!("some parties have not received every upload");
     }
 }
 

@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use quorate_types::time::Timestamp;
 
-use crate::client::Client;
-
 type Observer = Arc<dyn Fn(f64) + Send + Sync>;
 
 #[derive(Clone, Default)]
@@ -18,6 +16,14 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    pub(crate) fn set_timeout(&mut self, timeout: Duration) {
+        self.extension = Some((timeout, Arc::default()));
+    }
+
+    pub(crate) fn set_observer(&mut self, observer: Observer) {
+        self.observer = Some(observer);
+    }
+
     pub(crate) fn record_activity(&self, now: Timestamp) {
         if let Some((timeout, deadline)) = &self.extension {
             deadline.fetch_max((now + *timeout).0, Ordering::Relaxed);
@@ -37,20 +43,5 @@ impl Progress {
         if let Some(observer) = &self.observer {
             observer(fraction);
         }
-    }
-}
-
-impl<E> Client<E> {
-    /// Extends every deadline of this client and its later clones to `timeout` after the last progress
-    /// of an upload or download. An upload that is queued behind the bank's others counts their progress.
-    pub fn with_progress_timeout(mut self, timeout: Duration) -> Self {
-        self.progress.extension = Some((timeout, Arc::default()));
-        self
-    }
-
-    /// Calls `observer` repeatedly during an upload, with the fraction that has left the bank.
-    pub fn with_upload_observer(mut self, observer: impl Fn(f64) + Send + Sync + 'static) -> Self {
-        self.progress.observer = Some(Arc::new(observer));
-        self
     }
 }

@@ -150,23 +150,19 @@ impl Job {
     }
 }
 
-impl<E: Environment> Client<E> {
-    /// Like [`Job::compute_values`], but applies the option `skip_unknown` within the bank's policy, and
-    /// also returns the skipped IDs.
-    pub fn compute_report_values(
-        &self,
-        job: &Job,
-        exposures: &Exposures,
-    ) -> Result<(Vec<i64>, Vec<String>), ClientError> {
-        job.check_qualifiers(exposures)?;
-        let (list, groups) = job.get_input_rows()?;
-        let (amounts, skipped_ids) = exposures.compute_listed_amounts(list)?;
-        (self
-            .policy
-            .check_skipped_ids(skipped_ids.len(), exposures.get_id_count()))
-        .map_err(|violation| ClientError::Policy(job.get_id(), violation))?;
-        Ok((job.finish_values(exposures, amounts, groups)?, skipped_ids))
-    }
+pub(crate) fn compute_report_values<E: Environment>(
+    client: &Client<E>,
+    job: &Job,
+    exposures: &Exposures,
+) -> Result<(Vec<i64>, Vec<String>), ClientError> {
+    job.check_qualifiers(exposures)?;
+    let (list, groups) = job.get_input_rows()?;
+    let (amounts, skipped_ids) = exposures.compute_listed_amounts(list)?;
+    (client
+        .policy
+        .check_skipped_ids(skipped_ids.len(), exposures.get_id_count()))
+    .map_err(|violation| ClientError::Policy(job.get_id(), violation))?;
+    Ok((job.finish_values(exposures, amounts, groups)?, skipped_ids))
 }
 
 impl JobResult {

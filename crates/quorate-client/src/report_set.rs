@@ -17,8 +17,9 @@ use quorate_types::time::Timestamp;
 use crate::client::Client;
 use crate::environment::Environment;
 use crate::error::ClientError;
-use crate::job::Job;
-use crate::result::JobResult;
+use crate::job::{Job, download_content, download_job, read_instance};
+use crate::result::{JobResult, build_result, reconstruct_view};
+use crate::stale_inputs::add_list_changes;
 
 /// One report of a set, with its table.
 pub(crate) struct LoadedReport {
@@ -96,27 +97,25 @@ pub(crate) fn build_set(
     Ok((set, tables))
 }
 
-impl Job {
-    /// Returns the report `name` of a set with its index. A set of one report needs no name.
-    fn find_report(&self, name: Option<&str>) -> Result<(u8, Arc<SetReport>), ClientError> {
-        let build_error =
-            |cause| ClientError::InvalidOption("report", format!("job {} {cause}", self.get_id()));
-        let Program::ReportSet(set) = &*self.program else {
-            return Err(build_error("is not a report set".to_owned()));
-        };
-        let is_named =
-            |report: &SetReport| name.map_or(set.reports.len() == 1, |name| report.name == name);
-        ((0..)
-            .zip(set.reports.iter().cloned())
-            .find(|(_, report)| is_named(report)))
-        .ok_or_else(|| {
-            let names = Vec::from_iter(set.reports.iter().map(|report| report.name.as_str()));
-            build_error(format!(
-                "is a report set; expected one of {}",
-                names.join(", ")
-            ))
-        })
-    }
+/// Returns the report `name` of a set with its index. A set of one report needs no name.
+fn find_report(job: &Job, name: Option<&str>) -> Result<(u8, Arc<SetReport>), ClientError> {
+    let build_error =
+        |cause| ClientError::InvalidOption("report", format!("job {} {cause}", job.get_id()));
+    let Program::ReportSet(set) = &*job.program else {
+        return Err(build_error("is not a report set".to_owned()));
+    };
+    let is_named =
+        |report: &SetReport| name.map_or(set.reports.len() == 1, |name| report.name == name);
+    ((0..)
+        .zip(set.reports.iter().cloned())
+        .find(|(_, report)| is_named(report)))
+    .ok_or_else(|| {
+        let names = Vec::from_iter(set.reports.iter().map(|report| report.name.as_str()));
+        build_error(format!(
+            "is a report set; expected one of {}",
+            names.join(", ")
+        ))
+    })
 }
 
 impl JobResult {
@@ -126,53 +125,46 @@ impl JobResult {
     }
 }
 
-impl<E: Environment> Client<E> {
-    /// Like [`Self::get_result_by_id`]. Of a set, it returns the report `name` as soon as that is ready.
-    pub async fn get_named_result(
-        &self,
-        id: &JobId,
-        name: Option<&str>,
-        should_wait: bool,
-        deadline: Timestamp,
-    ) -> Result<JobResult, ClientError> {
-        if name.is_none() {
-            match self.get_result_by_id(id, should_wait, deadline).await {
-                Err(ClientError::Refused(Refusal::ReportRequired(_))) => {}
-                outcome => return outcome,
-            }
+pub(crate) async fn get_named_result<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    name: Option<&str>,
+    should_wait: bool,
+    deadline: Timestamp,
+) -> Result<JobResult, ClientError> {
+    if name.is_none() {
+        match client.get_result_by_id(id, should_wait, deadline).await {
+            Err(ClientError::Refused(Refusal::ReportRequired(_))) => {}
+            outcome => return outcome,
         }
-        let (party, instance) = self.read_instance(id, should_wait, deadline).await?;
-        let job = self.download_job(party, instance, deadline).await?;
-        let (index, report) = job.find_report(name)?;
-        if !report.recipients.contains(&self.member.0.into()) {
-            return Err(Refusal::NotRecipient(job.get_id()).into());
-        }
-        let load_report = async {
-            let id = job.get_id().with_report(Some(index));
-            let table = self
-                .download_content(&id, get_table_id(&report), party, deadline)
-                .await?;
-            let roster = self.roster.clone();
-            let decode_report = move || match decode_table(&roster, &report, &table) {
-                Ok((Program::Report(parameters), labels)) => Some(LoadedReport {
-                    name: report.name.clone(),
-                    parameters,
-                    group_labels: postcard::from_bytes(labels).ok()?,
-                }),
-                _ => None,
-            };
-            (self.environment.run_blocking(decode_report).await)
-                .ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))
-        };
-        let (view, report) = tokio::try_join!(
-            self.reconstruct_view(&job.instance, Some(index), should_wait, deadline),
-            load_report
-        )?;
-        Ok(JobResult {
-            set_report: Some(Arc::new(report)),
-            ..self
-                .add_list_changes(self.build_result(job, view), deadline)
-                .await?
-        })
     }
+    let (party, instance) = read_instance(client, id, should_wait, deadline).await?;
+    let job = download_job(client, party, instance, deadline).await?;
+    let (index, report) = find_report(&job, name)?;
+    if !report.recipients.contains(&client.member.0.into()) {
+        return Err(Refusal::NotRecipient(job.get_id()).into());
+    }
+    let load_report = async {
+        let id = job.get_id().with_report(Some(index));
+        let table = download_content(client, &id, get_table_id(&report), party, deadline).await?;
+        let roster = client.roster.clone();
+        let decode_report = move || match decode_table(&roster, &report, &table) {
+            Ok((Program::Report(parameters), labels)) => Some(LoadedReport {
+                name: report.name.clone(),
+                parameters,
+                group_labels: postcard::from_bytes(labels).ok()?,
+            }),
+            _ => None,
+        };
+        (client.environment.run_blocking(decode_report).await)
+            .ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))
+    };
+    let (view, report) = tokio::try_join!(
+        reconstruct_view(client, &job.instance, Some(index), should_wait, deadline),
+        load_report
+    )?;
+    Ok(JobResult {
+        set_report: Some(Arc::new(report)),
+        ..add_list_changes(client, build_result(client, job, view), deadline).await?
+    })
 }

@@ -11,7 +11,7 @@ use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
 use crate::client::Client;
-use crate::creation::DEFAULT_DEADLINE;
+use crate::creation::{DEFAULT_DEADLINE, propose_definition};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::job::Job;
@@ -33,60 +33,41 @@ pub struct RestatementOptions {
     pub deadline: Option<Duration>,
 }
 
-impl Job {
-    /// Records whether the bank accepts that a restatement shows its correction to the recipients.
-    pub fn with_restatement_consent(self, has_restatement_consent: bool) -> Self {
-        Self {
-            has_restatement_consent,
-            ..self
-        }
+pub(crate) async fn restate_occurrence<E: Environment>(
+    client: &Client<E>,
+    source: &JobId,
+    options: RestatementOptions,
+    deadline: Timestamp,
+) -> Result<Job, ClientError> {
+    let find_bank = |name: &String| client.roster.get_party(client.roster.find_by_name(name)?);
+    let bank = find_bank(&options.bank).ok_or_else(|| {
+        build_error(
+            "bank",
+            format!("{:?} is not a bank of the roster", options.bank),
+        )
+    })?;
+    let (job, status) = tokio::try_join!(
+        client.get_job(source, deadline),
+        client.get_status(source, deadline)
+    )?;
+    if job.instance.definition.signer != client.member {
+        return Err(Refusal::NotCreator(source.clone()).into());
     }
-}
-
-impl<E: Environment> Client<E> {
-    /// Creates a job with the inputs of the occurrence `source`, to which only one bank submits.
-    /// Repeating the call with equal `options` is a success.
-    pub async fn restate_occurrence(
-        &self,
-        source: &JobId,
-        options: RestatementOptions,
-        deadline: Timestamp,
-    ) -> Result<Job, ClientError> {
-        let find_bank = |name: &String| self.roster.get_party(self.roster.find_by_name(name)?);
-        let bank = find_bank(&options.bank).ok_or_else(|| {
-            build_error(
-                "bank",
-                format!("{:?} is not a bank of the roster", options.bank),
-            )
-        })?;
-        let (job, status) = tokio::try_join!(
-            self.get_job(source, deadline),
-            self.get_status(source, deadline)
-        )?;
-        if job.instance.definition.signer != self.member {
-            return Err(Refusal::NotCreator(source.clone()).into());
-        }
-        if source.get_occurrence().is_none() || status.state != JobState::Finished {
-            return Err(Refusal::NotRestatable(source.clone()).into());
-        }
-        let included_banks =
-            (status.submitted_banks.iter().chain(&status.stale_banks)).filter_map(find_bank);
-        let duration = options.deadline.unwrap_or(DEFAULT_DEADLINE);
-        let specification = job.instance.build_restatement(
-            options.new_id,
-            bank,
-            included_banks.collect(),
-            duration,
-        );
-        let definition = (self
-            .propose_definition(specification.clone(), deadline)
-            .await?)
-            .filter(|decided| decided.value.specification == specification)
-            .ok_or(Refusal::ConflictingJob(specification.id))?;
-        let instance = Arc::new(JobInstance {
-            definition,
-            occurrence: None,
-        });
-        Ok(Job { instance, ..job })
+    if source.get_occurrence().is_none() || status.state != JobState::Finished {
+        return Err(Refusal::NotRestatable(source.clone()).into());
     }
+    let included_banks =
+        (status.submitted_banks.iter().chain(&status.stale_banks)).filter_map(find_bank);
+    let duration = options.deadline.unwrap_or(DEFAULT_DEADLINE);
+    let specification =
+        job.instance
+            .build_restatement(options.new_id, bank, included_banks.collect(), duration);
+    let definition = (propose_definition(client, specification.clone(), deadline).await?)
+        .filter(|decided| decided.value.specification == specification)
+        .ok_or(Refusal::ConflictingJob(specification.id))?;
+    let instance = Arc::new(JobInstance {
+        definition,
+        occurrence: None,
+    });
+    Ok(Job { instance, ..job })
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_api::job_id::JobId;
 use quorate_api::list_change::ListChange;
 use quorate_api::plan::{Participation, Plan};
 use quorate_api::refusal::Refusal;
@@ -82,200 +81,172 @@ pub(crate) struct ReconstructedView {
     certificate: ResultCertificate,
 }
 
-impl<E: Environment> Client<E> {
-    /// Combines [`Self::get_job`] and [`Self::get_result`], and collects the shares during the
-    /// download of the job's content. Without `should_wait`, the ID of a series never names an
-    /// occurrence that has not opened.
-    pub async fn get_result_by_id(
-        &self,
-        id: &JobId,
-        should_wait: bool,
-        deadline: Timestamp,
-    ) -> Result<JobResult, ClientError> {
-        let (party, instance) = self.read_instance(id, should_wait, deadline).await?;
-        let (view, job) = tokio::try_join!(
-            self.reconstruct_view(&instance, None, should_wait, deadline),
-            self.download_job(party, instance.clone(), deadline)
-        )?;
-        self.add_list_changes(self.build_result(job, view), deadline)
-            .await
+pub(crate) fn build_result<E: Environment>(
+    client: &Client<E>,
+    job: Job,
+    reconstructed: ReconstructedView,
+) -> JobResult {
+    let plan = &reconstructed.certificate.plan;
+    let describe_input = |bank: usize| {
+        let saved_at = plan.inputs[bank].as_ref()?.committed_at;
+        Some(describe_stale_input(
+            &client.roster,
+            bank,
+            saved_at,
+            plan.get_due_time(),
+        ))
+    };
+    JobResult {
+        job,
+        set_report: None,
+        list_changes: Vec::new(),
+        stale_inputs: plan
+            .find_banks(&[Participation::Stale])
+            .into_iter()
+            .filter_map(describe_input)
+            .collect(),
+        view: reconstructed.view,
+        output: reconstructed.output,
+        included_banks: get_bank_names(&client.roster, plan.get_included_banks()),
+        stale_banks: get_bank_names(&client.roster, plan.find_banks(&[Participation::Stale])),
+        absent_banks: get_bank_names(&client.roster, plan.find_banks(&[Participation::Absent])),
+        certificate: reconstructed.certificate,
     }
+}
 
-    /// Returns this member's view of the result. With `should_wait`, the parties send their shares
-    /// as soon as the job finishes; without, an unfinished job is an error.
-    pub async fn get_result(
-        &self,
-        job: &Job,
-        should_wait: bool,
-        deadline: Timestamp,
-    ) -> Result<JobResult, ClientError> {
-        let view = self
-            .reconstruct_view(&job.instance, None, should_wait, deadline)
-            .await?;
-        self.add_list_changes(self.build_result(job.clone(), view), deadline)
-            .await
-    }
-
-    pub(crate) fn build_result(&self, job: Job, reconstructed: ReconstructedView) -> JobResult {
-        let plan = &reconstructed.certificate.plan;
-        let describe_input = |bank: usize| {
-            let saved_at = plan.inputs[bank].as_ref()?.committed_at;
-            Some(describe_stale_input(
-                &self.roster,
-                bank,
-                saved_at,
-                plan.get_due_time(),
-            ))
+/// Reconstructs the result of `job`, or that of its report with the index `report`.
+pub(crate) async fn reconstruct_view<E: Environment>(
+    client: &Client<E>,
+    job: &JobInstance,
+    report: Option<u8>,
+    should_wait: bool,
+    deadline: Timestamp,
+) -> Result<ReconstructedView, ClientError> {
+    let id = job.get_id();
+    let view = job.get_specification().find_view(client.member);
+    let view = view.ok_or_else(|| Refusal::NotRecipient(id.clone()))?;
+    let mut exchange = Exchange::start_request(
+        client,
+        "waiting for the result",
+        RequestBody::GetResult(id.with_report(report)),
+        deadline,
+    );
+    let mut shares: Vec<OpenedShare> = Vec::new();
+    let mut failures = BTreeMap::new();
+    let mut unfinished_parties = PartySet::default();
+    let mut unfinished_at = deadline;
+    loop {
+        let has_ended = !(shares.is_empty() && failures.is_empty());
+        let time = if should_wait || has_ended {
+            deadline
+        } else {
+            unfinished_at
         };
-        JobResult {
-            job,
-            set_report: None,
-            list_changes: Vec::new(),
-            stale_inputs: plan
-                .find_banks(&[Participation::Stale])
-                .into_iter()
-                .filter_map(describe_input)
-                .collect(),
-            view: reconstructed.view,
-            output: reconstructed.output,
-            included_banks: get_bank_names(&self.roster, plan.get_included_banks()),
-            stale_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Stale])),
-            absent_banks: get_bank_names(&self.roster, plan.find_banks(&[Participation::Absent])),
-            certificate: reconstructed.certificate,
-        }
-    }
-
-    /// Reconstructs the result of `job`, or that of its report with the index `report`.
-    pub(crate) async fn reconstruct_view(
-        &self,
-        job: &JobInstance,
-        report: Option<u8>,
-        should_wait: bool,
-        deadline: Timestamp,
-    ) -> Result<ReconstructedView, ClientError> {
-        let id = job.get_id();
-        let view = job.get_specification().find_view(self.member);
-        let view = view.ok_or_else(|| Refusal::NotRecipient(id.clone()))?;
-        let mut exchange = Exchange::start_request(
-            self,
-            "waiting for the result",
-            RequestBody::GetResult(id.with_report(report)),
-            deadline,
-        );
-        let mut shares: Vec<OpenedShare> = Vec::new();
-        let mut failures = BTreeMap::new();
-        let mut unfinished_parties = PartySet::default();
-        let mut unfinished_at = deadline;
-        loop {
-            let has_ended = !(shares.is_empty() && failures.is_empty());
-            let time = if should_wait || has_ended {
-                deadline
-            } else {
-                unfinished_at
-            };
-            match exchange.receive_answer_before(time).await? {
-                Some((party, ResponseBody::ResultShare(share))) => {
-                    let Some(opened) = self.open_share(job, report, view, party, &share) else {
-                        tracing::warn!(%party, "a result share is corrupted");
-                        continue;
-                    };
-                    let key = opened.key;
-                    shares.retain(|other| (other.party, other.key.attempt) != (party, key.attempt));
-                    shares.push(opened);
-                    if let Some(result) = self.combine_shares(view, share.plan, key, &shares) {
-                        return Ok(result);
-                    }
+        match exchange.receive_answer_before(time).await? {
+            Some((party, ResponseBody::ResultShare(share))) => {
+                let Some(opened) = open_share(client, job, report, view, party, &share) else {
+                    tracing::warn!(%party, "a result share is corrupted");
+                    continue;
+                };
+                let key = opened.key;
+                shares.retain(|other| (other.party, other.key.attempt) != (party, key.attempt));
+                shares.push(opened);
+                if let Some(result) = combine_shares(client, view, share.plan, key, &shares) {
+                    return Ok(result);
                 }
-                Some((party, ResponseBody::Failed(failure))) => {
-                    failures.insert(party, failure.clone());
-                    // Up to t parties may fail alone, through a corrupted disk or memory.
-                    if failures.len() > self.roster.get_parameters().threshold {
-                        return Err(ClientError::JobFailed(id, failure));
-                    }
-                    exchange.repeat_request(party, FAILURE_RETRY_DELAY);
-                }
-                Some((party, _)) => {
-                    unfinished_parties.insert(party);
-                    let has_quorum = unfinished_parties.len() >= self.get_quorum_size();
-                    let grace_period = if has_quorum {
-                        QUORUM_GRACE_PERIOD
-                    } else {
-                        GRACE_PERIOD
-                    };
-                    unfinished_at = unfinished_at.min(self.compute_deadline(grace_period));
-                }
-                None if has_ended || unfinished_parties.is_empty() => {
-                    return Err(exchange.build_timeout_error());
-                }
-                None => return Err(ClientError::Unfinished(id)),
             }
+            Some((party, ResponseBody::Failed(failure))) => {
+                failures.insert(party, failure.clone());
+                // Up to t parties may fail alone, through a corrupted disk or memory.
+                if failures.len() > client.roster.get_parameters().threshold {
+                    return Err(ClientError::JobFailed(id, failure));
+                }
+                exchange.repeat_request(party, FAILURE_RETRY_DELAY);
+            }
+            Some((party, _)) => {
+                unfinished_parties.insert(party);
+                let has_quorum = unfinished_parties.len() >= client.get_quorum_size();
+                let grace_period = if has_quorum {
+                    QUORUM_GRACE_PERIOD
+                } else {
+                    GRACE_PERIOD
+                };
+                unfinished_at = unfinished_at.min(client.compute_deadline(grace_period));
+            }
+            None if has_ended || unfinished_parties.is_empty() => {
+                return Err(exchange.build_timeout_error());
+            }
+            None => return Err(ClientError::Unfinished(id)),
         }
     }
+}
 
-    fn open_share(
-        &self,
-        job: &JobInstance,
-        report: Option<u8>,
-        view: usize,
-        party: PartyId,
-        share: &ResultShare,
-    ) -> Option<OpenedShare> {
-        let plan = (share.plan.job == *job).then(|| share.plan.compute_digest())?;
-        verify_statement(
-            &self.roster,
-            party,
-            &PlanFinished { plan },
-            &share.signature,
-        )
+fn open_share<E: Environment>(
+    client: &Client<E>,
+    job: &JobInstance,
+    report: Option<u8>,
+    view: usize,
+    party: PartyId,
+    share: &ResultShare,
+) -> Option<OpenedShare> {
+    let plan = (share.plan.job == *job).then(|| share.plan.compute_digest())?;
+    verify_statement(
+        &client.roster,
+        party,
+        &PlanFinished { plan },
+        &share.signature,
+    )
+    .ok()?;
+    let context = ResultShare::compute_sealing_context(
+        plan.derive_report(report),
+        share.attempt,
+        view,
+        party,
+    );
+    let elements = share
+        .share
+        .open_ciphertext(&client.identity, context)
         .ok()?;
-        let context = ResultShare::compute_sealing_context(
-            plan.derive_report(report),
-            share.attempt,
-            view,
-            party,
-        );
-        let elements = share.share.open_ciphertext(&self.identity, context).ok()?;
-        let key = ShareKey {
-            plan,
-            attempt: share.attempt,
-            field: share.field,
-            size_bytes: elements.len(),
-        };
-        Some(OpenedShare {
-            party,
-            key,
-            signature: share.signature,
-            elements,
-        })
-    }
+    let key = ShareKey {
+        plan,
+        attempt: share.attempt,
+        field: share.field,
+        size_bytes: elements.len(),
+    };
+    Some(OpenedShare {
+        party,
+        key,
+        signature: share.signature,
+        elements,
+    })
+}
 
-    fn combine_shares(
-        &self,
-        view: usize,
-        plan: Plan,
-        key: ShareKey,
-        shares: &[OpenedShare],
-    ) -> Option<ReconstructedView> {
-        let matching = shares.iter().filter(|share| share.key == key);
-        let vectors = matching
-            .clone()
-            .map(|share| (share.party.to_index(), &share.elements[..]));
-        let output = reconstruct_robustly(
-            key.field,
-            self.roster.get_parameters().threshold,
-            vectors.collect(),
-        )?;
-        Some(ReconstructedView {
-            view,
-            output: Zeroizing::new(output),
-            certificate: ResultCertificate {
-                plan,
-                signatures: Signatures(
-                    matching
-                        .map(|share| (share.party, share.signature))
-                        .collect(),
-                ),
-            },
-        })
-    }
+fn combine_shares<E: Environment>(
+    client: &Client<E>,
+    view: usize,
+    plan: Plan,
+    key: ShareKey,
+    shares: &[OpenedShare],
+) -> Option<ReconstructedView> {
+    let matching = shares.iter().filter(|share| share.key == key);
+    let vectors = matching
+        .clone()
+        .map(|share| (share.party.to_index(), &share.elements[..]));
+    let output = reconstruct_robustly(
+        key.field,
+        client.roster.get_parameters().threshold,
+        vectors.collect(),
+    )?;
+    Some(ReconstructedView {
+        view,
+        output: Zeroizing::new(output),
+        certificate: ResultCertificate {
+            plan,
+            signatures: Signatures(
+                matching
+                    .map(|share| (share.party, share.signature))
+                    .collect(),
+            ),
+        },
+    })
 }

@@ -11,6 +11,7 @@ use quorate_types::time::Timestamp;
 use crate::client::{Client, get_member_name};
 use crate::environment::Environment;
 use crate::error::ClientError;
+use crate::job::download_through_cache;
 use crate::result::JobResult;
 use crate::status::format_time;
 
@@ -28,47 +29,43 @@ pub(crate) fn describe_stale_input(
     }
 }
 
-impl<E: Environment> Client<E> {
-    /// Compares the list of each carried input of `result` with the job's, if they differ.
-    pub(crate) async fn add_list_changes(
-        &self,
-        mut result: JobResult,
-        deadline: Timestamp,
-    ) -> Result<JobResult, ClientError> {
-        let (job, certificate) = (&result.job, &result.certificate);
-        let party = certificate
-            .signatures
-            .0
-            .first()
-            .map_or(PartyId(0), |(party, _)| *party);
-        let mut changes: Vec<([InputRows; 2], Arc<ListChange>)> = Vec::new();
-        for (bank, record) in (0..).map(PartyId).zip(&certificate.plan.inputs) {
-            let Some(rows) = (record.as_ref())
-                .and_then(|record| record.find_changed_rows(&job.instance, &job.program))
-            else {
-                continue;
-            };
-            let index = changes
-                .iter()
-                .position(|(other, _)| *other == rows)
-                .unwrap_or(changes.len());
-            if index == changes.len() {
-                let old = self
-                    .download_through_cache(&job.get_id(), rows[0].list, party, deadline)
-                    .await?;
-                let new = job.require_counterparties()?.clone();
-                let compare_lists = move || {
-                    ListChange::compare_lists((rows[0], &old), (rows[1], &encode_value(&new)))
-                };
-                let change = self.environment.run_blocking(compare_lists).await;
-                changes.push((
-                    rows,
-                    Arc::new(change.ok_or(ClientError::InvalidCounterparties(job.get_id()))?),
-                ));
-            }
-            let name = get_member_name(&self.roster, bank.into());
-            result.list_changes.push((name, changes[index].1.clone()));
+/// Compares the list of each carried input of `result` with the job's, if they differ.
+pub(crate) async fn add_list_changes<E: Environment>(
+    client: &Client<E>,
+    mut result: JobResult,
+    deadline: Timestamp,
+) -> Result<JobResult, ClientError> {
+    let (job, certificate) = (&result.job, &result.certificate);
+    let party = certificate
+        .signatures
+        .0
+        .first()
+        .map_or(PartyId(0), |(party, _)| *party);
+    let mut changes: Vec<([InputRows; 2], Arc<ListChange>)> = Vec::new();
+    for (bank, record) in (0..).map(PartyId).zip(&certificate.plan.inputs) {
+        let Some(rows) = (record.as_ref())
+            .and_then(|record| record.find_changed_rows(&job.instance, &job.program))
+        else {
+            continue;
+        };
+        let index = changes
+            .iter()
+            .position(|(other, _)| *other == rows)
+            .unwrap_or(changes.len());
+        if index == changes.len() {
+            let old = download_through_cache(client, &job.get_id(), rows[0].list, party, deadline)
+                .await?;
+            let new = job.require_counterparties()?.clone();
+            let compare_lists =
+                move || ListChange::compare_lists((rows[0], &old), (rows[1], &encode_value(&new)));
+            let change = client.environment.run_blocking(compare_lists).await;
+            changes.push((
+                rows,
+                Arc::new(change.ok_or(ClientError::InvalidCounterparties(job.get_id()))?),
+            ));
         }
-        Ok(result)
+        let name = get_member_name(&client.roster, bank.into());
+        result.list_changes.push((name, changes[index].1.clone()));
     }
+    Ok(result)
 }

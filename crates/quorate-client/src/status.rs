@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use quorate_api::job_filter::{JobFilter, StateFilter};
+use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::{JobFailure, Participation};
@@ -23,7 +23,7 @@ use crate::stale_inputs::describe_stale_input;
 /// How long the client waits for a quorum after the first answer.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// The same, if a party reports that it is in contact with a quorum.
-const RUNNING_GRACE_PERIOD: Duration = Duration::from_secs(5);
+pub(crate) const RUNNING_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// The end of the year 9999, after which RFC 3339 has no representation.
 const LATEST_FORMATTED_TIME: Duration = Duration::from_secs(253_402_300_799);
 
@@ -93,202 +93,146 @@ fn to_system_time(time: Timestamp) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_micros(time.0).min(LATEST_FORMATTED_TIME)
 }
 
-impl<E: Environment> Client<E> {
-    /// Returns the status of a job. Below quorum it comes from the parties that answer.
-    pub async fn get_status(
-        &self,
-        id: &JobId,
-        deadline: Timestamp,
-    ) -> Result<JobStatus, ClientError> {
-        let mut exchange = Exchange::start_request(
-            self,
-            "reading the job's status",
-            RequestBody::GetStatus(id.clone()),
-            deadline,
-        );
-        let accept = |answer| match answer {
-            ResponseBody::Status(view) => Some(*view),
-            _ => None,
-        };
-        let get_grace_period = |views: &[(PartyId, JobView)]| {
-            let is_running = views
-                .iter()
-                .any(|(_, view)| view.state == JobState::Running);
-            if is_running {
-                RUNNING_GRACE_PERIOD
-            } else {
-                GRACE_PERIOD
-            }
-        };
-        let answers = exchange
-            .collect_available(self.get_quorum_size(), accept, get_grace_period)
-            .await?;
-        let answer_count = answers.len();
-        let statuses = self.merge_jobs(answers.into_iter().map(|(_, view)| view), answer_count);
-        statuses
-            .into_iter()
-            .next()
-            .ok_or_else(|| exchange.build_timeout_error())
-    }
+pub(crate) async fn list_filtered_jobs<E: Environment>(
+    client: &Client<E>,
+    filter: JobFilter,
+    deadline: Timestamp,
+) -> Result<Vec<JobStatus>, ClientError> {
+    let max_count = filter.max_count.unwrap_or(MAX_LISTED_JOB_COUNT);
+    let request = RequestBody::ListJobs(filter);
+    let mut exchange = Exchange::start_request(client, "listing the jobs", request, deadline);
+    let accept = |answer| match answer {
+        ResponseBody::Jobs(views) => Some(views),
+        _ => None,
+    };
+    let answers = exchange
+        .collect_available(client.get_quorum_size(), accept, |_| GRACE_PERIOD)
+        .await?;
+    let answer_count = answers.len();
+    let views = answers.into_iter().flat_map(|(_, views)| views);
+    let mut statuses = merge_jobs(client, views, answer_count);
+    // Beyond `max_count`, a job can be missing from the page of every party that knows it.
+    statuses.truncate(max_count);
+    Ok(statuses)
+}
 
-    /// Returns the most recently opened jobs, newest first.
-    pub async fn list_jobs(&self, deadline: Timestamp) -> Result<Vec<JobStatus>, ClientError> {
-        self.list_filtered_jobs(JobFilter::default(), deadline)
-            .await
-    }
-
-    pub(crate) async fn list_filtered_jobs(
-        &self,
-        filter: JobFilter,
-        deadline: Timestamp,
-    ) -> Result<Vec<JobStatus>, ClientError> {
-        let max_count = filter.max_count.unwrap_or(MAX_LISTED_JOB_COUNT);
-        let request = RequestBody::ListJobs(filter);
-        let mut exchange = Exchange::start_request(self, "listing the jobs", request, deadline);
-        let accept = |answer| match answer {
+/// Returns the newest occurrence that `filter` selects at any party of a quorum.
+pub(crate) async fn find_last_occurrence<E: Environment>(
+    client: &Client<E>,
+    filter: JobFilter,
+    deadline: Timestamp,
+) -> Result<Option<JobId>, ClientError> {
+    let request = RequestBody::ListJobs(JobFilter {
+        max_count: Some(1),
+        ..filter
+    });
+    // A result is released by 2t+1 parties, so every quorum has a party that knows of it.
+    let answers = Exchange::start_request(client, "finding the last result", request, deadline)
+        .collect_quorum(|_, answer| match answer {
             ResponseBody::Jobs(views) => Some(views),
             _ => None,
-        };
-        let answers = exchange
-            .collect_available(self.get_quorum_size(), accept, |_| GRACE_PERIOD)
-            .await?;
-        let answer_count = answers.len();
-        let views = answers.into_iter().flat_map(|(_, views)| views);
-        let mut statuses = self.merge_jobs(views, answer_count);
-        // Beyond `max_count`, a job can be missing from the page of every party that knows it.
-        statuses.truncate(max_count);
-        Ok(statuses)
-    }
+        })
+        .await?;
+    let views = answers.into_iter().flat_map(|(_, views)| views);
+    Ok(views.map(|view| view.id).max())
+}
 
-    /// Returns the newest occurrence of the series `id` that has a result, or else `id`.
-    pub async fn find_last_finished(
-        &self,
-        id: &JobId,
-        deadline: Timestamp,
-    ) -> Result<JobId, ClientError> {
-        let filter = JobFilter {
-            id: Some(id.clone()),
-            state: StateFilter::Finished,
-            ..JobFilter::default()
-        };
-        let last_id = self.find_last_occurrence(filter, deadline).await?;
-        Ok(last_id.unwrap_or_else(|| id.clone()))
+/// Returns one status per job ID in `views`, newest first.
+pub(crate) fn merge_jobs<E: Environment>(
+    client: &Client<E>,
+    views: impl Iterator<Item = JobView>,
+    answer_count: usize,
+) -> Vec<JobStatus> {
+    let mut jobs: BTreeMap<JobId, Vec<JobView>> = BTreeMap::new();
+    for view in views {
+        jobs.entry(view.id.clone()).or_default().push(view);
     }
+    let mut statuses: Vec<_> = jobs
+        .values()
+        .filter_map(|views| merge_views(client, views, answer_count))
+        .collect();
+    statuses.sort_by_key(|status| Reverse(status.opened_at));
+    statuses
+}
 
-    /// Returns the newest occurrence that `filter` selects at any party of a quorum.
-    pub(crate) async fn find_last_occurrence(
-        &self,
-        filter: JobFilter,
-        deadline: Timestamp,
-    ) -> Result<Option<JobId>, ClientError> {
-        let request = RequestBody::ListJobs(JobFilter {
-            max_count: Some(1),
-            ..filter
-        });
-        // A result is released by 2t+1 parties, so every quorum has a party that knows of it.
-        let answers = Exchange::start_request(self, "finding the last result", request, deadline)
-            .collect_quorum(|_, answer| match answer {
-                ResponseBody::Jobs(views) => Some(views),
-                _ => None,
-            })
-            .await?;
-        let views = answers.into_iter().flat_map(|(_, views)| views);
-        Ok(views.map(|view| view.id).max())
-    }
-
-    /// Returns one status per job ID in `views`, newest first.
-    fn merge_jobs(
-        &self,
-        views: impl Iterator<Item = JobView>,
-        answer_count: usize,
-    ) -> Vec<JobStatus> {
-        let mut jobs: BTreeMap<JobId, Vec<JobView>> = BTreeMap::new();
-        for view in views {
-            jobs.entry(view.id.clone()).or_default().push(view);
+fn merge_views<E: Environment>(
+    client: &Client<E>,
+    views: &[JobView],
+    answer_count: usize,
+) -> Option<JobStatus> {
+    // Up to t parties may fail alone, through a corrupted disk or memory.
+    let failure_count = views.iter().filter(|view| view.failure.is_some()).count();
+    let is_local_failure = |view: &&JobView| {
+        matches!(view.failure, Some(JobFailure::Execution(_)))
+            && failure_count <= client.roster.get_parameters().threshold
+            && failure_count < views.len()
+    };
+    let trusted = views.iter().filter(|view| !is_local_failure(view));
+    let latest = trusted
+        .clone()
+        .max_by_key(|view| (view.state, view.layer))?;
+    let state = match latest.state {
+        JobState::Running | JobState::Paused if answer_count < client.get_quorum_size() => {
+            JobState::Paused
         }
-        let mut statuses: Vec<_> = jobs
-            .values()
-            .filter_map(|views| self.merge_views(views, answer_count))
-            .collect();
-        statuses.sort_by_key(|status| Reverse(status.opened_at));
-        statuses
-    }
-
-    fn merge_views(&self, views: &[JobView], answer_count: usize) -> Option<JobStatus> {
-        // Up to t parties may fail alone, through a corrupted disk or memory.
-        let failure_count = views.iter().filter(|view| view.failure.is_some()).count();
-        let is_local_failure = |view: &&JobView| {
-            matches!(view.failure, Some(JobFailure::Execution(_)))
-                && failure_count <= self.roster.get_parameters().threshold
-                && failure_count < views.len()
-        };
-        let trusted = views.iter().filter(|view| !is_local_failure(view));
-        let latest = trusted
-            .clone()
-            .max_by_key(|view| (view.state, view.layer))?;
-        let state = match latest.state {
-            JobState::Running | JobState::Paused if answer_count < self.get_quorum_size() => {
-                JobState::Paused
-            }
-            state => state,
-        };
-        let committee = select_committee(trusted.clone(), self.get_quorum_size());
-        let banks = 0..self.roster.get_parties().len();
-        let find_banks = |kind: Participation| {
-            let has_kind = |bank: &usize| {
-                views
-                    .iter()
-                    .any(|view| view.participation.get(*bank) == Some(&kind))
-            };
-            get_bank_names(&self.roster, banks.clone().filter(has_kind))
-        };
-        let is_lost = |&bank: &usize| {
-            let reports = views
-                .iter()
-                .filter(|view| view.lost_banks.contains(PartyId(bank as u8)));
-            reports.count() > self.roster.get_parameters().threshold
-        };
-        let describe_input = |bank| {
-            let view = views
-                .iter()
-                .find(|view| view.participation.get(bank) == Some(&Participation::Stale))?;
-            let due_at = latest.due_at.unwrap_or(latest.deadline_at);
-            Some(describe_stale_input(
-                &self.roster,
-                bank,
-                (*view.input_times.get(bank)?)?,
-                due_at,
-            ))
-        };
-        let count_handoffs = |party| {
+        state => state,
+    };
+    let committee = select_committee(trusted.clone(), client.get_quorum_size());
+    let banks = 0..client.roster.get_parties().len();
+    let find_banks = |kind: Participation| {
+        let has_kind = |bank: &usize| {
             views
                 .iter()
-                .filter_map(|view| view.handoff_counts.get(party))
-                .max()
+                .any(|view| view.participation.get(*bank) == Some(&kind))
         };
-        Some(JobStatus {
-            id: latest.id.clone(),
-            state,
-            failure: latest.failure.as_ref().map(JobFailure::to_string),
-            layer: views.iter().map(|view| view.layer).max()?,
-            committed_layer: views.iter().map(|view| view.committed_layer).max()?,
-            committee: get_bank_names(&self.roster, committee.iter().map(PartyId::to_index)),
-            handoff_count: banks.clone().filter_map(count_handoffs).sum(),
-            submitted_banks: find_banks(Participation::Fresh),
-            stale_banks: find_banks(Participation::Stale),
-            stale_inputs: banks.clone().filter_map(describe_input).collect(),
-            lost_banks: get_bank_names(&self.roster, banks.clone().filter(is_lost)),
-            plan_digest: views
-                .iter()
-                .find_map(|view| view.plan)
-                .map(|digest| digest.to_string()),
-            opened_at: latest.opened_at,
-            deadline_at: latest.deadline_at,
-            due_at: latest.due_at,
-            finished_at: trusted.filter_map(|view| view.finished_at).min(),
-            has_quorum: answer_count >= self.get_quorum_size(),
-        })
-    }
+        get_bank_names(&client.roster, banks.clone().filter(has_kind))
+    };
+    let is_lost = |&bank: &usize| {
+        let reports = views
+            .iter()
+            .filter(|view| view.lost_banks.contains(PartyId(bank as u8)));
+        reports.count() > client.roster.get_parameters().threshold
+    };
+    let describe_input = |bank| {
+        let view = views
+            .iter()
+            .find(|view| view.participation.get(bank) == Some(&Participation::Stale))?;
+        let due_at = latest.due_at.unwrap_or(latest.deadline_at);
+        Some(describe_stale_input(
+            &client.roster,
+            bank,
+            (*view.input_times.get(bank)?)?,
+            due_at,
+        ))
+    };
+    let count_handoffs = |party| {
+        views
+            .iter()
+            .filter_map(|view| view.handoff_counts.get(party))
+            .max()
+    };
+    Some(JobStatus {
+        id: latest.id.clone(),
+        state,
+        failure: latest.failure.as_ref().map(JobFailure::to_string),
+        layer: views.iter().map(|view| view.layer).max()?,
+        committed_layer: views.iter().map(|view| view.committed_layer).max()?,
+        committee: get_bank_names(&client.roster, committee.iter().map(PartyId::to_index)),
+        handoff_count: banks.clone().filter_map(count_handoffs).sum(),
+        submitted_banks: find_banks(Participation::Fresh),
+        stale_banks: find_banks(Participation::Stale),
+        stale_inputs: banks.clone().filter_map(describe_input).collect(),
+        lost_banks: get_bank_names(&client.roster, banks.clone().filter(is_lost)),
+        plan_digest: views
+            .iter()
+            .find_map(|view| view.plan)
+            .map(|digest| digest.to_string()),
+        opened_at: latest.opened_at,
+        deadline_at: latest.deadline_at,
+        due_at: latest.due_at,
+        finished_at: trusted.filter_map(|view| view.finished_at).min(),
+        has_quorum: answer_count >= client.get_quorum_size(),
+    })
 }
 
 /// Returns the committee of the latest view that names a quorum, or else of the latest view. A

@@ -82,234 +82,194 @@ impl StoredInput {
     }
 }
 
-impl<E: Environment> Client<E> {
-    /// Saves `values` as this bank's input, and returns once they are in the job's plan.
-    ///
-    /// Repeating the call with equal values is a success. Other values need `is_replacement`.
-    pub async fn submit_input(
-        &self,
-        job: &Job,
-        values: Vec<i64>,
-        is_replacement: bool,
-        deadline: Timestamp,
-    ) -> Result<InputReceipt, ClientError> {
-        let (input, upload) = self
-            .upload_input(job, values, is_replacement, deadline)
-            .await?;
-        let continue_upload = async {
-            if let Some(upload) = upload {
-                upload.serve_remaining_parties().await;
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            receipt = self.commit_input(input, deadline) => receipt,
-            receipt = continue_upload => receipt,
-        }
-    }
-
-    /// The first half of [`Self::submit_input`]: uploads the bundle without changing the job.
-    pub async fn store_input(
-        &self,
-        job: &Job,
-        values: Vec<i64>,
-        is_replacement: bool,
-        deadline: Timestamp,
-    ) -> Result<StoredInput, ClientError> {
-        Ok(self
-            .upload_input(job, values, is_replacement, deadline)
-            .await?
-            .0)
-    }
-
-    /// Returns the stored input, and the upload to the parties that have not answered yet.
-    async fn upload_input(
-        &self,
-        job: &Job,
-        values: Vec<i64>,
-        is_replacement: bool,
-        deadline: Timestamp,
-    ) -> Result<(StoredInput, Option<Upload<'_, E>>), ClientError> {
-        let values = Zeroizing::new(values);
-        let id = job.get_id();
-        let bank = self.roster.get_party(self.member).ok_or(Refusal::NotBank)?;
-        self.check_policy(job)?;
-        let (roster, identity, owned) = (self.roster.clone(), self.identity.clone(), job.clone());
-        let seed = Zeroizing::new(self.environment.generate_seed());
-        let seed = (self.upload_seeds).get_or_insert(job.instance.compute_digest(), bank, seed);
-        let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
-        let build_bundle = self.environment.run_blocking(build);
-        let ((data, bundle, fingerprint), status) =
-            tokio::try_join!(build_bundle, self.read_slot(&id, true, deadline))?;
-        let terms = job.instance.occurrence.map(|_| {
-            let terms = InputTerms::new(
-                &job.instance,
-                &job.program,
-                bundle.header.digest,
-                &self.policy,
-            );
-            Arc::new(Signed::new(&self.identity, self.member, terms))
-        });
-        let mut input = StoredInput {
-            terms,
-            job: job.instance.clone(),
-            bank,
-            amounts_tag: fingerprint.create_tag(bundle.header.digest),
-            fingerprint,
-            is_replacement,
-            status,
-            bundle,
-            upload: UploadState::Unsent(data),
-        };
-        input.check_status()?;
-        let upload = self.upload_bundle(&mut input, deadline).await?;
-        Ok((input, upload))
-    }
-
-    /// Uploads the bundle if it is needed and unsent. Returns the upload to the parties that have not
-    /// answered yet.
-    async fn upload_bundle(
-        &self,
-        input: &mut StoredInput,
-        deadline: Timestamp,
-    ) -> Result<Option<Upload<'_, E>>, ClientError> {
-        let (job, bank) = (input.job.compute_digest(), input.bank);
-        let (false, UploadState::Unsent(data)) = (input.is_repeated(), &mut input.upload) else {
-            self.upload_seeds.remove_seed(job, bank);
-            return Ok(None);
-        };
-        let data = std::mem::take(data);
-        let mut upload = Upload::new(self, &input.job, bank, input.bundle.clone(), data);
-        match upload.collect_receipts(deadline).await {
-            Ok(receipts) => {
-                self.upload_seeds.remove_seed(job, bank);
-                input.upload = UploadState::Stored(receipts);
-            }
-            // An earlier submission of these amounts may be in the plan.
-            Err(ClientError::Refused(Refusal::JobClosed(_))) => {
-                input.upload = UploadState::JobClosed;
-                input.status = self.read_slot(&input.job.get_id(), false, deadline).await?;
-            }
-            Err(error) => return Err(error),
-        }
-        Ok(Some(upload))
-    }
-
-    /// The second half of [`Self::submit_input`]: proposes the stored bundle for the bank's slot.
-    ///
-    /// If the slot holds the same amounts, it proposes a confirmation instead. Either proposal has to
-    /// win a register, which excludes the pending proposal of any earlier call that timed out.
-    pub async fn commit_input(
-        &self,
-        mut input: StoredInput,
-        deadline: Timestamp,
-    ) -> Result<InputReceipt, ClientError> {
-        loop {
-            let proposal = self.build_proposal(&input)?;
-            if let Some(receipt) = self.propose_input(&input, proposal, deadline).await? {
-                return Ok(receipt);
-            }
-            input.status = self.read_slot(&input.job.get_id(), false, deadline).await?;
-            input.check_status()?;
-            self.upload_bundle(&mut input, deadline).await?;
-        }
-    }
-
-    fn build_proposal(&self, input: &StoredInput) -> Result<InputProposal, Refusal> {
-        if input.is_repeated() {
-            let nonce = ChaCha20Rng::from_seed(self.environment.generate_seed()).random();
-            return Ok(InputProposal::Confirmation { nonce });
-        }
-        let UploadState::Stored(receipts) = &input.upload else {
-            return Err(Refusal::JobClosed(input.job.get_id()));
-        };
-        let record = InputRecord {
-            bundle: input.bundle.clone(),
-            amounts_tag: input.amounts_tag,
-            committed_at: self.environment.get_wall_time(),
-            occurrence: input.job.occurrence,
-            terms: input.terms.clone(),
-        };
-        Ok(InputProposal::Input(record, receipts.clone()))
-    }
-
-    /// Reads the bank's slot from a quorum. With `is_optimistic`, a first answer that shows an empty
-    /// slot suffices, because the commit detects if it is outdated.
-    async fn read_slot(
-        &self,
-        id: &JobId,
-        is_optimistic: bool,
-        deadline: Timestamp,
-    ) -> Result<SlotStatus, ClientError> {
-        let mut exchange = Exchange::start_request(
-            self,
-            "reading the input slot",
-            RequestBody::GetSlot(id.clone()),
-            deadline,
+/// Returns the stored input, and the upload to the parties that have not answered yet.
+pub(crate) async fn upload_input<'a, E: Environment>(
+    client: &'a Client<E>,
+    job: &Job,
+    values: Vec<i64>,
+    is_replacement: bool,
+    deadline: Timestamp,
+) -> Result<(StoredInput, Option<Upload<'a, E>>), ClientError> {
+    let values = Zeroizing::new(values);
+    let id = job.get_id();
+    let bank = client
+        .roster
+        .get_party(client.member)
+        .ok_or(Refusal::NotBank)?;
+    client.check_policy(job)?;
+    let (roster, identity, owned) = (client.roster.clone(), client.identity.clone(), job.clone());
+    let seed = Zeroizing::new(client.environment.generate_seed());
+    let seed = (client.upload_seeds).get_or_insert(job.instance.compute_digest(), bank, seed);
+    let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
+    let build_bundle = client.environment.run_blocking(build);
+    let ((data, bundle, fingerprint), status) =
+        tokio::try_join!(build_bundle, read_slot(client, &id, true, deadline))?;
+    let terms = job.instance.occurrence.map(|_| {
+        let terms = InputTerms::new(
+            &job.instance,
+            &job.program,
+            bundle.header.digest,
+            &client.policy,
         );
-        let mut latest = SlotStatus::default();
-        for _ in 0..self.get_quorum_size() {
-            if let (_, ResponseBody::Slot(status)) = exchange.receive_answer().await? {
-                latest = std::cmp::max_by_key(latest, status, |slot| {
-                    (slot.position, slot.is_closed, slot.amounts_tag.is_none())
-                });
-            }
-            if is_optimistic && latest == SlotStatus::default() {
-                break;
-            }
-            exchange.relay_to_undialed_parties();
-        }
-        Ok(latest)
-    }
+        Arc::new(Signed::new(&client.identity, client.member, terms))
+    });
+    let mut input = StoredInput {
+        terms,
+        job: job.instance.clone(),
+        bank,
+        amounts_tag: fingerprint.create_tag(bundle.header.digest),
+        fingerprint,
+        is_replacement,
+        status,
+        bundle,
+        upload: UploadState::Unsent(data),
+    };
+    input.check_status()?;
+    let upload = upload_bundle(client, &mut input, deadline).await?;
+    Ok((input, upload))
+}
 
-    /// Returns the receipt, or `None` if another submission or the closing of the job won the register.
-    async fn propose_input(
-        &self,
-        input: &StoredInput,
-        proposal: InputProposal,
-        deadline: Timestamp,
-    ) -> Result<Option<InputReceipt>, ClientError> {
-        let bank = input.bank;
-        let revision = match proposal {
-            InputProposal::Input(..) => input.status.revision_count,
-            InputProposal::Confirmation { .. } => input.status.revision_count.saturating_sub(1),
-        };
-        let request = RequestBody::CommitInput {
-            job: input.job.get_id(),
-            position: input.status.position,
-            proposal: Box::new(proposal),
-        };
-        let mut exchange = Exchange::start_request(self, "committing the input", request, deadline);
+/// Uploads the bundle if it is needed and unsent. Returns the upload to the parties that have not
+/// answered yet.
+async fn upload_bundle<'a, E: Environment>(
+    client: &'a Client<E>,
+    input: &mut StoredInput,
+    deadline: Timestamp,
+) -> Result<Option<Upload<'a, E>>, ClientError> {
+    let (job, bank) = (input.job.compute_digest(), input.bank);
+    let (false, UploadState::Unsent(data)) = (input.is_repeated(), &mut input.upload) else {
+        client.upload_seeds.remove_seed(job, bank);
+        return Ok(None);
+    };
+    let data = std::mem::take(data);
+    let mut upload = Upload::new(client, &input.job, bank, input.bundle.clone(), data);
+    match upload.collect_receipts(deadline).await {
+        Ok(receipts) => {
+            client.upload_seeds.remove_seed(job, bank);
+            input.upload = UploadState::Stored(receipts);
+        }
+        // An earlier submission of these amounts may be in the plan.
+        Err(ClientError::Refused(Refusal::JobClosed(_))) => {
+            input.upload = UploadState::JobClosed;
+            input.status = read_slot(client, &input.job.get_id(), false, deadline).await?;
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(Some(upload))
+}
+
+pub(crate) async fn commit_input<E: Environment>(
+    client: &Client<E>,
+    mut input: StoredInput,
+    deadline: Timestamp,
+) -> Result<InputReceipt, ClientError> {
+    loop {
+        let proposal = build_proposal(client, &input)?;
+        if let Some(receipt) = propose_input(client, &input, proposal, deadline).await? {
+            return Ok(receipt);
+        }
+        input.status = read_slot(client, &input.job.get_id(), false, deadline).await?;
+        input.check_status()?;
+        upload_bundle(client, &mut input, deadline).await?;
+    }
+}
+
+fn build_proposal<E: Environment>(
+    client: &Client<E>,
+    input: &StoredInput,
+) -> Result<InputProposal, Refusal> {
+    if input.is_repeated() {
+        let nonce = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();
+        return Ok(InputProposal::Confirmation { nonce });
+    }
+    let UploadState::Stored(receipts) = &input.upload else {
+        return Err(Refusal::JobClosed(input.job.get_id()));
+    };
+    let record = InputRecord {
+        bundle: input.bundle.clone(),
+        amounts_tag: input.amounts_tag,
+        committed_at: client.environment.get_wall_time(),
+        occurrence: input.job.occurrence,
+        terms: input.terms.clone(),
+    };
+    Ok(InputProposal::Input(record, receipts.clone()))
+}
+
+/// Reads the bank's slot from a quorum. With `is_optimistic`, a first answer that shows an empty
+/// slot suffices, because the commit detects if it is outdated.
+async fn read_slot<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    is_optimistic: bool,
+    deadline: Timestamp,
+) -> Result<SlotStatus, ClientError> {
+    let mut exchange = Exchange::start_request(
+        client,
+        "reading the input slot",
+        RequestBody::GetSlot(id.clone()),
+        deadline,
+    );
+    let mut latest = SlotStatus::default();
+    for _ in 0..client.get_quorum_size() {
+        if let (_, ResponseBody::Slot(status)) = exchange.receive_answer().await? {
+            latest = std::cmp::max_by_key(latest, status, |slot| {
+                (slot.position, slot.is_closed, slot.amounts_tag.is_none())
+            });
+        }
+        if is_optimistic && latest == SlotStatus::default() {
+            break;
+        }
         exchange.relay_to_undialed_parties();
-        let job = input.job.compute_digest();
-        let mut answers = Vec::new();
-        loop {
-            let (party, record, signature) = match exchange.receive_answer().await? {
-                (party, ResponseBody::InputSaved(record, signature)) => (party, record, signature),
-                (_, ResponseBody::Superseded) => return Ok(None),
-                _ => continue,
-            };
-            let statement = InputSaved {
-                job,
+    }
+    Ok(latest)
+}
+
+/// Returns the receipt, or `None` if another submission or the closing of the job won the register.
+async fn propose_input<E: Environment>(
+    client: &Client<E>,
+    input: &StoredInput,
+    proposal: InputProposal,
+    deadline: Timestamp,
+) -> Result<Option<InputReceipt>, ClientError> {
+    let bank = input.bank;
+    let revision = match proposal {
+        InputProposal::Input(..) => input.status.revision_count,
+        InputProposal::Confirmation { .. } => input.status.revision_count.saturating_sub(1),
+    };
+    let request = RequestBody::CommitInput {
+        job: input.job.get_id(),
+        position: input.status.position,
+        proposal: Box::new(proposal),
+    };
+    let mut exchange = Exchange::start_request(client, "committing the input", request, deadline);
+    exchange.relay_to_undialed_parties();
+    let job = input.job.compute_digest();
+    let mut answers = Vec::new();
+    loop {
+        let (party, record, signature) = match exchange.receive_answer().await? {
+            (party, ResponseBody::InputSaved(record, signature)) => (party, record, signature),
+            (_, ResponseBody::Superseded) => return Ok(None),
+            _ => continue,
+        };
+        let statement = InputSaved {
+            job,
+            bank,
+            revision,
+            record: &record,
+        };
+        if verify_statement(&client.roster, party, &statement, &signature).is_ok() {
+            answers.push((record.clone(), (party, signature)));
+        }
+        let matching = answers.iter().filter(|(other, _)| *other == record);
+        let signatures = Signatures(matching.map(|(_, signature)| *signature).collect());
+        if signatures.0.len() >= client.get_quorum_size() {
+            return Ok(Some(InputReceipt {
+                job: (*input.job).clone(),
                 bank,
                 revision,
-                record: &record,
-            };
-            if verify_statement(&self.roster, party, &statement, &signature).is_ok() {
-                answers.push((record.clone(), (party, signature)));
-            }
-            let matching = answers.iter().filter(|(other, _)| *other == record);
-            let signatures = Signatures(matching.map(|(_, signature)| *signature).collect());
-            if signatures.0.len() >= self.get_quorum_size() {
-                return Ok(Some(InputReceipt {
-                    job: (*input.job).clone(),
-                    bank,
-                    revision,
-                    record: *record,
-                    signatures,
-                }));
-            }
+                record: *record,
+                signatures,
+            }));
         }
     }
 }

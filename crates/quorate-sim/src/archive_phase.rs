@@ -22,10 +22,8 @@ pub(crate) fn draw_archive_delay(seed: u64) -> Option<Duration> {
     (random.random_bool(ARCHIVE_PROBABILITY)).then(|| Duration::from_secs(seconds))
 }
 
-impl Simulation {
-    pub(crate) fn schedule_archive_fetches(&self) {
-        for seconds in FETCH_DELAYS_SECONDS {
-            self.fetch_results(Duration::from_secs(seconds));
-        }
+pub(crate) fn schedule_archive_fetches(simulation: &Simulation) {
+    for seconds in FETCH_DELAYS_SECONDS {
+        simulation.fetch_results(Duration::from_secs(seconds));
     }
 }

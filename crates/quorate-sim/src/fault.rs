@@ -6,6 +6,7 @@ use quorate_types::ids::{MemberId, PartyId, PartySet};
 use crate::disk::DiskImage;
 use crate::history::{EventKind, FaultKind};
 use crate::network::Impairment;
+use crate::rollback::Rollback;
 use crate::simulation::Simulation;
 
 /// A fault of some parties. It lasts until [`Simulation::end_fault`], which restarts stopped ones.
@@ -58,6 +59,19 @@ impl Simulation {
         self.clients
             .record_event(EventKind::FaultEnded { id: id as u64 });
         self.apply_fault(self.faults[id], false);
+    }
+
+    /// Ends all clients at the time of `rollback`, and applies it.
+    pub fn apply_rollback(&mut self, rollback: &Rollback) {
+        self.run_for(rollback.delay);
+        self.clients.cancel_tasks();
+        self.observer.has_lost_decisions = true;
+        let partition = self.start_fault(FaultKind::Partition, rollback.survivors);
+        let parties = self.roster.get_parties() - rollback.survivors;
+        let restore = self.start_fault(FaultKind::RestoredMachine, parties);
+        self.end_fault(restore);
+        self.run_for(rollback.partition_duration);
+        self.end_fault(partition);
     }
 
     fn apply_fault(&mut self, Fault { kind, parties }: Fault, is_active: bool) {

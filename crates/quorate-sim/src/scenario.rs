@@ -9,7 +9,7 @@ use quorate_types::ids::PartySet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::archive_phase::draw_archive_delay;
+use crate::archive_phase::{draw_archive_delay, schedule_archive_fetches};
 use crate::checker::{DueCause, find_due_causes, measure_job_times};
 use crate::config::ClusterConfig;
 use crate::corrections::{add_corrections, add_series_corrections};
@@ -264,7 +264,7 @@ impl Scenario {
         if !self.repeats_faults {
             return Ok(history);
         }
-        simulation.schedule_archive_fetches();
+        schedule_archive_fetches(&simulation);
         self.run_faults(&mut simulation, None)
     }
 

@@ -13,7 +13,7 @@ use quorate_types::roster::Roster;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::checker::{RESUME_TIMEOUT, Violation, check_history};
+use crate::checker::{Property, RESUME_TIMEOUT, Violation, check_history};
 use crate::client_runtime::{ClientRuntime, Command};
 use crate::config::{ClusterConfig, PlantedBug};
 use crate::corruption::MessageFilter;
@@ -186,6 +186,15 @@ impl Simulation {
         })
     }
 
+    /// Runs until no party has a running job.
+    pub fn run_until_jobs_end(&mut self) -> Result<(), RunError> {
+        self.run_until("the restored jobs end", 4 * RESUME_TIMEOUT, |simulation| {
+            (simulation.roster.get_parties().iter())
+                .filter_map(|party| simulation.get_statistics(party))
+                .all(|statistics| statistics.is_ready && statistics.engine.running_job_count == 0)
+        })
+    }
+
     /// Lets all clients finish, fetches every result once more, and checks the history.
     ///
     /// The faults that have not ended must leave a quorum.
@@ -200,6 +209,17 @@ impl Simulation {
         match self.end_history() {
             (history, violations) if violations.is_empty() => completion.map(|()| history),
             (_, violations) => Err(RunError::Violations(violations)),
+        }
+    }
+
+    /// Checks the properties that hold after any number of rollbacks.
+    pub fn check_secrecy(&mut self) -> Result<History, RunError> {
+        let (history, mut violations) = self.end_history();
+        violations
+            .retain(|found| matches!(found.property, Property::Privacy | Property::UniqueMask));
+        match violations.is_empty() {
+            true => Ok(history),
+            false => Err(RunError::Violations(violations)),
         }
     }
 

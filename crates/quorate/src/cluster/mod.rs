@@ -173,6 +173,15 @@ impl LocalCluster {
         }
     }
 
+    /// Scrapes the metrics of `party`.
+    pub fn fetch_metrics(&self, party: PartyId) -> Result<Metrics, ClusterError> {
+        let metrics = monitoring::fetch_metrics(self.get_metrics_address(party)?);
+        metrics.map_err(|error| ClusterError::Metrics {
+            party,
+            cause: error.to_string(),
+        })
+    }
+
     fn get_member_directory(&self, member: impl Into<MemberId>) -> PathBuf {
         self.directory
             .join(&self.roster.get_members()[usize::from(member.into().0)].name)

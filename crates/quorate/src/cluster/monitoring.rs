@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use quorate_types::ids::PartyId;
-
-use super::{ClusterError, LocalCluster};
+use super::ClusterError;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -15,20 +13,12 @@ const METRICS_TIMEOUT: Duration = Duration::from_secs(10);
 /// The samples of one party by name, such as `quorate_sent_bytes_total`. Counters restart with it.
 pub type Metrics = BTreeMap<String, f64>;
 
-impl LocalCluster {
-    /// Scrapes the metrics of `party`.
-    pub fn fetch_metrics(&self, party: PartyId) -> Result<Metrics, ClusterError> {
-        let text = fetch_page(self.get_metrics_address(party)?, "metrics", METRICS_TIMEOUT)
-            .map_err(|error| ClusterError::Metrics {
-                party,
-                cause: error.to_string(),
-            })?;
-        Ok(text
-            .lines()
-            .filter_map(|line| line.split_once(' '))
-            .filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?)))
-            .collect())
-    }
+pub(super) fn fetch_metrics(address: SocketAddr) -> Result<Metrics, ureq::Error> {
+    Ok(fetch_page(address, "metrics", METRICS_TIMEOUT)?
+        .lines()
+        .filter_map(|line| line.split_once(' '))
+        .filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?)))
+        .collect())
 }
 
 /// Returns the body of a successful HTTP response. Proxy settings are ignored.

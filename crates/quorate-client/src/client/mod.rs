@@ -1,9 +1,18 @@
-//! The state that all operations of one organization share.
+//! The state that all operations of one organization share. The submodules have the public operations,
+//! and the modules of the crate have their steps.
+
+mod inputs;
+mod jobs;
+mod results;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use quorate_api::names::{get_bank_names, get_member_name};
+use quorate_api::policy::{Policy, PolicyViolation};
+use quorate_api::refusal::Refusal;
+use quorate_transport::Dialing;
 use quorate_types::identity::Identity;
 use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
@@ -13,11 +22,9 @@ use crate::environment::{Channel, Environment};
 use crate::error::ClientError;
 use crate::job::Job;
 use crate::list_cache::ListCache;
+use crate::network::{NetworkClient, connect_client, drain_uploads};
 use crate::progress::Progress;
 use crate::upload_seeds::UploadSeeds;
-pub(crate) use quorate_api::names::{get_bank_names, get_member_name};
-use quorate_api::policy::{Policy, PolicyViolation};
-use quorate_api::refusal::Refusal;
 
 /// Acts for one organization. It serves any number of concurrent operations.
 #[derive(Clone)]
@@ -57,6 +64,19 @@ impl<E: Environment> Client<E> {
     pub fn with_cache_directory(mut self, directory: &Path) -> Self {
         self.list_cache.set_cache_directory(directory);
         self.upload_seeds.set_cache_directory(directory);
+        self
+    }
+
+    /// Extends every deadline of this client and its later clones to `timeout` after the last progress
+    /// of an upload or download. An upload that is queued behind the bank's others counts their progress.
+    pub fn with_progress_timeout(mut self, timeout: Duration) -> Self {
+        self.progress.set_timeout(timeout);
+        self
+    }
+
+    /// Calls `observer` repeatedly during an upload, with the fraction that has left the bank.
+    pub fn with_upload_observer(mut self, observer: impl Fn(f64) + Send + Sync + 'static) -> Self {
+        self.progress.set_observer(Arc::new(observer));
         self
     }
 
@@ -137,5 +157,23 @@ impl<E: Environment> Client<E> {
     pub(crate) async fn sleep_until(&self, time: Timestamp) {
         let mut channel = self.environment.open_channel();
         while channel.receive_event(time).await.is_some() {}
+    }
+}
+
+impl NetworkClient {
+    /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
+    pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
+        connect_client(path, Dialing::AllParties)
+    }
+
+    /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
+    /// connections of the bank's own party, and dials the others only if that party fails it.
+    pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
+        connect_client(path, Dialing::OwnPartyFirst)
+    }
+
+    /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.
+    pub async fn close(self) {
+        drain_uploads(&self).await;
     }
 }

@@ -1,0 +1,90 @@
+//! The operations of a bank that supplies an input.
+
+use quorate_api::refusal::Refusal;
+use quorate_api::statement::InputReceipt;
+use quorate_circuit::custom::CustomProgram;
+use quorate_files::{Exposures, InputFile, TableLayout};
+use quorate_types::time::Timestamp;
+
+use crate::client::Client;
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::job::Job;
+use crate::submission::{StoredInput, upload_input};
+use crate::{report, submission};
+
+impl<E: Environment> Client<E> {
+    /// Returns the values that this bank submits to `program`, and where its input `file` has them.
+    pub fn read_program_values(
+        &self,
+        program: &CustomProgram,
+        file: &InputFile,
+    ) -> Result<(Vec<i64>, TableLayout), ClientError> {
+        let bank = self
+            .roster
+            .get_party(self.member)
+            .ok_or(Refusal::NotBank)?
+            .to_index();
+        let (arrays, layout) = file.parse_arrays(program, bank)?;
+        Ok((program.flatten_input(bank, &arrays)?, layout))
+    }
+
+    /// Like [`Job::compute_values`], but applies the option `skip_unknown` within the bank's policy, and
+    /// also returns the skipped IDs.
+    pub fn compute_report_values(
+        &self,
+        job: &Job,
+        exposures: &Exposures,
+    ) -> Result<(Vec<i64>, Vec<String>), ClientError> {
+        report::compute_report_values(self, job, exposures)
+    }
+
+    /// Saves `values` as this bank's input, and returns once they are in the job's plan.
+    ///
+    /// Repeating the call with equal values is a success. Other values need `is_replacement`.
+    pub async fn submit_input(
+        &self,
+        job: &Job,
+        values: Vec<i64>,
+        is_replacement: bool,
+        deadline: Timestamp,
+    ) -> Result<InputReceipt, ClientError> {
+        let (input, upload) = upload_input(self, job, values, is_replacement, deadline).await?;
+        let continue_upload = async {
+            if let Some(upload) = upload {
+                upload.serve_remaining_parties().await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            receipt = self.commit_input(input, deadline) => receipt,
+            receipt = continue_upload => receipt,
+        }
+    }
+
+    /// The first half of [`Self::submit_input`]: uploads the bundle without changing the job.
+    pub async fn store_input(
+        &self,
+        job: &Job,
+        values: Vec<i64>,
+        is_replacement: bool,
+        deadline: Timestamp,
+    ) -> Result<StoredInput, ClientError> {
+        Ok(upload_input(self, job, values, is_replacement, deadline)
+            .await?
+            .0)
+    }
+
+    /// The second half of [`Self::submit_input`]: proposes the stored bundle for the bank's slot.
+    ///
+    /// If the slot holds the same amounts, it proposes a confirmation instead. Either proposal has to
+    /// win a register, which excludes the pending proposal of any earlier call that timed out.
+    pub async fn commit_input(
+        &self,
+        input: StoredInput,
+        deadline: Timestamp,
+    ) -> Result<InputReceipt, ClientError> {
+        submission::commit_input(self, input, deadline).await
+    }
+}

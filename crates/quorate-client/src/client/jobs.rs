@@ -1,0 +1,244 @@
+//! The operations that define jobs, and that read their state and that of the cluster.
+
+use std::sync::Arc;
+
+use quorate_api::job_filter::{JobFilter, StateFilter};
+use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_LISTED_JOB_COUNT;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
+use quorate_api::specification::JobInstance;
+use quorate_types::ids::PartyId;
+use quorate_types::time::Timestamp;
+
+use crate::amendment::{AmendmentOptions, ListSource};
+use crate::client::Client;
+use crate::cluster::ClusterStatus;
+use crate::creation::{
+    JobParameters, await_completion, find_repeated_program, propose_definition, store_content,
+};
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::Exchange;
+use crate::job::{Job, build_as_of_error, download_job, read_amendments, read_schedule};
+use crate::listing::ListOptions;
+use crate::options::parse_time;
+use crate::restatement::RestatementOptions;
+use crate::status::{
+    GRACE_PERIOD, JobStatus, RUNNING_GRACE_PERIOD, find_last_occurrence, list_filtered_jobs,
+    merge_jobs,
+};
+use crate::{amendment, cluster, restatement};
+
+impl<E: Environment> Client<E> {
+    /// Changes the series `id` from its next occurrence on, and returns that occurrence.
+    /// Repeating the call is a success, and makes no further amendment.
+    pub async fn amend_series(
+        &self,
+        id: &JobId,
+        options: AmendmentOptions,
+        list: Option<ListSource>,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        amendment::amend_series(self, id, options, list, deadline).await
+    }
+
+    /// Creates a job or a series. Repeating the call with equal `parameters` is a success.
+    pub async fn create_job(
+        &self,
+        parameters: &JobParameters,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        if self.roster.get_party(self.member).is_some() {
+            return Err(Refusal::BankAsCreator.into());
+        }
+        let (owned, roster, creator) = (parameters.clone(), self.roster.clone(), self.member);
+        let policy = self.policy.clone();
+        let build = move || owned.build_specification(&roster, creator, &policy);
+        let (specification, program, blobs) = self.environment.run_blocking(build).await?;
+        (store_content(self, &specification, blobs, deadline)).await?;
+
+        let decided = propose_definition(self, specification.clone(), deadline).await?;
+        let created = decided.and_then(|decided| {
+            let program =
+                find_repeated_program(&decided.value.specification, &specification, program)?;
+            let now = self.environment.get_wall_time();
+            Some((
+                JobInstance::resolve_id(decided, &parameters.id, now)?,
+                program,
+            ))
+        });
+        if let Some((content, list)) =
+            (specification.counterparties).zip(parameters.counterparties.as_ref())
+        {
+            self.list_cache.replace_list(content, list);
+        }
+        let (instance, program) = created.ok_or(Refusal::ConflictingJob(specification.id))?;
+        Ok(Job {
+            instance: Arc::new(instance),
+            program: Arc::new(program),
+            counterparties: parameters.counterparties.clone(),
+            approved_program: None,
+            has_restatement_consent: false,
+        })
+    }
+
+    /// Cancels a job or one occurrence before it is due, or ends a series.
+    pub async fn cancel_job(&self, id: &JobId, deadline: Timestamp) -> Result<(), ClientError> {
+        await_completion(
+            self,
+            "cancelling the job",
+            RequestBody::CancelJob(id.clone()),
+            deadline,
+        )
+        .await
+    }
+
+    /// Reads the job `id`. The ID of a series names the occurrence that opened last, or the next one
+    /// within [`crate::Series::get_timer_tolerance`] of its opening.
+    pub async fn get_job(&self, id: &JobId, deadline: Timestamp) -> Result<Job, ClientError> {
+        self.get_job_as_of(id, None, deadline).await
+    }
+
+    /// Like [`Self::get_job`], for amounts that refer to the RFC 3339 time `as_of`. That time selects
+    /// the occurrence of a series, and must fit any other job.
+    pub async fn get_job_as_of(
+        &self,
+        id: &JobId,
+        as_of: Option<&str>,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        let as_of = parse_time("as_of", as_of)?;
+        let (party, mut instance) = read_schedule(self, id, true, deadline).await?;
+        if let Some(as_of) = as_of {
+            let is_named =
+                |found: &JobInstance| id.get_occurrence().is_none() || found.get_id() == *id;
+            instance = (instance.find_by_as_of_time(as_of).filter(is_named))
+                .ok_or_else(|| build_as_of_error(&instance, as_of))?;
+        }
+        let (party, instance) = read_amendments(self, (party, instance), false, deadline).await?;
+        download_job(self, party, instance, deadline).await
+    }
+
+    /// Returns the jobs that `options` select, newest first. A page below the limit is the last.
+    pub async fn list_job_page(
+        &self,
+        options: &ListOptions,
+        deadline: Timestamp,
+    ) -> Result<Vec<JobStatus>, ClientError> {
+        if let Some(limit) = options
+            .limit
+            .filter(|limit| !(1..=MAX_LISTED_JOB_COUNT).contains(limit))
+        {
+            let cause = format!("expected 1 to {MAX_LISTED_JOB_COUNT}, got {limit}");
+            return Err(ClientError::InvalidOption("limit", cause));
+        }
+        let mut filter = JobFilter {
+            id: options.series.clone(),
+            since: parse_time("since", options.since.as_deref())?,
+            until: parse_time("until", options.until.as_deref())?,
+            max_count: options.limit,
+            ..JobFilter::default()
+        };
+        if let Some(id) = &options.after {
+            let (_, instance) = read_schedule(self, id, false, deadline).await?;
+            filter.after = Some((instance.get_opening_time(), instance.get_id()));
+        }
+        list_filtered_jobs(self, filter, deadline).await
+    }
+
+    /// Creates a job with the inputs of the occurrence `source`, to which only one bank submits.
+    /// Repeating the call with equal `options` is a success.
+    pub async fn restate_occurrence(
+        &self,
+        source: &JobId,
+        options: RestatementOptions,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        restatement::restate_occurrence(self, source, options, deadline).await
+    }
+
+    /// Returns the status of a job. Below quorum it comes from the parties that answer.
+    pub async fn get_status(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<JobStatus, ClientError> {
+        let mut exchange = Exchange::start_request(
+            self,
+            "reading the job's status",
+            RequestBody::GetStatus(id.clone()),
+            deadline,
+        );
+        let accept = |answer| match answer {
+            ResponseBody::Status(view) => Some(*view),
+            _ => None,
+        };
+        let get_grace_period = |views: &[(PartyId, JobView)]| {
+            let is_running = views
+                .iter()
+                .any(|(_, view)| view.state == JobState::Running);
+            if is_running {
+                RUNNING_GRACE_PERIOD
+            } else {
+                GRACE_PERIOD
+            }
+        };
+        let answers = exchange
+            .collect_available(self.get_quorum_size(), accept, get_grace_period)
+            .await?;
+        let answer_count = answers.len();
+        let statuses = merge_jobs(
+            self,
+            answers.into_iter().map(|(_, view)| view),
+            answer_count,
+        );
+        statuses
+            .into_iter()
+            .next()
+            .ok_or_else(|| exchange.build_timeout_error())
+    }
+
+    /// Returns the most recently opened jobs, newest first.
+    pub async fn list_jobs(&self, deadline: Timestamp) -> Result<Vec<JobStatus>, ClientError> {
+        list_filtered_jobs(self, JobFilter::default(), deadline).await
+    }
+
+    /// Returns the newest occurrence of the series `id` that has a result, or else `id`.
+    pub async fn find_last_finished(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<JobId, ClientError> {
+        let filter = JobFilter {
+            id: Some(id.clone()),
+            state: StateFilter::Finished,
+            ..JobFilter::default()
+        };
+        let last_id = find_last_occurrence(self, filter, deadline).await?;
+        Ok(last_id.unwrap_or_else(|| id.clone()))
+    }
+
+    /// Asks every party for its health. It fails only if no party answers.
+    pub async fn get_cluster_status(
+        &self,
+        deadline: Timestamp,
+    ) -> Result<ClusterStatus, ClientError> {
+        cluster::get_cluster_status(self, deadline).await
+    }
+
+    /// Waits until 2t+1 parties are ready, so that the cluster accepts and runs jobs.
+    pub async fn wait_until_ready(&self, deadline: Timestamp) -> Result<(), ClientError> {
+        self.wait_until_parties_ready(self.get_quorum_size(), deadline)
+            .await
+    }
+
+    /// Waits until `party_count` parties have reported that they are ready.
+    pub async fn wait_until_parties_ready(
+        &self,
+        party_count: usize,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        cluster::wait_until_parties_ready(self, party_count, deadline).await
+    }
+}

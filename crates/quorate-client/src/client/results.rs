@@ -1,0 +1,106 @@
+//! The operations of a recipient.
+
+use std::time::Duration;
+
+use quorate_api::job_id::JobId;
+use quorate_files::ReportComparison;
+use quorate_types::time::Timestamp;
+
+use crate::client::Client;
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::job::{Job, download_job, read_instance};
+use crate::result::{JobResult, build_result, reconstruct_view};
+use crate::series_results::{FailedJob, ResultCursor, get_previous_result};
+use crate::stale_inputs::add_list_changes;
+use crate::{report_set, series_results};
+
+impl<E: Environment> Client<E> {
+    /// Like [`Self::get_result_by_id`]. Of a set, it returns the report `name` as soon as that is ready.
+    pub async fn get_named_result(
+        &self,
+        id: &JobId,
+        name: Option<&str>,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<JobResult, ClientError> {
+        report_set::get_named_result(self, id, name, should_wait, deadline).await
+    }
+
+    /// Combines [`Self::get_job`] and [`Self::get_result`], and collects the shares during the
+    /// download of the job's content. Without `should_wait`, the ID of a series never names an
+    /// occurrence that has not opened.
+    pub async fn get_result_by_id(
+        &self,
+        id: &JobId,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<JobResult, ClientError> {
+        let (party, instance) = read_instance(self, id, should_wait, deadline).await?;
+        let (view, job) = tokio::try_join!(
+            reconstruct_view(self, &instance, None, should_wait, deadline),
+            download_job(self, party, instance.clone(), deadline)
+        )?;
+        add_list_changes(self, build_result(self, job, view), deadline).await
+    }
+
+    /// Returns this member's view of the result. With `should_wait`, the parties send their shares
+    /// as soon as the job finishes; without, an unfinished job is an error.
+    pub async fn get_result(
+        &self,
+        job: &Job,
+        should_wait: bool,
+        deadline: Timestamp,
+    ) -> Result<JobResult, ClientError> {
+        let view = reconstruct_view(self, &job.instance, None, should_wait, deadline).await?;
+        add_list_changes(self, build_result(self, job.clone(), view), deadline).await
+    }
+
+    /// Returns the report in `result` with that of the latest earlier occurrence that has not failed.
+    /// It waits for that occurrence, so the comparison does not depend on the time of the call.
+    /// A restatement is compared with its source.
+    pub async fn compare_with_previous(
+        &self,
+        result: JobResult,
+        deadline: Timestamp,
+    ) -> Result<ReportComparison, ClientError> {
+        let id = result.job.get_id();
+        let restatement = result.job.instance.get_specification().get_restatement();
+        if (id.get_occurrence().is_none() && restatement.is_none())
+            || result.job.get_custom_program().is_some()
+        {
+            let cause = format!("job {id} is not a report of a series");
+            return Err(ClientError::InvalidOption("changes", cause));
+        }
+        let previous = match restatement {
+            Some(restatement) => Some(
+                self.get_named_result(
+                    &restatement.source,
+                    result.get_report_name(),
+                    true,
+                    deadline,
+                )
+                .await?,
+            ),
+            None => get_previous_result(self, &result, deadline).await?,
+        };
+        let decode_reports = move || {
+            Ok(ReportComparison {
+                current: result.to_report()?,
+                previous: previous.map(|result| result.to_report()).transpose()?,
+            })
+        };
+        self.environment.run_blocking(decode_reports).await
+    }
+
+    /// Waits for the result or the failure at `cursor`, and advances it. Returns `None` once the
+    /// series has ended. `timeout` bounds each request, not the wait: the call times out only if no
+    /// party answers.
+    pub async fn wait_for_next_result(
+        &self,
+        cursor: &mut ResultCursor,
+        timeout: Duration,
+    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError> {
+        series_results::wait_for_next_result(self, cursor, timeout).await
+    }
+}
