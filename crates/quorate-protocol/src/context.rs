@@ -26,6 +26,11 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Returns this party and the responsive peers.
+    pub(crate) fn get_responsive_parties(&self) -> PartySet {
+        self.responsive_peers | PartySet::from_iter([self.party])
+    }
+
     /// Returns the time to compare with those of jobs, and to store or report.
     pub(crate) fn get_wall_time(&self) -> Timestamp {
         self.wall_clock.offset.to_wall_time(self.now)

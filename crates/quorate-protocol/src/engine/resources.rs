@@ -1,9 +1,9 @@
 //! The components that all jobs of a party share.
 
 use std::collections::VecDeque;
-use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use derive_more::{Deref, DerefMut};
 use quorate_math::SharingParameters;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{PartySet, PlanDigest};
@@ -52,7 +52,10 @@ pub(crate) enum CatchUpItem {
 pub(crate) struct ExecutionId(u64);
 
 /// The [`Context`] of one event, with the engine's resources.
+#[derive(Deref, DerefMut)]
 pub(crate) struct JobContext<'a> {
+    #[deref]
+    #[deref_mut]
     pub base: Context<'a>,
     pub engine: &'a mut Resources,
     pub parameters: SharingParameters,
@@ -104,30 +107,11 @@ impl Resources {
 }
 
 impl JobContext<'_> {
-    /// Returns this party and the responsive peers.
-    pub(crate) fn get_responsive_parties(&self) -> PartySet {
-        self.responsive_peers | PartySet::from_iter([self.party])
-    }
-
     pub(crate) fn is_quorum(&self, parties: PartySet) -> bool {
         parties.len() >= self.parameters.get_quorum_size()
     }
 
     pub(crate) fn push_event(&mut self, event: EngineEvent) {
         self.engine.events.push_back(event);
-    }
-}
-
-impl<'a> Deref for JobContext<'a> {
-    type Target = Context<'a>;
-
-    fn deref(&self) -> &Context<'a> {
-        &self.base
-    }
-}
-
-impl DerefMut for JobContext<'_> {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.base
     }
 }

@@ -374,7 +374,7 @@ impl Preparations {
 
     /// Returns whether a quorum responds, and one of its parties waits in vain for a bundle of `claim`.
     fn has_excluded_party(&self, context: &Context, claim: &Claim) -> bool {
-        let responsive = context.responsive_peers | PartySet::from_iter([context.party]);
+        let responsive = context.get_responsive_parties();
         let members = (self.holdings).find_members(responsive, claim.generation.compute_digest());
         responsive.len() >= self.roster.get_parameters().get_quorum_size()
             && !(members - self.find_users(context, claim)).is_empty()
@@ -384,7 +384,7 @@ impl Preparations {
     fn find_users(&self, context: &Context, claim: &Claim) -> PartySet {
         let parameters = self.roster.get_parameters();
         let quorum_size = parameters.get_quorum_size();
-        let responsive = context.responsive_peers | PartySet::from_iter([context.party]);
+        let responsive = context.get_responsive_parties();
         let binding = claim.generation.compute_digest();
         let mut users = responsive;
         for offer in &claim.offers {

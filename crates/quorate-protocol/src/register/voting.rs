@@ -316,7 +316,7 @@ impl Registers {
 
     /// Returns this party and its responsive peers, if they are a quorum.
     fn get_responsive_quorum(&self, context: &Context) -> Option<PartySet> {
-        let parties = context.responsive_peers | PartySet::from_iter([context.party]);
+        let parties = context.get_responsive_parties();
         (parties.len() >= self.quorums.vote_count).then_some(parties)
     }
 }

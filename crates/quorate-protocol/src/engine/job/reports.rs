@@ -161,7 +161,7 @@ impl PeerReports {
 
     /// Returns this party and the healthy peers, or all responsive parties if those are no quorum.
     fn get_available_parties(&self, context: &Context) -> PartySet {
-        let responsive_parties = context.responsive_peers | PartySet::from_iter([context.party]);
+        let responsive_parties = context.get_responsive_parties();
         Some(context.peer_view.healthy_parties)
             .filter(|parties| parties.len() >= self.parameters.get_quorum_size())
             .unwrap_or(responsive_parties)
