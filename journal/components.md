@@ -21,7 +21,7 @@ mutable boolean. The client and the transport depended on the whole state machin
 | `PlanDigest`, `JobDigest` and `Attempt` are types, with unchanged encodings | 76219ae, 657a6df |
 | the party chooses the mode, and the components get it as traits | 00681d9, 7522643, 063db79, 3769d11 |
 | `SegmentPool` connects `Claims`, `Window`, `DealerSelector` and `CorrectionExchange`; `Engine` has `OpenJobs` and `StoredJobs` | e7dd77c |
-| `Client` has the public operations, by role; their steps are functions | a7e158d |
+| `Client` has the public operations, by role; their steps are functions | 80e8d93 |
 
 The engine's `Job` now has methods in 3 files, `Engine` in 3, `SegmentPool` in 1, and `Directory` and `Client` in 4.
 The components of a pool share a `PoolState` with public fields, as those of a job share `JobState`.
@@ -38,22 +38,22 @@ added 707, counted over `src/` with comments and blank lines, and without test m
 | the components of the pool and the engine (e7dd77c) | +198 |
 | newtypes (76219ae, 657a6df) | +96 |
 | `ShareSource` and named constants for the last tests of the mode (3769d11) | +75 |
-| `Client`, its `Job`, `Simulation` and `LocalCluster` in at most 4 files (a7e158d) | +72 |
+| `Client`, its `Job`, `Simulation` and `LocalCluster` in at most 4 files (80e8d93) | +72 |
 | no aliases such as `crate::ids` (33708dd) | +31 |
 | `ChainEnds` and `ListChanges` (b4d23a4) | +17 |
-| one `get_responsive_parties`, and a derived `Deref` (30bcaa5) | -11 |
+| one `get_responsive_parties`, and a derived `Deref` (7811e49) | -11 |
 | one decoder that locates wrong shares (a64eb87) | -73 |
 | `derive_more` and `parking_lot` (6045164) | -167 |
 | one function for text tables, and no unused client calls (19b3afb) | -200 |
 
-By the same count, `quorate-protocol` has 32,293 lines at 30bcaa5, and all crates have 99,309. Release 0.1.0 had 20,944 and
+By the same count, `quorate-protocol` has 32,293 lines at 7811e49, and all crates have 99,309. Release 0.1.0 had 20,944 and
 65,734. The cut accounts for about 2,000 of the difference.
 
 ## Digests
 
 `quorate-sim digest` hashes every action of every party. It was compared before and after a step, on 6 seeds of each of
 the 4 seed ranges. All 24 digests were equal for fe1ff53 to 76219ae, for 00681d9, for a64eb87 to 6045164,
-for b4d23a4 to 7522643, and for 063db79. On 25 seeds of each range, all 100 digests of 5275be8, 33708dd and 30bcaa5 were equal.
+for b4d23a4 to 7522643, and for 063db79. On 25 seeds of each range, all 100 digests of 5275be8, 33708dd and 7811e49 were equal.
 
 ## What did not work
 
