@@ -23,8 +23,6 @@ pub(crate) struct ModeProperties {
     pub always_has_epochs: bool,
     /// How many snapshots of one job a party stores.
     pub snapshot_slot_count: usize,
-    /// The smallest committee of a job with one stage, if the cluster has as many parties.
-    pub min_short_job_committee_size: usize,
     /// Whether the pieces of a job are relayed even if a quorum of its members is directly connected.
     pub always_relays: bool,
     /// Whether a later layer ranks later, so that jobs that are due together advance together.

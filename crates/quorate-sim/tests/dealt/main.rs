@@ -1,6 +1,7 @@
 //! Named fault scenarios with dealt randomness, on 7 parties with t=2 unless stated.
 
 mod bundles;
+mod committees;
 #[path = "../common/mod.rs"]
 mod common;
 mod dealers;

@@ -40,7 +40,6 @@ use crate::evaluation::{JobRandomness, SegmentLayout};
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     always_has_epochs: true,
     snapshot_slot_count: 2,
-    min_short_job_committee_size: 0,
     // A member may lack the masks of a stage.
     always_relays: true,
     // A job that yields keeps its segments in memory.

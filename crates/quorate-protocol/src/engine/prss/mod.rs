@@ -19,8 +19,6 @@ use crate::context::Context;
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     always_has_epochs: false,
     snapshot_slot_count: 1,
-    // A handoff would take several times as long as such a job.
-    min_short_job_committee_size: usize::MAX,
     always_relays: false,
     interleaves_jobs: true,
     layer_announcement_interval: Duration::ZERO,
