@@ -263,8 +263,10 @@ impl Preparations {
         // Only the peers that need `next` themselves count, or parties would follow each other in a circle.
         let leavers =
             (self.holdings).find_members(pass.context.responsive_peers, next.compute_digest());
-        let kept =
-            usable.filter(|(claim, _)| !is_replaced && !self.is_lost(pass.context, claim, leavers));
+        // Without `leavers`, the filter of `usable` has made the same check.
+        let kept = usable.filter(|(claim, _)| {
+            !is_replaced && (leavers.is_empty() || !self.is_lost(pass.context, claim, leavers))
+        });
         let proposal = match kept {
             Some((claim, id)) if demand.accepts_claim(claim, id) => None,
             Some((claim, _)) => {
