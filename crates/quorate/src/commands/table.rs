@@ -64,8 +64,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_value_has_no_json_syntax_and_only_control_characters_are_escaped() {
+    fn a_value_has_no_json_syntax_and_only_control_characters_are_replaced() {
         let value = serde_json::json!([{"bank": "the input's \u{1b}", "seconds": 3}]);
-        assert_eq!(format_value(&value), r"bank=the input's \u{1b} seconds=3");
+        assert_eq!(format_value(&value), "bank=the input's   seconds=3");
     }
 }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use quorate_node::NodeConfig;
+
 use crate::command::wait_until;
 use crate::harness::{RISK_DESK, TestCluster, to_parties, to_party};
 
@@ -47,6 +49,18 @@ fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
 #[test]
 fn every_party_in_turn_loses_its_disk_during_one_job() {
     let cluster = TestCluster::start_cluster("--latency-ms 1");
+    // Every layer takes two hops, so that the job outlasts the steps of all four recoveries.
+    cluster.kill_banks(1..=11);
+    for party in cluster.get_parties().iter() {
+        let use_coded_form = |config: &mut NodeConfig| {
+            (
+                config.engine.coding_threshold_bytes,
+                config.engine.hop_bytes,
+            ) = (0, 0);
+        };
+        cluster.change_party_config(party, use_coded_form).unwrap();
+    }
+    cluster.run_quorate("cluster up cluster").expect_success();
     let job = cluster.create_generated_job("report", 10_000, "");
     job.submit_and_interrupt(
         |status| status.layer >= 1,
