@@ -78,3 +78,49 @@ being decided did not help (15.8 MB), and was dropped. The run with seed 2 had t
 | No merged matrices | It saves 1.6 MB, and adds a round after due. |
 | Only 2t+1 senders for a preparation's layers | It saves 40% of their bytes, but a layer would wait for a timer. |
 | A party that holds enough bundles never deals | If their dealers die, a restarted party cannot learn their offers, and no claim would reach a quorum. |
+
+## The job times of `mixed`
+
+The slowest job of `mixed` took 12.7 s, against 8.8 s in 0.1.0. The first guess was that the budget left jobs unprepared. The evidence
+points to CPU contention on the host instead. **No 11-party run had the host to itself, so the 10% limit is neither confirmed nor refuted.**
+
+Each cell is one run of `quorate-bench mixed --skip-reference --rounds 1`, with release builds unless noted. Builds, simulator
+sweeps or other benchmarks shared the 32 cores.
+
+| median and slowest job, s | 0.1.0 | 0.2.0 |
+| --- | --- | --- |
+| seed 1 | 2.13, 8.77 | 4.53, 12.72 |
+| seed 2 | 12.44, 32.89 | 3.86, 12.34 |
+| seed 3 | 10.30, 32.12 | 3.03, 8.24 |
+| seed 1 again; 0.2.0 in the development profile, with the changes below | 7.83, 26.42 | 9.22, 26.67 |
+| seed 1 with `--parties 4`, side by side | 1.48, 4.53 | 2.05, 4.46 |
+
+### Causes
+
+| cause | evidence |
+| --- | --- |
+| The host had no idle core. | By `/proc/PID/task/*/schedstat`, one party's event loop ran for 23 s and waited 23 s in the run queue with seed 2, and 21 s and 20 s with seed 3. In the latter run, the bursts' medians were 3.1 to 3.5 s without an idle core, and 1.8 to 2.3 s with three or more. `nice -n -12` did not prevent it: with `kernel.sched_autogroup_enabled=1`, it acts only within one autogroup. |
+| The event loop works per prepared job. | 0.1.0 prepares a job at its first input, and 0.2.0 at its creation, so about 180 jobs have a preparation at once. At 4 parties the loop used 12.4 CPU s against 7.0 s. |
+| No layer overlaps the [closing](top-of-the-hour.md#the-hops-of-a-lone-job). | At 4 parties, small jobs take 1.70 s instead of 1.42 s, even in the last burst. That matches two hops, but was not traced. At 11 parties they have 13 layers instead of 15, and `burst --jobs 6 --counterparties 800` takes 1.53 s in both versions. |
+
+| guess | finding |
+| --- | --- |
+| A burst gets less than 20 s of lead time. | Wrong. Every job waits 20 s between its creation and its first submission. |
+| Jobs become due unprepared. | Not the main cause. With `--jobs 150`, all preparations were complete by about the first due time, and the median was still 4.2 s. With seed 3, the first bursts were the slowest. |
+
+Preparations do pause under load, as the 20% limit demands while due stages fill it. With seed 2, the count of complete preparations stayed at 208 for at least 9 s,
+and was 268 of 300 when the last burst became due. Its median was 4.0 s, against 2.9 to 5.0 s for the seven bursts before it. Counting only the
+stages of open jobs toward that limit was not tried: it would add work while due jobs lack CPU time.
+
+### Changes
+
+The shares are from `perf record` on one of 11 parties, with `--jobs 150`.
+
+| change | share of the event loop before |
+| --- | --- |
+| A mask cache keeps its size as a running total. Every admission pass had summed every mask of every prepared job. | 11% |
+| A pass looks up the holders of a claim once instead of twice, unless a peer leaves it. | 3% in `find_holders`, and up to 5% in key comparisons |
+
+At 4 parties, side by side in the development profile, both together lowered the loop's CPU time from 14.5 to 10.9 s, and a party's from 0.138 to 0.125 s per job.
+**The job times did not change**: median 1.84 and 1.82 s, slowest 4.89 and 4.91 s. That host mostly had idle cores.
+`Preparations::advance_jobs` still visits every prepared job in each pass. Visiting only the changed ones is the next saving.
