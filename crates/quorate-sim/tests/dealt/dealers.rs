@@ -6,12 +6,12 @@ use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::history::{DealingFault, FaultKind};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
-use quorate_types::ids::PartyId;
+use quorate_types::ids::{PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::{
-    PARTY_COUNT, Sweep, build_config, build_open_job, expect_results, find_maximum, submit_jobs,
-    sweep_delays,
+    PARTY_COUNT, Sweep, TIMEOUT, build_config, build_open_job, expect_results, find_maximum,
+    submit_jobs, sweep_delays,
 };
 
 /// Cuts party 6 off from `fault_time` on, and kills parties 0 and 1 when it returns.
@@ -201,5 +201,42 @@ fn nobody_asks_a_spare_dealer_on_a_slow_uplink_to_repeat_its_dealings() -> TestR
         statistics.expect("the party runs").engine.dealt_sent_bytes
     });
     assert!(slow_bytes <= fast_bytes, "party 0 repeated its dealings");
+    Ok(())
+}
+
+/// Returns the virtual time of a report at 16 parties. The 3 that fail just before it is due
+/// leave exactly the dealers of two parts, `slow_parties` included.
+fn time_report_with_13_dealers(slow_parties: PartySet) -> TestResult<Duration> {
+    let mut simulation = start_cluster(build_config(16), 1)?;
+    simulation.start_fault(FaultKind::SlowUplink, slow_parties);
+    let shape = ReportShape {
+        counterparty_count: 9000,
+        top_count: 200,
+    };
+    simulation.start_job(JobScript {
+        algorithm: TopKAlgorithm::FilterFirst,
+        deadline: Duration::from_secs(10),
+        ..JobScript::new("job", shape, select_parties(0..8).iter())
+    });
+    simulation.run_for(Duration::from_millis(9500));
+    simulation.start_fault(FaultKind::Kill, select_parties(13..16));
+    let (mut elapsed, step) = (Duration::ZERO, Duration::from_millis(100));
+    while find_maximum(&simulation, |statistics| statistics.finished_job_count) == 0 {
+        assert!(elapsed < TIMEOUT, "the job did not finish");
+        simulation.run_for(step);
+        elapsed += step;
+    }
+    expect_results(&mut simulation)?;
+    Ok(elapsed)
+}
+
+#[test]
+fn slow_dealer_does_not_pace_a_job_whose_other_spare_dealers_fail() -> TestResult {
+    let reference_time = time_report_with_13_dealers(PartySet::default())?;
+    let job_time = time_report_with_13_dealers(select_parties([12]))?;
+    assert!(
+        job_time < reference_time * 5 / 4,
+        "job_time is {job_time:?}, and reference_time is {reference_time:?}"
+    );
     Ok(())
 }

@@ -60,6 +60,11 @@ impl CorrectionExchange {
             self.late_at.get_or_insert(context.now);
         }
         let part_count = entry.parts.len();
+        if part_count > 1 {
+            let omitted = PartySet::with_all(pool.keys.parameters.party_count) - dealers;
+            let is_late = |&dealer: &PartyId| entry.selection.is_dealer_late(dealer);
+            pool.late_dealers = omitted.iter().filter(is_late).collect();
+        }
         entry.set_dealers(dealers);
         let used_count = entry.parts.len() * usize::from(dealers.contains(context.party));
         cancel_corrections(pool, context, context.peers, id, used_count..part_count);

@@ -115,10 +115,15 @@ fn select_part(holdings: &[&[PartySet]], index: usize) -> Vec<PartySet> {
     holdings.iter().map(|parts| parts[index]).collect()
 }
 
-/// Returns a number of corrections that `quorum_size` of `holdings` have reached. A minority of slow
-/// receivers does not affect it.
-fn count_quorum_holdings(holdings: &[&[PartySet]], quorum_size: usize) -> usize {
-    let count_corrections = |parts: &&[PartySet]| parts.iter().map(|received| received.len()).sum();
+/// Returns a number of corrections of the first `part_count` parts that `quorum_size` of `holdings`
+/// have reached. Neither a minority of slow receivers nor a peer that deals a further part affects it.
+fn count_quorum_holdings(holdings: &[&[PartySet]], part_count: usize, quorum_size: usize) -> usize {
+    let count_corrections = |parts: &&[PartySet]| {
+        parts[..part_count]
+            .iter()
+            .map(|received| received.len())
+            .sum()
+    };
     let mut counts: Vec<usize> = holdings.iter().map(count_corrections).collect();
     *counts.select_nth_unstable(holdings.len() - quorum_size).1
 }
@@ -167,28 +172,46 @@ fn compute_dealer_wait(entry: &Entry, consumer: &Consumer) -> Duration {
         + OPEN_JOB_DEALER_WAIT * u32::from(consumer.limit_bytes.is_some())
 }
 
-/// Activates as many parts of each segment that is being dealt as the preferred dealers need to fill it.
+/// Returns the number of `dealers`, without those `suspects` whose corrections `entry` still awaits.
+fn count_timely_dealers(entry: &Entry, dealers: PartySet, suspects: PartySet) -> usize {
+    let corrections = &entry.parts[entry.active_part_count - 1].corrections;
+    (dealers - (suspects - corrections.keys().copied().collect())).len()
+}
+
+/// Activates as many parts of each segment that is being dealt as the timely dealers need to fill it.
+/// Only an absence that no claim has confirmed has to last for [`compute_dealer_wait`].
 pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) {
+    let is_extensible = |entry: &Entry| {
+        entry.active_part_count < entry.parts.len() && !entry.parts[0].served.is_empty()
+    };
     // Behind a slow link, peers only seem to be absent.
-    if context.peer_view.standbys.contains(context.party) {
+    if context.peer_view.standbys.contains(context.party)
+        || !pool.entries.values().any(is_extensible)
+    {
         return;
     }
-    let (now, mut preferred_count) = (context.now, None);
-    for entry in pool.entries.values_mut() {
-        if entry.active_part_count == entry.parts.len() || entry.parts[0].served.is_empty() {
-            continue;
-        }
-        let dealer_count = *preferred_count
-            .get_or_insert_with(|| find_preferred_dealers(context, &pool.consumer).len());
-        let part_count = entry.count_needed_parts(dealer_count);
-        if dealer_count < context.parameters.get_quorum_size()
+    let (now, dealers) = (context.now, find_preferred_dealers(context, &pool.consumer));
+    // Busy hosts suspect themselves during their banks' submissions, which an open job can wait out.
+    let suspects = context.peers
+        & match pool.consumer.limit_bytes {
+            Some(_) => pool.late_dealers,
+            None => pool.late_dealers | (dealers - context.peer_view.healthy_parties),
+        };
+    let max_dealer_count = context.parameters.party_count - pool.late_dealers.len();
+    for entry in (pool.entries.values_mut()).filter(|entry| is_extensible(entry)) {
+        let mut part_count =
+            entry.count_needed_parts(count_timely_dealers(entry, dealers, suspects));
+        if dealers.len() < context.parameters.get_quorum_size()
             || part_count <= entry.active_part_count
         {
             entry.selection.had_dealers_at = now;
-        } else if now - entry.selection.had_dealers_at >= compute_dealer_wait(entry, &pool.consumer)
+        } else if now - entry.selection.had_dealers_at < compute_dealer_wait(entry, &pool.consumer)
         {
+            part_count = entry.count_needed_parts(max_dealer_count);
+        }
+        if part_count > entry.active_part_count {
             tracing::debug!(part_count, "dealers are absent");
-            entry.active_part_count = part_count;
+            (entry.active_part_count, entry.selection.had_dealers_at) = (part_count, now);
             (pool.active_at, pool.is_changed) = (now, true);
         }
     }
@@ -259,7 +282,8 @@ impl DealerSelector {
                 quorum_size,
             );
             let Some((dealers, holder_count)) = claim else {
-                let progress = count_quorum_holdings(&holdings, quorum_size);
+                let progress =
+                    count_quorum_holdings(&holdings, entry.active_part_count, quorum_size);
                 let first_parts = select_part(&holdings, 0);
                 let timeout = context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT)
                     + compute_dealer_wait(entry, consumer);
@@ -372,6 +396,15 @@ mod tests {
                 .fold(parties, |common, dealers| common & dealers)
                 .is_empty()
         );
+    }
+
+    #[test]
+    fn further_parts_of_peers_do_not_count_as_progress() {
+        let [before, after] = [1, 2].map(|dealer_count| {
+            let parts = [PartySet::with_all(3), PartySet::with_all(dealer_count)];
+            [1, 2].map(|part_count| count_quorum_holdings(&[&parts[..]; 3], part_count, 3))
+        });
+        assert_eq!((before, after), ([3, 4], [3, 5]));
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub(super) struct PoolState {
     pub claims: Claims,
     pub window: Window,
     pub entries: BTreeMap<SegmentId, Entry>,
+    /// The dealers that missed the last claim of a segment with several parts.
+    pub late_dealers: PartySet,
     pub is_changed: bool,
     /// When dealing last made progress, here or at a peer.
     pub active_at: Timestamp,
@@ -38,6 +40,7 @@ impl PoolState {
             claims: Claims::new(job),
             window: Window::default(),
             entries: BTreeMap::new(),
+            late_dealers: PartySet::default(),
             is_changed: false,
             active_at: Timestamp::default(),
         }
