@@ -140,3 +140,61 @@ Each ran alone on an 8-core machine, with 30 overlapping jobs. No result was wro
 
 That machine's ephemeral ports start at 16,384, so an outgoing connection could take the port of a stopped party, and
 its restart failed with "address already in use". A local cluster now reads the range and avoids it.
+
+## The check of release 0.2.0
+
+This check is model-labelled. Its model wrote none of the product, except the fix of finding 8. Each organization had its own machine of 2 cores, with
+round trips of 40 to 280 ms and an optimized debug build. Tunnels carried the traffic and used those cores too, and the processors differed by up to a factor of 2.
+A script on each machine recorded every `quorate` command. Three rows of each input encode which of six files a bank sent, so a result names its inputs.
+
+Nine bursts ran 30 s apart: reports of 3 to 40,000 rows, a top-k program, and two series with silent banks, an amendment and restatements. From the second burst on, up to
+n-(2t+1) parties had a fault, starting 3 s before to 8 s after the submissions: killed, frozen with their clients, cut off, at 10 or 1 Mbit/s, with a lost, restored or corrupted
+disk, read errors, or a clock step of up to 400 days. All parties restarted once. A fifth of the submissions had a short timeout or were killed, and were followed by other amounts.
+After the archiving, t further parties lost their volumes, and every result was fetched again.
+
+| parties | finished jobs on `5c69d8c`, then with the fix of finding 8 | results | saved inputs | receipts and certificates | wrong or lost |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 91, 90 | 499 | 1,791 | 2,790 | 0 |
+| 16 | 62, 62 | 342 | 1,778 | 2,738 | 0 |
+| 31 | 37, 37 | 210 | 2,045 | 3,062 | 0 |
+
+The second round's code is that of `bcc31c5`, except for two lines that format tables.
+
+| promise | checked by | outcome |
+| --- | --- | --- |
+| P1 | all rows against a cleartext computation, with ties; one result and one plan per ID | kept |
+| P2 | each acknowledged input is in the result, and no refused or superseded one | kept |
+| P3 | the time from due, against the first burst | findings 8 and 9; otherwise reports of 40,000 rows took at most 2.5 times as long |
+| P4 | four power losses at all parties, during submissions and computations | kept; see below |
+| carried inputs, restatements | each bank's file against that of the earlier occurrence | kept; finding 10 |
+| an archived job answers every command | results, status, repeated and late submissions, `audit verify` | kept |
+| a damaged party recovers by itself | its metrics | ready within 3.3 s |
+| the memory budget of 1 GiB | sampled every second | at most 945 MB budgeted and 1,042 MB resident |
+| a lost host | machines destroyed under load at 11 and 16 parties, and replaced by the manual | repaired within 6 s; each then served in a quorum without slack |
+| a new address, a rolling restart, a new roster, more than 2t damaged disks | the manual's commands, at 11 parties on one machine, without systemd | kept |
+| the upgrade from 0.1.0 | the changelog's steps at 11 and 16 parties on one machine, with live series, half-submitted and running reports and programs, and a party left on 0.1.0 | kept, also after archiving and t lost volumes |
+
+After a power loss, the last of 30 reports at 11 parties ended 27 to 37 s after the restart, against 15 s from the submissions without a fault; the cores were saturated.
+8 reports at 16 parties took at most 18 s, and 3 at 31 parties 14 s.
+
+Not checked here: P5, the reuse of masks, corrupted memory, report sets, HTTP and Python.
+
+**8. One slow dealer paced every job.** With 3 of 16 parties down and one at 10 Mbit/s, four reports took up to 26.6 s on one machine, against 5.0 s.
+The 13 responsive parties were exactly the dealers of two [parts](../docs/dealing.md#parts), so a claim needed the slow one or a third part. Each peer's third part counted as
+progress and restarted the others' timers, so the parties dealt it one after another, over 15 s. The first guess, that the slow dealer's corrections restarted them,
+was dropped on reading the code. Every later segment then waited again.
+
+The timer now ignores further parts, and a job remembers the dealers that missed its last claim. The same reports take 4.3 to 6.8 s. The changes were not measured separately.
+Four reports without faults dealt 167 to 223 MB in 11 runs before the fix, and 167 to 193 MB in 8 of 9 runs after it. The ninth dealt 355 MB on a saturated host.
+The likely cause is a bug of `bcc31c5`: a party that saw no quorum dealt all parts at once. Dealers that the router suspects are left out only for due jobs, because three of eight runs
+dealt two thirds more when open jobs left them out too. That bug may explain those runs as well.
+
+**9. Successive faults after a total restart still exceed P3 at 16 parties.** Jobs that became due 15 to 17 s after the restart of all parties took up to 22 s, against 3.8 s.
+Meanwhile one party was slow, three more stopped and returned, and one was cut off. Four of the jobs went through two further epochs each. This is open.
+
+**10. An input has the time of its client's clock.** A bank whose clock was 400 days behind made `job restate` refuse an occurrence within its window. No party checks that
+time, so by the code a clock that is ahead extends that bank's own window. A cut link also left `due_at` 16 s before the job stopped collecting. The manual now says whose clock counts.
+
+**11. Above 13 parties, a bank at 10 Mbit/s misses deadlines of 25 s.** At 31 parties, one of its submissions was still running after 170 s, the last 60 of them at 1 Mbit/s,
+although its job had closed after 27 s. At 16 parties its median submission took 11 s in the first round and 17 s in the second, against 5 to 6 s at 11 parties.
+On one machine, the fix of finding 8 did not change such a bank's times. This is open.
