@@ -247,7 +247,7 @@ fn a_delayed_vote_is_sent_only_if_the_quorum_needs_it() {
 }
 
 #[test]
-fn a_party_that_delays_votes_sends_no_value_in_a_retry_or_a_pull() {
+fn a_standby_that_delays_votes_sends_no_value_in_a_retry_or_a_pull() {
     const VALUE_BYTES: usize = 10_000;
     let mut cluster = Cluster::start_cluster(11, 3);
     cluster.latency_ms = 700..=700;

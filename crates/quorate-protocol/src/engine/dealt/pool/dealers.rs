@@ -205,8 +205,9 @@ pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) 
             || part_count <= entry.active_part_count
         {
             entry.selection.had_dealers_at = now;
-        } else if now - entry.selection.had_dealers_at < compute_dealer_wait(entry, &pool.consumer)
-        {
+            continue;
+        }
+        if now - entry.selection.had_dealers_at < compute_dealer_wait(entry, &pool.consumer) {
             part_count = entry.count_needed_parts(max_dealer_count);
         }
         if part_count > entry.active_part_count {
@@ -371,6 +372,21 @@ mod tests {
             };
             let (decision, _) = Decision::decode_value(value).unwrap();
             assert!(matches!(decision, Decision::Claim { claim, .. } if claim.dealers == dealers));
+        });
+    }
+
+    #[test]
+    fn absent_dealers_activate_a_further_part_only_with_a_quorum() {
+        run_pool_test(|pool, context| {
+            let parts = &mut pool.insert_entry(SEGMENT).parts;
+            parts.insert(0, Default::default());
+            (parts[0].dealer_count, parts[0].served) = (4, context.peers);
+            for (party_count, expected_count) in [(2, 1), (3, 2)] {
+                context.responsive_peers = PartySet::with_all(party_count) & context.peers;
+                context.now = context.now + Duration::from_secs(60);
+                activate_needed_parts(pool, context);
+                assert_eq!(pool.insert_entry(SEGMENT).active_part_count, expected_count);
+            }
         });
     }
 
