@@ -61,7 +61,17 @@ the latency of one submission, so a ratio above 1 is no gain from overload.
 The simulator's test compares the times of whole bursts. Its first version compared the time until the first 24 inputs of 4,000 rows were saved, and
 failed: 7.04 s under tenfold load against 5.85 s. The cause was not found. That load cannot run to its end there, because simulated clients time out after 10 s.
 
+## Power loss at 33 of 100 machines
+
+Four runs of `7390c15`; [Scaling](../docs/scaling.md#100-separate-machines) has their waits. Most banks had saved their inputs after 27 to 50 s,
+but the slowest of a run needed 77 to 136 s.
+
+- **One run had no result.** Its parties had been killed and set up again on machines that had run two loads, and its logs were not kept. The
+  deployed defaults need every bank, so one bank that never submitted would explain it. So would a stall. The same schedule on new machines gave all 30 results.
+- **One run paused for 63 s.** The bare quorum needed a party that had received only 60% of the uploads. It recovered those shares at 34 times their size,
+  6.7 GB in all. The first job should have needed only its own shares, and why it waited about as long as for all of them is not known.
+
 ## Still open
 
 - Only the command line takes turns. `hourly --parties 31` once failed at a load average of 280, and was not repeated at that load.
-- The epoch change was not made cheaper, so P3 still has no margin for short jobs above 13 parties.
+- The [promise check](promise-check.md) found a miss of P3 at 16 parties, and submissions that a slow link delays for minutes at 31.

@@ -152,3 +152,25 @@ One run each on a busy host, with a lead time of 8 s for reports:
 | `resume` | stopped by the run's time limit | 6.63, 7.05 |
 
 The slowest small job of `mixed` rose from 3.16 to 4.26 s. The cause was not isolated. `rolling-restart` has no result.
+
+## Runs at `7390c15`
+
+The longest wait in seconds, by seed. `d3f1b9a` precedes the [components](components.md), and ran alternately too.
+
+| scenario | machine | commit | seeds from 1 |
+| --- | --- | --- | --- |
+| `hourly` | A | 0.1.0 | 29.5, 24.1, 22.8 |
+| | A | `d3f1b9a` | 9.74, 8.14, 8.06 |
+| | A | `7390c15` | 9.59, 7.43, 7.03, 9.47, 7.58, 7.50, 9.31, 7.28, 7.22, 7.20 |
+| | B | `7390c15` | 5.98, 6.35, 6.79, 6.91, 6.66, 6.46, 6.31, 5.47, 5.52, 5.83 |
+| `hourly-faults` | A | `d3f1b9a` | 15.7, 19.4, 20.5 |
+| | A | `7390c15` | 13.7, 13.7, 14.1, 14.1, 13.1, 14.6, 13.5, 14.0, 13.0, 13.6 |
+| `burst-faults`, job time | A | 0.1.0 | 4.88, 4.09, 5.49 |
+| | A | `d3f1b9a` | 5.23, 4.39, 5.69 |
+| | A | `7390c15` | 5.12, 4.51, 5.69 |
+
+On A the CPU floor of `hourly` is 5.0 to 5.7 s, against 3.3 to 4.1 s on B. Seeds 1, 4 and 7 ran in a batch in which A's virtual CPUs waited 822 s for the
+host, against about 255 s in the other two. On B, four trials before the ten runs took 7.25, 7.19, 5.70 and 5.64 s. The first two directly followed a build
+whose writes had not been flushed, and the last used a memory file system. `--series` and `hourly-cold` overlapped other benchmarks on B.
+
+Over TCP, a slow bank's single job took 3.96 s and its 30 jobs 13.8 s just before this commit, and 4.69 and 19.2 s with it, on other machines. Each is one run, and the cause is not known.
