@@ -67,7 +67,7 @@ pub enum RequestBody {
     /// Uploads a range of a bundle. Answered with `Transfer`, and again whenever the status changes.
     Transfer(Box<TransferRange>),
     /// Proposes a value for one register of the client's own slot, and waits for its decision.
-    /// Answered with `InputSaved` or `Superseded`.
+    /// Answered with `InputSaved` or `Superseded`, preceded by `InputMissing` if the party lacks the input.
     CommitInput {
         /// The job.
         job: JobId,
@@ -174,6 +174,8 @@ pub enum ResponseBody {
     Superseded,
     /// The client must send `StoreContent` with the list that it has offered.
     ListNeeded,
+    /// The party does not hold the input; another response follows when it does.
+    InputMissing,
 }
 
 /// An amendment of a series, as its register decides it.

@@ -284,12 +284,16 @@ impl<'a, E: Environment> Exchange<'a, E> {
             ChannelEvent::Response(party, answer) => {
                 if !matches!(
                     answer,
-                    ResponseBody::Unfinished | ResponseBody::ResultShare(_)
+                    ResponseBody::Unfinished
+                        | ResponseBody::InputMissing
+                        | ResponseBody::ResultShare(_)
                 ) {
                     self.resend_times.remove(&party);
                 }
                 self.refusals.remove(&party);
-                self.answered_parties.insert(party);
+                if !matches!(answer, ResponseBody::InputMissing) {
+                    self.answered_parties.insert(party);
+                }
                 return Ok(Some((party, answer)));
             }
         }

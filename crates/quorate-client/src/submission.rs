@@ -1,7 +1,9 @@
 //! Submits a bank's input: stores the bundle at a quorum, then commits it to the bank's slot.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use quorate_api::bundle::Bundle;
 use quorate_api::content_id::ContentId;
 use quorate_api::dealt_bundle::DealtBundle;
@@ -16,7 +18,7 @@ use quorate_api::statement::{InputReceipt, InputSaved, Signatures, verify_statem
 use quorate_api::transfer::BundleData;
 use quorate_circuit::Program;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -32,6 +34,9 @@ use crate::exchange::Exchange;
 use crate::job::Job;
 use crate::upload::Upload;
 
+/// How long the parties that lack an input have to get it, while a quorum of signatures needs them.
+const MISSING_INPUT_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// An input that is ready for [`Client::commit_input`].
 #[derive(Clone, Debug)]
 pub struct StoredInput {
@@ -43,14 +48,27 @@ pub struct StoredInput {
     is_replacement: bool,
     /// The slot as the client last read it.
     status: SlotStatus,
+    /// The tag of a saved input with the same amounts that fewer than 2t+1 parties hold.
+    missing_tag: Option<Digest>,
     bundle: BundleId,
+    /// The encoded bundle, for all parties or for each.
+    payloads: Vec<Bytes>,
     upload: UploadState,
+}
+
+/// How a proposal has ended.
+enum ProposalOutcome {
+    Saved(Box<InputReceipt>),
+    /// Another submission or the closing of the job won the register.
+    Superseded,
+    /// Fewer than 2t+1 responsive parties hold the input.
+    InputMissing,
 }
 
 #[derive(Clone, Debug)]
 enum UploadState {
     /// The bundle has not been needed, because the slot holds the same amounts.
-    Unsent(BundleData),
+    Unsent,
     /// The 2t+1 storage receipts.
     Stored(Signatures),
     /// The parties refused the bundle, because the job had closed.
@@ -61,6 +79,16 @@ impl StoredInput {
     /// Returns whether the last input of the slot has the same amounts.
     fn is_repeated(&self) -> bool {
         (self.status.amounts_tag).is_some_and(|tag| self.fingerprint.matches_tag(tag))
+    }
+
+    /// Returns whether a confirmation of the slot's last input takes the place of this bundle.
+    fn should_confirm(&self) -> bool {
+        self.is_repeated() && (self.status.is_closed || self.status.amounts_tag != self.missing_tag)
+    }
+
+    /// Returns whether the next proposal is for this bundle, or confirms it.
+    fn proposes_own_bundle(&self) -> bool {
+        !self.should_confirm() || self.status.amounts_tag == Some(self.amounts_tag)
     }
 
     /// Checks that the slot holds these amounts or can accept them.
@@ -102,7 +130,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     let seed = (client.upload_seeds).get_or_insert(job.instance.compute_digest(), bank, seed);
     let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
     let build_bundle = client.environment.run_blocking(build);
-    let ((data, bundle, fingerprint), status) =
+    let ((payloads, bundle, fingerprint), status) =
         tokio::try_join!(build_bundle, read_slot(client, &id, true, deadline))?;
     let terms = job.instance.occurrence.map(|_| {
         let terms = InputTerms::new(
@@ -121,8 +149,10 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         fingerprint,
         is_replacement,
         status,
+        missing_tag: None,
         bundle,
-        upload: UploadState::Unsent(data),
+        payloads,
+        upload: UploadState::Unsent,
     };
     input.check_status()?;
     let upload = upload_bundle(client, &mut input, deadline).await?;
@@ -137,12 +167,11 @@ async fn upload_bundle<'a, E: Environment>(
     deadline: Timestamp,
 ) -> Result<Option<Upload<'a, E>>, ClientError> {
     let (job, bank) = (input.job.compute_digest(), input.bank);
-    let (false, UploadState::Unsent(data)) = (input.is_repeated(), &mut input.upload) else {
+    if input.should_confirm() || !matches!(input.upload, UploadState::Unsent) {
         client.upload_seeds.remove_seed(job, bank);
         return Ok(None);
-    };
-    let data = std::mem::take(data);
-    let mut upload = Upload::new(client, &input.job, bank, input.bundle.clone(), data);
+    }
+    let mut upload = start_upload(client, input);
     match upload.collect_receipts(deadline).await {
         Ok(receipts) => {
             client.upload_seeds.remove_seed(job, bank);
@@ -158,6 +187,11 @@ async fn upload_bundle<'a, E: Environment>(
     Ok(Some(upload))
 }
 
+fn start_upload<'a, E: Environment>(client: &'a Client<E>, input: &StoredInput) -> Upload<'a, E> {
+    let (bundle, payloads) = (input.bundle.clone(), input.payloads.clone());
+    Upload::new(client, &input.job, input.bank, bundle, payloads)
+}
+
 pub(crate) async fn commit_input<E: Environment>(
     client: &Client<E>,
     mut input: StoredInput,
@@ -165,8 +199,14 @@ pub(crate) async fn commit_input<E: Environment>(
 ) -> Result<InputReceipt, ClientError> {
     loop {
         let proposal = build_proposal(client, &input)?;
-        if let Some(receipt) = propose_input(client, &input, proposal, deadline).await? {
-            return Ok(receipt);
+        match propose_input(client, &input, proposal, deadline).await? {
+            ProposalOutcome::Saved(receipt) => return Ok(*receipt),
+            ProposalOutcome::Superseded => {}
+            ProposalOutcome::InputMissing if input.proposes_own_bundle() => {
+                let receipts = (start_upload(client, &input).collect_receipts(deadline)).await?;
+                input.upload = UploadState::Stored(receipts);
+            }
+            ProposalOutcome::InputMissing => input.missing_tag = input.status.amounts_tag,
         }
         input.status = read_slot(client, &input.job.get_id(), false, deadline).await?;
         input.check_status()?;
@@ -178,7 +218,7 @@ fn build_proposal<E: Environment>(
     client: &Client<E>,
     input: &StoredInput,
 ) -> Result<InputProposal, Refusal> {
-    if input.is_repeated() {
+    if input.should_confirm() {
         let nonce = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();
         return Ok(InputProposal::Confirmation { nonce });
     }
@@ -224,13 +264,13 @@ async fn read_slot<E: Environment>(
     Ok(latest)
 }
 
-/// Returns the receipt, or `None` if another submission or the closing of the job won the register.
+/// Proposes for the next register of the slot. A party signs only while it holds the input.
 async fn propose_input<E: Environment>(
     client: &Client<E>,
     input: &StoredInput,
     proposal: InputProposal,
     deadline: Timestamp,
-) -> Result<Option<InputReceipt>, ClientError> {
+) -> Result<ProposalOutcome, ClientError> {
     let bank = input.bank;
     let revision = match proposal {
         InputProposal::Input(..) => input.status.revision_count,
@@ -245,11 +285,28 @@ async fn propose_input<E: Environment>(
     exchange.relay_to_undialed_parties();
     let job = input.job.compute_digest();
     let mut answers = Vec::new();
+    // A closed slot takes no other bundle, so its input can only be repaired.
+    let can_upload = !input.status.is_closed || input.proposes_own_bundle();
+    let (mut responders, mut upload_at) = (PartySet::default(), None);
     loop {
-        let (party, record, signature) = match exchange.receive_answer().await? {
-            (party, ResponseBody::InputSaved(record, signature)) => (party, record, signature),
-            (_, ResponseBody::Superseded) => return Ok(None),
-            _ => continue,
+        if can_upload && responders.len() >= client.get_quorum_size() {
+            upload_at.get_or_insert_with(|| client.compute_scaled_deadline(MISSING_INPUT_TIMEOUT));
+        }
+        let answer = match upload_at.filter(|&time| time < exchange.get_deadline()) {
+            Some(time) => exchange.receive_answer_before(time).await?,
+            None => Some(exchange.receive_answer().await?),
+        };
+        let (party, record, signature) = match answer {
+            None => return Ok(ProposalOutcome::InputMissing),
+            Some((party, ResponseBody::InputSaved(record, signature))) => {
+                (party, record, signature)
+            }
+            Some((_, ResponseBody::Superseded)) => return Ok(ProposalOutcome::Superseded),
+            Some((party, ResponseBody::InputMissing)) => {
+                responders.insert(party);
+                continue;
+            }
+            Some(_) => continue,
         };
         let statement = InputSaved {
             job,
@@ -259,22 +316,23 @@ async fn propose_input<E: Environment>(
         };
         if verify_statement(&client.roster, party, &statement, &signature).is_ok() {
             answers.push((record.clone(), (party, signature)));
+            responders.insert(party);
         }
         let matching = answers.iter().filter(|(other, _)| *other == record);
         let signatures = Signatures(matching.map(|(_, signature)| *signature).collect());
         if signatures.0.len() >= client.get_quorum_size() {
-            return Ok(Some(InputReceipt {
+            return Ok(ProposalOutcome::Saved(Box::new(InputReceipt {
                 job: (*input.job).clone(),
                 bank,
                 revision,
                 record: *record,
                 signatures,
-            }));
+            })));
         }
     }
 }
 
-/// Returns the bundle, the names of the blobs that all parties store, and the fingerprint of the
+/// Returns the encoded bundle, the names of the blobs that all parties store, and the fingerprint of the
 /// amounts.
 fn build_upload(
     roster: &Roster,
@@ -283,7 +341,7 @@ fn build_upload(
     job: &Job,
     values: &[i64],
     seed: &[u8; 32],
-) -> Result<(BundleData, BundleId, AmountsFingerprint), ClientError> {
+) -> Result<(Vec<Bytes>, BundleId, AmountsFingerprint), ClientError> {
     let digest = job.instance.compute_digest();
     let fingerprint = AmountsFingerprint::new(identity, digest, values);
     let mut random = fingerprint.create_generator(roster.get_fingerprint(), seed);
@@ -324,5 +382,6 @@ fn build_upload(
         header: ContentId::from_bytes(&header),
         parts,
     };
-    Ok((BundleData { header, part_lists }, bundle_id, fingerprint))
+    let payloads = BundleData { header, part_lists }.into_payloads();
+    Ok((payloads, bundle_id, fingerprint))
 }

@@ -91,7 +91,7 @@ impl<'a, E: Environment> Upload<'a, E> {
         job: &JobInstance,
         bank: PartyId,
         bundle: BundleId,
-        data: BundleData,
+        payloads: Vec<Bytes>,
     ) -> Self {
         let mut upload = Self {
             client,
@@ -103,7 +103,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             },
             job: job.compute_digest(),
             bundle,
-            payloads: data.into_payloads(),
+            payloads,
             responders: Vec::new(),
             next_query_at: Timestamp::default(),
             sender: Sender::new(Strategy::Direct),

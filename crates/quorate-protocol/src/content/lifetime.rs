@@ -54,11 +54,15 @@ impl Content {
     /// Keeps a blob that no peer has until [`Self::release_private_blob`].
     pub(crate) fn retain_private_blob(&mut self, digest: Digest) {
         self.entries.entry(digest).or_default().is_private = true;
+        if !self.is_durable(digest) {
+            self.missing_private_blobs.insert(digest);
+        }
     }
 
     /// Reverts [`Self::retain_private_blob`], and pins the blob until `now`.
     pub(crate) fn release_private_blob(&mut self, now: Timestamp, digest: Digest) {
         self.pin_blob(digest, now);
+        self.missing_private_blobs.remove(&digest);
         if let Some(entry) = self.entries.get_mut(&digest) {
             entry.is_private = false;
             self.sweep_candidates.insert(digest);

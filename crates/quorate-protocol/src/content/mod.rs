@@ -5,6 +5,7 @@
 //! data stays in memory only while it is being hashed, written or sent.
 
 mod cache;
+mod check;
 mod fetcher;
 mod lane;
 mod lifetime;
@@ -24,6 +25,7 @@ use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
 
 pub(crate) use self::cache::BlobCache;
+use self::check::FileCheck;
 use self::fetcher::Fetcher;
 pub use self::message::Message;
 use self::message::PeerRequest;
@@ -91,6 +93,9 @@ pub struct Content {
     entries: BTreeMap<Digest, Entry>,
     /// Includes every entry that is neither referenced nor private.
     sweep_candidates: BTreeSet<Digest>,
+    /// The private blobs that are not durable.
+    missing_private_blobs: BTreeSet<Digest>,
+    file_check: FileCheck,
     writes: BTreeMap<WriteId, Digest>,
     unwritten_bytes: usize,
     fetcher: Fetcher,
@@ -121,7 +126,9 @@ impl Content {
         });
         Self {
             sweep_candidates: entries.clone().map(|(digest, _)| digest).collect(),
+            file_check: FileCheck::new(stored, entries.clone().map(|(digest, _)| digest)),
             entries: entries.collect(),
+            missing_private_blobs: BTreeSet::new(),
             writes: BTreeMap::new(),
             unwritten_bytes: 0,
             fetcher: Fetcher::default(),
@@ -161,7 +168,12 @@ impl Content {
         self.unwritten_bytes
     }
 
-    /// Returns the number of referenced blobs that are neither durable nor lost.
+    /// Returns the private blobs that are not durable.
+    pub(crate) fn iter_missing_private_blobs(&self) -> impl Iterator<Item = Digest> {
+        self.missing_private_blobs.iter().copied()
+    }
+
+    /// Returns the number of referenced blobs that are neither durable nor lost, and of unchecked files.
     pub(crate) fn get_missing_count(&self) -> usize {
         let written = self
             .writes
@@ -170,6 +182,7 @@ impl Content {
         let unwritten = written.filter(|entry| entry.reference_count > 0 && !entry.is_durable());
         (self.fetcher.get_missing_count()).saturating_sub(self.volatile_fetches.len())
             + unwritten.count()
+            + self.file_check.count_files()
     }
 
     /// Returns whether this party has no file of a referenced blob, and every other party has
@@ -357,6 +370,7 @@ impl Content {
             self.unwritten_bytes -= entry.unwritten_data.take().map_or(0, |data| data.len());
             if result.is_ok() {
                 entry.file = FileState::Durable;
+                self.missing_private_blobs.remove(&digest);
             }
         }
         if result.is_err() {
@@ -375,6 +389,7 @@ impl Content {
         digest: Digest,
         result: ReadResult,
     ) {
+        self.finish_file_check(context, digest);
         let Some(entry) = self.entries.get_mut(&digest) else {
             return;
         };
@@ -384,6 +399,11 @@ impl Content {
             Err(ReadError::Failed(_)) => FileState::Unreadable,
             Err(ReadError::Missing | ReadError::Corrupted) => FileState::Absent,
         };
+        if entry.is_private && !entry.is_durable() {
+            self.missing_private_blobs.insert(digest);
+        } else {
+            self.missing_private_blobs.remove(&digest);
+        }
         let requests = std::mem::take(&mut entry.peer_requests);
         let Ok(data) = result else {
             if entry.file == FileState::Absent {
@@ -415,6 +435,7 @@ impl Content {
         self.fetcher
             .set_paused_urgency(self.get_paused_urgency(context.now));
         self.fetcher.handle_tick(context);
+        self.start_file_checks(context);
         if context.now < self.next_scrub_at {
             return;
         }

@@ -4,6 +4,7 @@
 //! names this party's corrections, which no other party has; `share_repair` restores them.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,6 +25,9 @@ use crate::content::{BlobCache, CHUNK_BYTES, Content, Urgency, cancel_chunks};
 use crate::context::Context;
 use crate::directory::{Directory, Job};
 use crate::retry::Backoff;
+
+/// The most parts that are repaired at a time although no unended job reads them.
+const MAX_UNRANKED_PART_COUNT: usize = 4096;
 
 /// Names one sharing: a part of the input with this header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -101,14 +105,15 @@ impl InputStore for DealtInputs {
     }
 
     /// A stored header that is not decoded yet counts as one.
-    fn count_missing_shares(&self, content: &Content, ranks: &BlobRanks) -> usize {
-        let count_shares = |header| match self.headers.get_parts(header) {
-            None => usize::from(content.is_durable(header)),
-            Some(_) => (self.iter_corrections(header))
-                .filter(|&(id, _, digest)| !content.is_durable(digest) && !self.repair.is_lost(id))
-                .count(),
-        };
-        ranks.keys().copied().map(count_shares).sum()
+    fn count_missing_shares(&self, content: &Content) -> usize {
+        let missing = self.iter_missing_parts(content);
+        missing.filter(|&(id, ..)| !self.repair.is_lost(id)).count()
+            + self.headers.count_undecoded(content)
+    }
+
+    fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
+        let parts = self.headers.get_parts(header)?;
+        Some(parts.iter().filter_map(|part| part.correction).collect())
     }
 
     /// Retains the corrections of the headers that `job` references.
@@ -176,6 +181,18 @@ impl InputStore for DealtInputs {
                     let urgency = self.find_job_urgency(id);
                     missing_parts.insert(id, (part, urgency.unwrap_or(Urgency::Repair(rank))));
                 }
+            }
+        }
+        let mut unranked_count = 0;
+        for (id, part, digest) in self.iter_missing_parts(content) {
+            // A lost part stays in the repair, which holds the proof of its loss.
+            let is_lost = self.repair.is_lost(id);
+            if (is_lost || unranked_count < MAX_UNRANKED_PART_COUNT)
+                && !content.is_stored(digest)
+                && let Entry::Vacant(entry) = missing_parts.entry(id)
+            {
+                entry.insert((part, Urgency::LOWEST));
+                unranked_count += usize::from(!is_lost);
             }
         }
         self.repair.set_missing_parts(context, missing_parts);
@@ -314,6 +331,20 @@ impl DealtInputs {
         (parts.iter().enumerate()).filter_map(move |(index, part)| {
             Some((PartId { header, index }, *part, part.correction?))
         })
+    }
+
+    /// Returns the parts of all retained inputs whose corrections are not durable.
+    fn iter_missing_parts(
+        &self,
+        content: &Content,
+    ) -> impl Iterator<Item = (PartId, DealtPart, Digest)> {
+        content
+            .iter_missing_private_blobs()
+            .flat_map(move |digest| {
+                (self.headers.iter_owners(digest))
+                    .flat_map(|header| self.iter_corrections(header))
+                    .filter(move |&(.., correction)| correction == digest)
+            })
     }
 
     fn has_share(&self, content: &Content, id: PartId) -> bool {

@@ -15,6 +15,8 @@ const MAX_READ_COUNT_PER_TICK: usize = 256;
 #[derive(Default)]
 pub(super) struct DealtHeaders {
     parts: BTreeMap<Digest, Vec<DealtPart>>,
+    /// Each correction with a header that names it.
+    corrections: BTreeSet<(Digest, Digest)>,
     undecoded: BTreeSet<Digest>,
     /// The undecoded headers that have not been requested from the content store.
     unrequested: VecDeque<Digest>,
@@ -25,6 +27,19 @@ pub(super) struct DealtHeaders {
 impl DealtHeaders {
     pub(super) fn get_parts(&self, header: Digest) -> Option<&[DealtPart]> {
         self.parts.get(&header).map(Vec::as_slice)
+    }
+
+    /// Returns the headers that name `correction`. Corrections of a few bytes can be equal.
+    pub(super) fn iter_owners(&self, correction: Digest) -> impl Iterator<Item = Digest> {
+        let range = (correction, Digest::default())..=(correction, Digest([u8::MAX; 32]));
+        self.corrections.range(range).map(|&(_, header)| header)
+    }
+
+    /// Returns the number of durable headers that are not decoded yet.
+    pub(super) fn count_undecoded(&self, content: &Content) -> usize {
+        (self.undecoded.iter())
+            .filter(|&&header| content.is_durable(header))
+            .count()
     }
 
     /// Returns whether a stored blob may be a correction whose header is not decoded yet.
@@ -52,7 +67,10 @@ impl DealtHeaders {
         self.undecoded.remove(&header);
         let parts = self.parts.remove(&header).unwrap_or_default();
         for correction in parts.iter().filter_map(|part| part.correction) {
-            content.release_private_blob(context.get_wall_time(), correction);
+            self.corrections.remove(&(correction, header));
+            if self.iter_owners(correction).next().is_none() {
+                content.release_private_blob(context.get_wall_time(), correction);
+            }
         }
     }
 
@@ -97,6 +115,7 @@ impl DealtHeaders {
             });
         for correction in parts.iter().filter_map(|part| part.correction) {
             content.retain_private_blob(correction);
+            self.corrections.insert((correction, digest));
         }
         self.undecoded.remove(&digest);
         self.parts.insert(digest, parts);

@@ -132,7 +132,8 @@ pub(crate) trait InputStore: Send {
 
     fn handle_tick(&mut self, context: &mut Context, content: &mut Content, directory: &Directory);
 
-    /// Repairs the shares that the engine waits for, and then those of the headers in `ranks`.
+    /// Repairs the shares that the engine waits for, those of the headers in `ranks`, and then all
+    /// other shares that the party retains.
     fn find_missing_shares(
         &mut self,
         context: &mut Context,
@@ -141,9 +142,15 @@ pub(crate) trait InputStore: Send {
     ) {
     }
 
-    /// Returns the number of shares of the headers in `ranks` that are neither durable nor lost.
-    fn count_missing_shares(&self, content: &Content, ranks: &BlobRanks) -> usize {
+    /// Returns the number of retained shares that are neither durable nor lost.
+    fn count_missing_shares(&self, content: &Content) -> usize {
         0
+    }
+
+    /// Returns the blobs besides its own that hold this party's share of the referenced `header`, or
+    /// `None` until they are known.
+    fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
+        Some(Vec::new())
     }
 
     /// Returns whether a stored blob may be a share that nothing retains yet.

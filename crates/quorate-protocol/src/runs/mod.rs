@@ -198,7 +198,7 @@ impl Runs {
 
     /// Returns the number of blobs, input shares and results that the party lacks and can still get.
     pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
-        (self.repair_order).count_missing_blobs(context, resources, &self.backlog)
+        (self.repair_order).count_missing_blobs(context, resources)
             + self.archive_repair.count_jobs()
     }
 

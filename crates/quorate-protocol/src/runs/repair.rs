@@ -119,21 +119,15 @@ impl RepairOrder {
         }
     }
 
-    pub(crate) fn count_missing_blobs(
-        &self,
-        context: &Context,
-        resources: &Resources,
-        backlog: &Backlog,
-    ) -> usize {
+    pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
         let (directory, content) = (&resources.directory, &resources.content);
         let plans = self
             .iter_scanned_jobs(directory)
             .filter(|job| job.get_report_set().is_none())
             .filter_map(Job::get_plan);
         let results = plans.filter(|plan| resources.engine.may_lack_result(context, plan.digest));
-        let ranks = LazyCell::new(|| self.rank_input_blobs(directory, backlog));
         content.get_missing_count()
-            + resources.inputs.count_missing_shares(content, &ranks)
+            + resources.inputs.count_missing_shares(content)
             + results.count()
             + self.jobs.len().saturating_sub(MAX_SCANNED_JOB_COUNT)
     }
@@ -154,14 +148,14 @@ impl RepairOrder {
         })
     }
 
-    /// Returns the input blobs that a job may still read, each with the position of the first such job.
+    /// Returns the input blobs that an unended job may read, each with the position of the first such
+    /// job. This only orders the repair: the other retained inputs follow them.
     fn rank_input_blobs(&self, directory: &Directory, backlog: &Backlog) -> BTreeMap<Digest, u64> {
         let mut ranks = BTreeMap::new();
         for (rank, job) in (0..).zip(self.iter_scanned_jobs(directory)) {
-            // Such a job only waits for its result.
-            if job
-                .get_plan()
-                .is_some_and(|plan| backlog.contains_job(plan.digest))
+            // Such a job only waits for its result. A set is in the backlog only by an unknown program.
+            if job.get_report_set().is_none()
+                && (job.get_plan()).is_some_and(|plan| backlog.contains_job(plan.digest))
             {
                 continue;
             }

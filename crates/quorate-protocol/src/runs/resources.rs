@@ -1,7 +1,7 @@
 //! The components that runs and client requests act on.
 
 use quorate_api::job_id::JobId;
-use quorate_api::plan::InputRecord;
+use quorate_api::plan::{BundleId, InputRecord};
 use quorate_types::ids::{PartyId, PartySet};
 use serde::Serialize;
 
@@ -34,12 +34,15 @@ impl Resources {
         (self.directory).propose_value(context, &mut self.content, register, value, kind);
     }
 
+    /// Returns whether the referenced `bundle` is proven to be gone.
+    pub(crate) fn is_input_lost(&self, bundle: &BundleId) -> bool {
+        (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
+            || self.inputs.is_lost(&self.content, bundle.header.digest)
+    }
+
     /// Returns the banks whose saved inputs to an unended `job` are proven to be gone.
     pub(crate) fn find_lost_banks(&self, job: &Job) -> PartySet {
-        let is_lost = |InputRecord { bundle, .. }: &InputRecord| {
-            (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
-                || self.inputs.is_lost(&self.content, bundle.header.digest)
-        };
+        let is_lost = |record: &InputRecord| self.is_input_lost(&record.bundle);
         let records = (self.directory.get_input_owner(job).get_slots().iter())
             .map(|slot| slot.find_end(Certainty::Decided).record);
         ((0..).zip(records))

@@ -1,6 +1,7 @@
 //! Serves clients: dispatches their requests, and keeps those that wait for a change of a job.
 
 mod corrections;
+mod held_inputs;
 mod pending;
 mod proposals;
 mod reads;
@@ -25,6 +26,7 @@ use quorate_types::ids::{ClientId, Digest, PartyId};
 use quorate_types::roster::Roster;
 
 use self::corrections::amend_series;
+use self::held_inputs::AwaitedInputs;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
 use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer};
@@ -53,6 +55,7 @@ pub(crate) struct Service {
     requests: PendingRequests,
     relay: Relay,
     uploads: Uploads,
+    awaited_inputs: AwaitedInputs,
     releases: Releases,
     host: HostStatus,
 }
@@ -69,6 +72,7 @@ impl Service {
             requests: PendingRequests::default(),
             relay: Relay::new(roster.clone()),
             uploads: Uploads::new(party, roster, identity.clone(), upload_strategy),
+            awaited_inputs: AwaitedInputs::default(),
             releases: Releases::new(identity.clone(), random),
             host: HostStatus::default(),
             identity,
@@ -105,6 +109,7 @@ impl Service {
 
     pub(crate) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.uploads).handle_tick(context, resources);
+        self.awaited_inputs.handle_tick(context, resources);
         for origin in self.relay.take_expired_origins(context.now) {
             self.requests.remove_origin(origin);
         }
@@ -293,8 +298,16 @@ impl Service {
                 position, proposal, ..
             } => {
                 let register = (&*id, member, *position);
-                let identity = &self.identity;
-                commit_input(context, resources, identity, register, proposal, is_started)
+                let signer = (&*self.identity, &mut self.awaited_inputs);
+                match commit_input(context, resources, signer, register, proposal, is_started) {
+                    Ok(Some(body @ ResponseBody::InputMissing)) => {
+                        if !std::mem::replace(is_acknowledged, true) {
+                            requester.send_response(context, body);
+                        }
+                        Ok(None)
+                    }
+                    outcome => outcome,
+                }
             }
             RequestBody::CancelJob(_) => cancel_job(context, resources, member, id),
             RequestBody::GetStatus(_) => read_status(context, resources, runs, id),

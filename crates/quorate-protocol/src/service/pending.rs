@@ -51,7 +51,7 @@ pub(super) struct PendingRequest {
     pub(super) body: RequestBody,
     /// Whether the step that happens once has happened: a proposal, a load or a release.
     pub(super) is_started: bool,
-    /// Whether `Unfinished` was sent.
+    /// Whether `Unfinished` or `InputMissing` was sent.
     pub(super) is_acknowledged: bool,
 }
 

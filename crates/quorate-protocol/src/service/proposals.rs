@@ -14,9 +14,10 @@ use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 
 use super::corrections::{check_restatement, reserve_restatement};
+use super::held_inputs::{AwaitedInputs, Holding};
 use super::reads::{Outcome, get_bank, read_definition};
 use crate::context::Context;
-use crate::decided_plan::ProposalState;
+use crate::decided_plan::{Certainty, ProposalState};
 use crate::directory::{Job, JobRegister, JobRegisters};
 use crate::runs::{Resources, Runs};
 
@@ -85,11 +86,12 @@ pub(super) fn is_first_proposer(
     distance * parameters.get_quorum_size() < RECEIPT_CHECK_COUNT * party_count
 }
 
-/// Answers once the register at `position` of the member's slot is decided.
+/// Answers once the register at `position` of the member's slot is decided and this party holds the
+/// input. The answer `InputMissing` leaves the request pending.
 pub(super) fn commit_input(
-    context: &Context,
+    context: &mut Context,
     resources: &mut Resources,
-    identity: &Identity,
+    (identity, awaited_inputs): (&Identity, &mut AwaitedInputs),
     (id, member, position): (&JobId, MemberId, u32),
     proposal: &InputProposal,
     is_started: &mut bool,
@@ -111,16 +113,26 @@ pub(super) fn commit_input(
         InputProposal::Input(record, _) => SlotValue::Fresh(record.clone()),
         &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
     };
-    match job.get_slots()[bank.to_index()].get_proposal_state(position, &value) {
+    let slot = &job.get_slots()[bank.to_index()];
+    match slot.get_proposal_state(position, &value) {
         ProposalState::Accepted { revision, record } => {
+            let (digest, record) = (job.digest, Box::new(record.clone()));
+            // Only the client that made the bundle can upload it to a closed slot.
+            let is_final = slot.find_end(Certainty::Decided).is_closed
+                && matches!(proposal, InputProposal::Confirmation { .. });
+            match awaited_inputs.watch_bundle(context, resources, id, &record.bundle) {
+                Holding::Held => {}
+                Holding::Pending => return Ok(None),
+                Holding::Lost if is_final => return Err(Refusal::JobClosed(id.clone())),
+                Holding::Missing | Holding::Lost => return Ok(Some(ResponseBody::InputMissing)),
+            }
             let statement = InputSaved {
-                job: job.digest,
+                job: digest,
                 bank,
                 revision,
-                record,
+                record: &record,
             };
             let signature = sign_statement(identity, &statement);
-            let record = Box::new(record.clone());
             return Ok(Some(ResponseBody::InputSaved(record, signature)));
         }
         ProposalState::Superseded => return Ok(Some(ResponseBody::Superseded)),
@@ -147,6 +159,12 @@ pub(super) fn commit_input(
     }
     check_proposal(directory.get_roster(), job, bank, position, proposal)
         .map_err(Refusal::InvalidRequest)?;
+    // The disks of the storage receipts may be gone, and a slot must not decide an input that no party has.
+    if let InputProposal::Input(record, _) = proposal
+        && !resources.content.is_stored(record.bundle.header.digest)
+    {
+        return Ok(Some(ResponseBody::InputMissing));
+    }
     resources.propose_value(context, (id, register), &value);
     Ok(None)
 }

@@ -5,8 +5,10 @@
 mod amendments;
 mod archive;
 mod cluster;
+mod completeness;
 mod creation;
 mod faulty_party;
+mod held_inputs;
 mod limits;
 mod recovery;
 mod repair;

@@ -158,14 +158,15 @@ impl ShareRepair {
                 missing.missing_since + max_postponement,
             );
             if context.now - waiting_since >= delay && is_active(urgency) {
-                overdue_parts.push((urgency, id));
+                // Lost parts must not use up the queries of the others.
+                overdue_parts.push((missing.holders.is_lost(), urgency, id));
             }
             if std::mem::replace(&mut missing.urgency, urgency).get_lane_index() != lane_index {
                 self.cancel_requests(context, |part, _| part == id);
             }
         }
         overdue_parts.sort_unstable();
-        self.queue = overdue_parts.into_iter().map(|(_, id)| id).collect();
+        self.queue = overdue_parts.into_iter().map(|(.., id)| id).collect();
         self.send_queries(context);
     }
 
