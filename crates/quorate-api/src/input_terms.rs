@@ -183,6 +183,7 @@ mod tests {
             series: None,
             waits_for_deadline: false,
             is_filtered_first: false,
+            kept_options: Default::default(),
             origin: Origin::Creation,
         };
         let definition = Definition {

@@ -1,6 +1,7 @@
 //! What a job computes, for whom and when.
 
 mod encoding;
+mod kept_options;
 mod origin;
 mod reports;
 mod series;
@@ -18,6 +19,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use self::encoding::EncodedSpecification;
+pub use self::kept_options::KeptOptions;
 pub use self::origin::{Amendment, Origin, Restatement};
 pub use self::reports::{decode_table, get_table_id};
 use self::series::Alignment;
@@ -60,6 +62,8 @@ pub struct Specification {
     pub waits_for_deadline: bool,
     /// Where the specification comes from.
     pub origin: Origin,
+    /// What an amendment needs to keep the options that it omits.
+    pub kept_options: KeptOptions,
 }
 
 /// A member that gets the result.
@@ -163,9 +167,13 @@ impl Specification {
 
     /// Returns whether `requested` has the options that this specification was created with.
     pub fn is_repeated_by(&self, requested: &Self) -> bool {
+        if !self.kept_options.is_repeated_by(&requested.kept_options) {
+            return false;
+        }
         // A client of another version may have chosen other stages for the same program.
         let requested = &Self {
             is_filtered_first: self.is_filtered_first,
+            kept_options: self.kept_options.clone(),
             ..requested.clone()
         };
         let mut upgraded = self.clone();
@@ -187,6 +195,7 @@ impl Specification {
         if let Some(list) = self.counterparties {
             check_size("counterparty list", list, MAX_COUNTERPARTY_LIST_BYTES)?;
         }
+        self.kept_options.validate_sizes()?;
         let mut members = BTreeSet::new();
         let has_valid_recipients = (1..=MAX_RECIPIENT_COUNT).contains(&self.recipients.len())
             && (self.recipients.iter()).all(|entry| {

@@ -1,5 +1,7 @@
 //! Changes a series from its next occurrence on.
 
+mod changes;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,24 +11,18 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{AmendmentProposal, RequestBody, ResponseBody};
 use quorate_api::specification::{Definition, JobInstance, get_table_id};
 use quorate_circuit::Program;
-use quorate_circuit::report::{ReportParameters, SetReport};
-use quorate_files::{
-    CounterpartyList, InputOptions, ListFile, MemoryColumn, ReportDefinition, TableSource,
-};
-use quorate_types::ids::MemberId;
-use quorate_types::roster::Roster;
+use quorate_files::{CounterpartyList, MemoryColumn};
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
-use crate::client::{Client, get_member_name};
-use crate::creation::{JobParameters, await_completion};
+use crate::client::Client;
+use crate::creation::await_completion;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
 use crate::job::{Job, accept_occurrence, download_job, read_schedule};
-use crate::options::{build_error, parse_rounding_unit, split_names};
-use crate::report::ReportOptions;
+use crate::options::split_names;
 
 /// The options of `quorate job amend`. The series keeps what they omit.
 #[derive(Clone, Debug, Default, Deserialize, utoipa::IntoParams)]
@@ -71,128 +67,6 @@ pub enum ListSource {
     Rows(CounterpartyList),
 }
 
-impl AmendmentOptions {
-    /// Returns the parameters of `job` with these options and `list`.
-    fn build_parameters(
-        &self,
-        roster: &Roster,
-        job: &Job,
-        list: Option<&ListSource>,
-    ) -> Result<JobParameters, ClientError> {
-        let old = job.instance.get_specification();
-        let mut series = old
-            .series
-            .ok_or_else(|| Refusal::NotSeries(old.id.clone()))?;
-        series.max_input_age = self.max_input_age.unwrap_or(series.max_input_age);
-        let is_set = matches!(*job.program, Program::ReportSet(_));
-        let changes = [
-            ("top", self.top.is_some()),
-            ("recipients", !self.recipients.is_empty()),
-            ("round_to", self.round_to.is_some()),
-            ("reports", self.reports.is_some()),
-            ("sheet", self.sheet.is_some()),
-            ("column", self.column.is_some()),
-            ("counterparties", list.is_some()),
-        ];
-        let parameters = match (changes.iter().find(|change| change.1), &*job.program) {
-            (None, program) => JobParameters {
-                counterparties: job.counterparties.clone(),
-                ..JobParameters::new(old.id.clone(), program.clone())
-            },
-            (Some((name, _)), Program::Custom(_)) => {
-                return Err(build_error(name, "it applies only to a report"));
-            }
-            (Some((name @ ("top" | "recipients"), _)), _) if is_set && self.reports.is_none() => {
-                return Err(build_error(name, "for a report set, it requires reports"));
-            }
-            (_, Program::Report(report)) => self.build_report(job, report, Vec::new(), list)?,
-            (_, Program::ReportSet(set)) => {
-                let definitions = set
-                    .reports
-                    .iter()
-                    .map(|report| restore_definition(roster, report));
-                self.build_report(job, &set.reports[0].parameters, definitions.collect(), list)?
-            }
-        };
-        // A program names its own recipients, and so do the new reports of a set.
-        let keeps_recipients = self.recipients.is_empty()
-            && job.get_custom_program().is_none()
-            && !(is_set && self.reports.is_some());
-        Ok(JobParameters {
-            recipients: match keeps_recipients {
-                true => old
-                    .recipients
-                    .iter()
-                    .map(|entry| get_member_name(roster, entry.member))
-                    .collect(),
-                false => self.recipients.clone(),
-            },
-            deadline: self.deadline.unwrap_or(old.deadline),
-            waits_for_deadline: self.wait_for_deadline.unwrap_or(old.waits_for_deadline),
-            min_bank_count: Some(self.min_banks.unwrap_or(old.min_bank_count)),
-            currency: old.currency.clone(),
-            as_of: old.as_of,
-            series: Some(series),
-            ..parameters
-        })
-    }
-
-    fn build_report(
-        &self,
-        job: &Job,
-        old: &ReportParameters,
-        mut definitions: Vec<ReportDefinition>,
-        list: Option<&ListSource>,
-    ) -> Result<JobParameters, ClientError> {
-        let mut options = ReportOptions {
-            top_count: self.top.unwrap_or(old.top_count),
-            has_all_totals: false,
-            rounding_unit_hundredths: (self.round_to.as_deref())
-                .map_or(Ok(old.rounding_unit_hundredths), parse_rounding_unit)?,
-            is_floored: old.is_floored,
-        };
-        if let Some(text) = &self.reports {
-            definitions = ReportDefinition::parse_file("reports", text.as_bytes())?;
-            options.top_count = self.top.unwrap_or(ReportOptions::default().top_count);
-        }
-        let file_options = InputOptions {
-            sheet: self.sheet.clone(),
-            column: self.column.clone(),
-            ..InputOptions::default()
-        };
-        let parse_table =
-            |name, source| ListFile::parse_table(name, source, &file_options, definitions.clone());
-        let list = match list {
-            Some(ListSource::File(name, bytes)) => parse_table(name, TableSource::Bytes(bytes))?,
-            Some(ListSource::Columns(columns)) => {
-                parse_table("table", TableSource::Columns(columns))?
-            }
-            _ if !definitions.is_empty() || self.sheet.is_some() || self.column.is_some() => {
-                return Err(build_error(
-                    "counterparties",
-                    "this amendment needs the list as a file",
-                ));
-            }
-            Some(ListSource::Rows(list)) => list.clone().into(),
-            None => CounterpartyList::clone(job.require_counterparties()?).into(),
-        };
-        JobParameters::new_report(job.get_id().with_occurrence(None), list, &options)
-    }
-}
-
-fn restore_definition(roster: &Roster, report: &SetReport) -> ReportDefinition {
-    ReportDefinition {
-        name: report.name.clone(),
-        top: Some(report.parameters.top_count),
-        filter: report.filter.iter().cloned().collect(),
-        group_by: report.group_column.clone(),
-        above: report.limit_column.clone(),
-        recipients: (report.recipients.iter())
-            .map(|&index| get_member_name(roster, MemberId(index as u16)))
-            .collect(),
-    }
-}
-
 pub(crate) async fn amend_series<E: Environment>(
     client: &Client<E>,
     id: &JobId,
@@ -217,19 +91,14 @@ pub(crate) async fn amend_series<E: Environment>(
         let (roster, policy, creator) =
             (client.roster.clone(), client.policy.clone(), client.member);
         let (changes, job) = (changes.clone(), current.clone());
-        let build = move || {
-            let parameters = changes
-                .0
-                .build_parameters(&roster, &job, changes.1.as_ref())?;
-            let list = parameters.counterparties.clone();
-            parameters
-                .build_specification(&roster, creator, &policy)
-                .map(|built| (built, list))
-        };
-        let ((mut specification, program, blobs), counterparties) =
-            client.environment.run_blocking(build).await?;
+        let build = move || (changes.0).apply_to(&roster, &policy, &job, changes.1.as_ref());
+        let changes::AmendedJob {
+            mut specification,
+            program,
+            counterparties,
+            blobs,
+        } = client.environment.run_blocking(build).await?;
         let old = &current.instance.definition.value;
-        specification.origin = old.specification.origin.clone();
         if specification == old.specification {
             return Ok(current);
         }

@@ -10,10 +10,10 @@ use quorate_api::limits::MAX_DURATION;
 use quorate_api::policy::Policy;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::{
-    Definition, Origin, Recipient, Series, Specification, find_suppliers,
+    Definition, KeptOptions, Origin, Recipient, Series, Specification, find_suppliers,
 };
 use quorate_circuit::Program;
-use quorate_files::{CounterpartyList, ResolvedReport};
+use quorate_files::{CounterpartyList, ListFileOptions, ResolvedReport};
 use quorate_types::ids::{MemberId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
@@ -45,6 +45,8 @@ pub struct JobParameters {
     pub program: Program,
     /// The counterparty list of a report.
     pub counterparties: Option<Arc<CounterpartyList>>,
+    /// The options that the list was read with. A series keeps them for its amendments.
+    pub list_options: ListFileOptions,
     /// Makes the job a set of these reports. `program` is then the report that has their defaults.
     pub reports: Arc<[ResolvedReport]>,
     /// The roster names of the recipients. If empty, the creator is the only one. A user's program
@@ -72,6 +74,7 @@ impl JobParameters {
             id,
             program,
             counterparties: None,
+            list_options: ListFileOptions::default(),
             reports: Arc::default(),
             recipients: Vec::new(),
             deadline: DEFAULT_DEADLINE,
@@ -112,17 +115,26 @@ impl JobParameters {
         let mut members =
             (self.recipients.iter().map(find_member)).collect::<Result<Vec<_>, _>>()?;
         members.extend(members.is_empty().then_some(creator));
+        members.sort();
+        members.dedup();
+        let mut kept_options = KeptOptions {
+            sheet: self.list_options.sheet,
+            column: Some(self.list_options.column.unwrap_or_default()),
+            ..KeptOptions::default()
+        };
         let mut tables = Vec::new();
         if let Program::Report(defaults) = &self.program
             && !self.reports.is_empty()
         {
             let (set, blobs) = build_set(roster, &self.reports, defaults, &members)?;
+            kept_options.top_count = Some(defaults.top_count);
+            kept_options.recipients = Some(members);
             let recipients = set.reports.iter().flat_map(|report| &report.recipients);
             members = recipients.map(|&index| MemberId(index as u16)).collect();
+            members.sort();
+            members.dedup();
             (self.program, tables) = (Program::ReportSet(set), blobs);
         }
-        members.sort();
-        members.dedup();
         let assign_view = |member| Recipient {
             member,
             view: match &mut self.program {
@@ -166,6 +178,10 @@ impl JobParameters {
             series: self.series,
             waits_for_deadline: self.waits_for_deadline,
             origin: Origin::Creation,
+            kept_options: match self.series.is_some() && list.is_some() {
+                true => kept_options,
+                false => KeptOptions::default(),
+            },
         };
         let min_fresh_count = specification.get_min_fresh_count(roster.get_parameters().threshold);
         specification.min_bank_count = specification.min_bank_count.max(min_fresh_count);

@@ -51,7 +51,11 @@ impl JobParameters {
         list: impl Into<ListFile>,
         options: &ReportOptions,
     ) -> Result<Self, ClientError> {
-        let ListFile { list, reports } = list.into();
+        let ListFile {
+            list,
+            reports,
+            options: list_options,
+        } = list.into();
         let top_count = if options.has_all_totals {
             MAX_COUNTERPARTY_COUNT
         } else {
@@ -71,6 +75,7 @@ impl JobParameters {
         Ok(Self {
             counterparties: Some(Arc::new(list)),
             reports: reports.into(),
+            list_options,
             ..Self::new(id, Program::Report(parameters))
         })
     }
@@ -96,14 +101,21 @@ impl Job {
     fn finish_values(
         &self,
         exposures: &Exposures,
-        amounts: Vec<i64>,
+        mut amounts: Vec<i64>,
         groups: Option<Groups>,
     ) -> Result<Vec<i64>, ClientError> {
-        let values = Self::sum_groups(amounts, groups)?;
         if self.instance.get_specification().series.is_some() {
-            exposures.check_series_values(&values)?;
+            exposures.check_series_values(&amounts)?;
         }
-        Ok(values)
+        // The encoding floors each value, which for a group would be after its members are netted.
+        if groups.is_some()
+            && matches!(&*self.program, Program::Report(report) if report.is_floored)
+        {
+            amounts
+                .iter_mut()
+                .for_each(|amount| *amount = (*amount).max(0));
+        }
+        Self::sum_groups(amounts, groups)
     }
 
     fn sum_groups(amounts: Vec<i64>, groups: Option<Groups>) -> Result<Vec<i64>, ClientError> {

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::list_columns::ListColumns;
+use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
 use crate::output::escape_terminal_text;
 use crate::table::TableSource;
@@ -61,6 +62,8 @@ pub struct ListFile {
     pub list: CounterpartyList,
     /// The reports.
     pub reports: Vec<ResolvedReport>,
+    /// The options that the list was read with.
+    pub options: ListFileOptions,
 }
 
 impl From<CounterpartyList> for ListFile {
@@ -68,6 +71,7 @@ impl From<CounterpartyList> for ListFile {
         Self {
             list,
             reports: Vec::new(),
+            options: ListFileOptions::default(),
         }
     }
 }
@@ -86,7 +90,15 @@ impl ListFile {
             .map(|definition| definition.resolve_rows(&list, &mut columns))
             .collect::<Result<_, _>>()
             .map_err(|error| error.attach_file(file_name))?;
-        Ok(Self { list, reports })
+        let named = ListFileOptions {
+            sheet: options.sheet.clone(),
+            column: options.column.clone(),
+        };
+        Ok(Self {
+            list,
+            reports,
+            options: named.add_omitted(file_name, &ListFileOptions::default())?,
+        })
     }
 }
 

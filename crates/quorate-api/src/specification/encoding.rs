@@ -7,7 +7,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::series::Alignment;
-use super::{Origin, Recipient, Series, Specification};
+use super::{KeptOptions, Origin, Recipient, Series, Specification};
 use crate::content_id::ContentId;
 use crate::job_id::JobId;
 
@@ -36,6 +36,14 @@ enum VersionedFields {
     Extended(Option<(Duration, Duration, Alignment)>, bool, Origin),
     /// The same fields with [`Specification::is_filtered_first`].
     FilteredFirst(Option<(Duration, Duration, Alignment)>, bool, Origin),
+    /// The same fields, followed by [`Specification::is_filtered_first`] and [`Specification::kept_options`].
+    KeptOptions(
+        Option<(Duration, Duration, Alignment)>,
+        bool,
+        Origin,
+        bool,
+        KeptOptions,
+    ),
 }
 
 impl From<Specification> for EncodedSpecification {
@@ -53,6 +61,13 @@ impl From<Specification> for EncodedSpecification {
             currency: value.currency,
             as_of: value.as_of,
             series: match series {
+                _ if value.kept_options != KeptOptions::default() => VersionedFields::KeptOptions(
+                    series,
+                    value.waits_for_deadline,
+                    value.origin,
+                    value.is_filtered_first,
+                    value.kept_options,
+                ),
                 _ if value.is_filtered_first => {
                     VersionedFields::FilteredFirst(series, value.waits_for_deadline, value.origin)
                 }
@@ -72,7 +87,15 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
-        let is_filtered_first = matches!(value.series, VersionedFields::FilteredFirst(..));
+        let (is_filtered_first, kept_options) = match &value.series {
+            VersionedFields::KeptOptions(.., is_filtered_first, options) => {
+                (*is_filtered_first, options.clone())
+            }
+            fields => (
+                matches!(fields, VersionedFields::FilteredFirst(..)),
+                KeptOptions::default(),
+            ),
+        };
         let add_defaults = |series| (series, false, Origin::Creation);
         let (series, waits_for_deadline, origin) = match value.series {
             VersionedFields::None => add_defaults(None),
@@ -86,7 +109,8 @@ impl From<EncodedSpecification> for Specification {
                 add_defaults(Some((period, age, Alignment::StartAt(time))))
             }
             VersionedFields::Extended(series, waits_for_deadline, origin)
-            | VersionedFields::FilteredFirst(series, waits_for_deadline, origin) => {
+            | VersionedFields::FilteredFirst(series, waits_for_deadline, origin)
+            | VersionedFields::KeptOptions(series, waits_for_deadline, origin, ..) => {
                 (series, waits_for_deadline, origin)
             }
         };
@@ -108,6 +132,7 @@ impl From<EncodedSpecification> for Specification {
             waits_for_deadline,
             is_filtered_first,
             origin,
+            kept_options,
         }
     }
 }
@@ -144,6 +169,7 @@ mod tests {
             series: None,
             waits_for_deadline: false,
             origin: Origin::Creation,
+            kept_options: KeptOptions::default(),
         });
         let cluster = SharingParameters::new(4, 1).unwrap();
         for (specification, expected_dealer_count) in [(&stored, 0), (&filtered, 2)] {

@@ -7,7 +7,7 @@ use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Definition, JobInstance, Series, Specification, SpecificationError};
+use super::{Definition, JobInstance, KeptOptions, Series, Specification, SpecificationError};
 use crate::job_id::JobId;
 
 /// Where a specification comes from. The variant index is the format version.
@@ -140,6 +140,7 @@ impl JobInstance {
             series: None,
             waits_for_deadline: false,
             is_filtered_first: false,
+            kept_options: KeptOptions::default(),
             origin: Origin::Restatement(Restatement { source, bank }),
             ..self.get_specification().clone()
         }

@@ -26,6 +26,7 @@ pub(super) fn build_plan() -> Plan {
     let specification = Specification {
         waits_for_deadline: false,
         is_filtered_first: false,
+        kept_options: Default::default(),
         origin: Default::default(),
         id: "hourly".parse().unwrap(),
         program: content,

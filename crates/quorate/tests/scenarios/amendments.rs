@@ -1,5 +1,8 @@
 //! Amended series, jobs that wait for their deadlines, and restatements.
 
+mod floor;
+mod kept_options;
+
 use std::ops::Range;
 use std::time::Duration;
 
