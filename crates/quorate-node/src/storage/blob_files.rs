@@ -12,9 +12,10 @@ use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
 use quorate_types::ids::{Digest, PlanDigest};
 
 use super::error::{StorageError, WithPath, to_write_error};
-use super::{FORMAT_VERSION, StorageConfig, StorageStatistics, files};
+use super::{StorageConfig, StorageStatistics, files};
 
 const MAGIC: &[u8; 4] = b"QBLB";
+const BLOB_FORMAT_VERSION: u32 = 1;
 const HEADER_SIZE_BYTES: usize = 40;
 
 /// Blocking operations on blob files. The caller serializes the operations on each name.
@@ -54,6 +55,7 @@ impl BlobFiles {
 
     /// Durably creates or replaces a blob.
     pub(super) fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
+        let _operation = self.statistics.health.start_operation();
         self.replace_blob(name, data).map_err(|error| {
             tracing::warn!(?name, size_bytes = data.len(), %error, "blob write failed");
             self.statistics
@@ -69,6 +71,7 @@ impl BlobFiles {
     /// Returns the verified content of a blob. A file is deleted only if two reads return the same
     /// invalid content, because faulty memory may corrupt the copy of an intact file.
     pub(super) fn read_blob(&self, name: BlobName) -> ReadResult {
+        let _operation = self.statistics.health.start_operation();
         let first_content = self.read_file(name)?;
         if let Some(data) = verify_content(name, &first_content) {
             return Ok(data);
@@ -80,6 +83,12 @@ impl BlobFiles {
         if first_content != second_content {
             return Err(self.record_read_failure(name, "two reads of the file differ".into()));
         }
+        if let Some((version, _)) = split_version(&first_content)
+            && version != BLOB_FORMAT_VERSION
+        {
+            let cause = format!("the file has the unknown format version {version}");
+            return Err(self.record_read_failure(name, cause));
+        }
         tracing::warn!(?name, "deleting a blob with an invalid checksum");
         self.statistics
             .corrupted_blob_count
@@ -90,6 +99,7 @@ impl BlobFiles {
 
     /// Deletes a blob. A power loss may undo the deletion.
     pub(super) fn delete_blob(&self, name: BlobName) {
+        let _operation = self.statistics.health.start_operation();
         let path = self.get_path(name);
         let size_bytes = get_file_size(&path);
         match fs::remove_file(path) {
@@ -101,6 +111,7 @@ impl BlobFiles {
 
     /// Records whether a blob could be written now. It writes a file only after a failed write.
     pub(super) fn probe_directory(&self) {
+        let _operation = self.statistics.health.start_operation();
         let path = (self.get_path(BlobName::Content(Digest::default())))
             .with_extension(files::TEMPORARY_EXTENSION);
         let probe = |size_bytes, has_failed_write| {
@@ -241,10 +252,17 @@ fn get_file_size(path: &Path) -> u64 {
     fs::metadata(path).map_or(0, |metadata| metadata.len())
 }
 
-/// Returns the data in the `content` of a file, if its header is valid.
+/// Returns the version in the `content` of a file, and the bytes after it.
+fn split_version(content: &[u8]) -> Option<(u32, &[u8])> {
+    let (version, rest) = content.strip_prefix(MAGIC)?.split_first_chunk()?;
+    Some((u32::from_le_bytes(*version), rest))
+}
+
+/// Returns the data in the `content` of a file, if its checksum is valid. That proves the data
+/// intact even if the version is corrupted.
 fn verify_content(name: BlobName, content: &Bytes) -> Option<Bytes> {
-    let (header, data) = content.split_at_checked(HEADER_SIZE_BYTES)?;
-    (header == encode_header(compute_checksum(name, data)) && !is_misnamed(name, header))
+    let (checksum, data) = split_version(content)?.1.split_first_chunk()?;
+    (*checksum == compute_checksum(name, data).0 && !is_misnamed(name, checksum))
         .then(|| content.slice(HEADER_SIZE_BYTES..))
 }
 
@@ -255,10 +273,10 @@ fn compute_checksum(name: BlobName, data: &[u8]) -> Digest {
     }
 }
 
-fn is_misnamed(name: BlobName, header: &[u8]) -> bool {
-    matches!(name, BlobName::Content(digest) if !header.ends_with(&digest.0))
+fn is_misnamed(name: BlobName, checksum: &[u8; 32]) -> bool {
+    matches!(name, BlobName::Content(digest) if *checksum != digest.0)
 }
 
 fn encode_header(checksum: Digest) -> Vec<u8> {
-    [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &checksum.0].concat()
+    [MAGIC, &BLOB_FORMAT_VERSION.to_le_bytes()[..], &checksum.0].concat()
 }

@@ -25,7 +25,7 @@ pub enum StorageError {
     #[error("{} belongs to another party or another cluster", .0.display())]
     ForeignOwner(PathBuf),
     /// The file was written in another format.
-    #[error("{} has format version {version}; this release reads version {FORMAT_VERSION}", path.display())]
+    #[error("{} has format version {version}; this release reads versions 1 to {FORMAT_VERSION}", path.display())]
     UnsupportedVersion {
         /// The file.
         path: PathBuf,

@@ -1,10 +1,10 @@
 //! Durable file system operations.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, File, FileTimes, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use super::error::{StorageError, WithPath};
 
@@ -56,6 +56,12 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
+/// Makes a write reach the disk without changing the content of `file`, which a backup may be reading.
+pub(super) fn probe_file(file: &File) -> io::Result<()> {
+    file.set_times(FileTimes::new().set_accessed(SystemTime::now()))?;
+    file.sync_all()
 }
 
 /// Atomically replaces `path` with the concatenation of `pieces`, and returns the open file.

@@ -15,7 +15,7 @@ use super::{FORMAT_VERSION, StorageError};
 pub(super) type Checksum = [u8; 32];
 
 /// The key of the first frame of a file.
-const FIRST_KEY: Checksum = *b"quorate storage: the first frame";
+pub(super) const FIRST_KEY: Checksum = *b"quorate storage: the first frame";
 
 /// Appends the frame of `value` to `output` and advances `chain` to its checksum.
 pub(super) fn encode_frame(output: &mut Vec<u8>, chain: &mut Checksum, value: &impl Serialize) {
@@ -49,17 +49,20 @@ pub(super) fn encode_header(owner: Digest) -> (Vec<u8>, Checksum) {
     (output, chain)
 }
 
-/// Decodes the first frame of the file at `path`. Returns its checksum, or `None` if it is corrupted.
+/// Decodes the first frame of the file at `path`. Returns its version and checksum, or `None` if it
+/// is corrupted. All versions have the same layout.
 pub(super) fn decode_header(
     input: &mut &[u8],
     expected_owner: Digest,
     path: &Path,
-) -> Result<Option<Checksum>, StorageError> {
+) -> Result<Option<(u32, Checksum)>, StorageError> {
     let mut chain = FIRST_KEY;
     match decode_frame::<(u32, Digest)>(input, &mut chain) {
         None => Ok(None),
-        Some((FORMAT_VERSION, owner)) if owner == expected_owner => Ok(Some(chain)),
-        Some((FORMAT_VERSION, _)) => Err(StorageError::ForeignOwner(path.to_owned())),
+        Some((version @ 1..=FORMAT_VERSION, owner)) if owner == expected_owner => {
+            Ok(Some((version, chain)))
+        }
+        Some((1..=FORMAT_VERSION, _)) => Err(StorageError::ForeignOwner(path.to_owned())),
         Some((version, _)) => Err(StorageError::UnsupportedVersion {
             path: path.to_owned(),
             version,
@@ -77,7 +80,7 @@ mod tests {
         encode_frame(
             &mut header,
             &mut FIRST_KEY.clone(),
-            &(2u32, Digest::default()),
+            &(3u32, Digest::default()),
         );
         let result = decode_header(
             &mut &header[..],
@@ -86,7 +89,7 @@ mod tests {
         );
         assert!(matches!(
             result,
-            Err(StorageError::UnsupportedVersion { version: 2, .. })
+            Err(StorageError::UnsupportedVersion { version: 3, .. })
         ));
     }
 }

@@ -1,6 +1,7 @@
 //! Whether the disk would accept a write now.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_protocol::storage::WriteError;
@@ -8,8 +9,11 @@ use quorate_protocol::storage::WriteError;
 /// A disk counts as full unless it has room for the last refused blob, within these bounds.
 const MIN_HEADROOM_BYTES: u64 = 1 << 20;
 const MAX_HEADROOM_BYTES: u64 = 16 << 20;
+/// A disk counts as failing while an operation has been in progress for longer than this.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The outcomes of the latest record commit and of the latest probe of the blob directory.
+/// The outcomes of the latest record commit and of the latest probe of the blob directory, and the
+/// operations that have no outcome yet.
 #[derive(Debug, Default)]
 pub struct DiskHealth {
     commit_error: Mutex<Option<WriteError>>,
@@ -17,13 +21,51 @@ pub struct DiskHealth {
     /// The size of the last blob whose write failed, or 0 after a successful probe.
     failed_blob_bytes: AtomicU64,
     is_probing: AtomicBool,
+    /// The start time of each operation in progress, oldest first.
+    operation_start_times: Mutex<Vec<Instant>>,
+}
+
+/// An operation on the disk, which is in progress until this is dropped.
+pub(super) struct DiskOperation<'a> {
+    health: &'a DiskHealth,
+    started_at: Instant,
+}
+
+impl Drop for DiskOperation<'_> {
+    fn drop(&mut self) {
+        let mut start_times = self.health.operation_start_times.lock();
+        if let Ok(index) = start_times.binary_search(&self.started_at) {
+            start_times.remove(index);
+        }
+    }
 }
 
 impl DiskHealth {
     /// Returns the error that a write would get.
     pub fn get_error(&self) -> Option<WriteError> {
         let commit_error = self.commit_error.lock().clone();
-        commit_error.or_else(|| self.probe_error.lock().clone())
+        (commit_error.or_else(|| self.probe_error.lock().clone())).or_else(|| {
+            let started_at = *self.operation_start_times.lock().first()?;
+            (started_at.elapsed() > OPERATION_TIMEOUT).then(|| {
+                WriteError::Failed(format!(
+                    "an operation has not completed within {OPERATION_TIMEOUT:?}"
+                ))
+            })
+        })
+    }
+
+    pub(super) fn start_operation(&self) -> DiskOperation<'_> {
+        let mut start_times = self.operation_start_times.lock();
+        let started_at = Instant::now();
+        start_times.push(started_at);
+        DiskOperation {
+            health: self,
+            started_at,
+        }
+    }
+
+    pub(super) fn has_commit_error(&self) -> bool {
+        self.commit_error.lock().is_some()
     }
 
     pub(super) fn record_commit(&self, result: &Result<(), WriteError>) {

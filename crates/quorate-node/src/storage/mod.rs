@@ -34,8 +34,9 @@ pub(crate) use files::lock_file;
 pub use health::DiskHealth;
 use record_store::{RecordCommand, RecordStore, RecordWriter};
 
-/// The version of all formats in the data directory and of the state file.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the record log and of the state file. It stands for all data of a party, so it must
+/// rise whenever an earlier release would misread a record or a blob, and thus delete it as unused.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Where a party stores its data, and how much. The `[storage]` table of `party.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,7 +165,8 @@ impl Storage {
             .submit_command(RecordCommand::Write(id, changes));
     }
 
-    /// Ends the damaged condition once all earlier record writes are durable.
+    /// Ends the damaged condition after all earlier record writes, as soon as the disk accepts a write.
+    /// The writes of the recovery must have succeeded.
     pub fn mark_intact(&self) {
         self.records.submit_command(RecordCommand::MarkIntact);
     }

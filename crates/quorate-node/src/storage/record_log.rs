@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{StorageError, WithPath};
 use super::frame::{self, Checksum};
-use super::{RecordChanges, StorageStatistics, files};
+use super::{FORMAT_VERSION, RecordChanges, StorageStatistics, files};
 
 /// The log is compacted when it exceeds twice the size of the live records by this much.
 pub(super) const COMPACTION_SLACK_BYTES: u64 = 4 << 20;
@@ -72,7 +72,7 @@ impl RecordLog {
             position: LogPosition::default(),
             tail: None,
         };
-        if let Some(mut chain) = header {
+        if let Some((version, mut chain)) = header {
             while let Some((position, changes)) = frame::decode_frame(&mut input, &mut chain) {
                 log.apply_changes(position, changes);
             }
@@ -80,11 +80,17 @@ impl RecordLog {
             file.sync_all()
                 .and_then(|()| files::sync_parent(&log.path))
                 .with_path(&log.path)?;
-            log.tail = Some(Tail {
-                file,
-                chain,
-                used_bytes: (content.len() - input.len()) as u64,
-            });
+            log.tail = if version == FORMAT_VERSION {
+                Some(Tail {
+                    file,
+                    chain,
+                    used_bytes: (content.len() - input.len()) as u64,
+                })
+            } else {
+                // An earlier release must refuse the data from now on. After an error, the next
+                // commit rewrites the file.
+                log.rewrite_file().ok()
+            };
         }
         Ok(log)
     }
@@ -107,9 +113,7 @@ impl RecordLog {
     ) -> io::Result<()> {
         let tail = match self.tail.take() {
             Some(tail) => tail,
-            None => self
-                .write_snapshot()
-                .and_then(|tail| files::sync_parent(&self.path).map(|()| tail))?,
+            None => self.rewrite_file()?,
         };
         let (mut encoded, mut chain) = (Vec::new(), tail.chain);
         frame::encode_frame(&mut encoded, &mut chain, &(position, &changes));
@@ -146,6 +150,17 @@ impl RecordLog {
             self.tail = Some(tail);
         }
         Ok(())
+    }
+
+    /// Tests whether the file's volume accepts writes.
+    pub(super) fn probe_file(&self) -> io::Result<()> {
+        (self.tail.as_ref()).map_or(Ok(()), |tail| files::probe_file(&tail.file))
+    }
+
+    fn rewrite_file(&self) -> io::Result<Tail> {
+        let tail = self.write_snapshot()?;
+        files::sync_parent(&self.path)?;
+        Ok(tail)
     }
 
     fn write_snapshot(&self) -> io::Result<Tail> {

@@ -8,8 +8,9 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
-use flume::{Receiver, Sender};
+use flume::{Receiver, RecvTimeoutError, Sender};
 use quorate_protocol::storage::{DiskCondition, StoredState, WriteId};
 use quorate_types::ids::Digest;
 
@@ -22,6 +23,8 @@ use crate::clock::read_wall_time;
 const LOG_FILE_NAME: &str = "records.log";
 /// Submitting blocks while this many commands wait for the disk.
 const MAX_QUEUED_COMMAND_COUNT: usize = 16_384;
+/// Without a command for this long, a probe shows whether the disk has begun to hang or to fail.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A request to the writer thread.
 pub(super) enum RecordCommand {
@@ -37,8 +40,6 @@ pub(super) struct RecordStore {
     sequence: u64,
     /// Whether neither file had any content when the store was opened.
     is_new: bool,
-    /// Whether a write has failed since the last `MarkIntact`.
-    has_failed_write: bool,
     statistics: Arc<StorageStatistics>,
 }
 
@@ -86,7 +87,6 @@ impl RecordStore {
             state_file,
             state,
             sequence: 0,
-            has_failed_write: false,
             statistics,
         };
         Ok((store, stored))
@@ -103,18 +103,34 @@ impl RecordStore {
     }
 
     fn run_commands(mut self, commands: &Receiver<RecordCommand>, sink: &EventSink) {
-        while let Ok(first) = commands.recv() {
-            let (mut ids, mut changes, mut is_marked_intact) = (Vec::new(), Vec::new(), false);
-            for command in std::iter::once(first).chain(commands.try_iter().take(commands.len())) {
+        let statistics = Arc::clone(&self.statistics);
+        let mut is_marked_intact = false;
+        loop {
+            let first = match commands.recv_timeout(IDLE_PROBE_INTERVAL) {
+                Ok(command) => Some(command),
+                Err(RecvTimeoutError::Timeout) => None,
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let _operation = statistics.health.start_operation();
+            // After an error, only a commit shows whether the disk accepts writes again.
+            if first.is_none()
+                && !statistics.health.has_commit_error()
+                && self.probe_files().is_ok()
+            {
+                continue;
+            }
+            let (mut ids, mut changes) = (Vec::new(), Vec::new());
+            for command in first
+                .into_iter()
+                .chain(commands.try_iter().take(commands.len()))
+            {
                 match command {
                     RecordCommand::Write(id, command_changes) => {
                         ids.push(id);
                         changes.extend(command_changes);
                     }
-                    // The failed write may have been part of the recovery, so the next start repeats it.
-                    RecordCommand::MarkIntact => {
-                        is_marked_intact |= !std::mem::take(&mut self.has_failed_write)
-                    }
+                    // It stays set, so that every later commit repeats it if this one fails.
+                    RecordCommand::MarkIntact => is_marked_intact = true,
                 }
             }
             let result = self
@@ -124,7 +140,6 @@ impl RecordStore {
                     self.statistics
                         .failed_write_count
                         .fetch_add(ids.len() as u64, Ordering::Relaxed);
-                    self.has_failed_write = true;
                     to_write_error(&error)
                 });
             self.statistics.health.record_commit(&result);
@@ -135,6 +150,11 @@ impl RecordStore {
                 tracing::warn!(%error, "record log compaction failed");
             }
         }
+    }
+
+    fn probe_files(&self) -> io::Result<()> {
+        self.log.probe_file()?;
+        self.state_file.probe_file()
     }
 
     fn commit_changes(&mut self, changes: RecordChanges, is_marked_intact: bool) -> io::Result<()> {

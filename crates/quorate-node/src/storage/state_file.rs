@@ -50,7 +50,7 @@ impl StateFile {
 
         let mut slots: Vec<(u64, PartyState)> = Vec::new();
         for mut slot in content.chunks(SLOT_SIZE_BYTES) {
-            if let Some(mut chain) = frame::decode_header(&mut slot, owner, path)? {
+            if let Some((_, mut chain)) = frame::decode_header(&mut slot, owner, path)? {
                 slots.extend(frame::decode_frame::<(u64, PartyState)>(
                     &mut slot, &mut chain,
                 ));
@@ -82,6 +82,11 @@ impl StateFile {
         self.file.sync_data()?;
         self.write_count += 1;
         Ok(())
+    }
+
+    /// Tests whether the file's volume accepts writes.
+    pub(super) fn probe_file(&self) -> io::Result<()> {
+        files::probe_file(&self.file)
     }
 
     /// Writes `state` to every slot, so that it survives the corruption of one.

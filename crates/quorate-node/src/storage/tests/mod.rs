@@ -1,7 +1,9 @@
 //! Tests of the storage on real files.
 
 mod blobs;
+mod health;
 mod records;
+mod versions;
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;

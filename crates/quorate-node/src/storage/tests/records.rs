@@ -201,7 +201,7 @@ fn a_lost_volume_is_damaged_until_the_loss_is_accepted() {
 }
 
 #[test]
-fn a_failed_write_is_not_applied_and_cancels_marking_the_disk_intact() {
+fn a_failed_write_is_not_applied() {
     let disk = Disk::new();
     disk.open_storage().write_record("vote", "a");
     fs::remove_dir_all(&disk.config.data_directory).unwrap();
@@ -215,7 +215,6 @@ fn a_failed_write_is_not_applied_and_cancels_marking_the_disk_intact() {
         StorageEvent::Written(WriteId(9), Err(WriteError::Failed(_)))
     ));
     fs::remove_dir(&obstacle).unwrap();
-    run.storage.mark_intact();
     run.write_record("vote", "b");
     assert!(
         run.storage
@@ -315,5 +314,5 @@ fn the_log_and_state_formats_match_their_snapshots() {
         .unwrap();
     let digests = [&log_path, &disk.config.state_file]
         .map(|path| format!("{:?}", Digest::from_bytes(&fs::read(path).unwrap())));
-    assert_eq!(digests, ["970895c0faade3ee", "6690a8e63c119bed"]);
+    assert_eq!(digests, ["6fad308d00d553e6", "e5bf891cd3845628"]);
 }

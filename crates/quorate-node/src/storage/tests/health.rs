@@ -1,0 +1,97 @@
+//! What the storage reports about a disk that hangs, fails and recovers.
+
+use std::fs;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use quorate_protocol::storage::DiskCondition::Intact;
+
+use super::*;
+
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timeout: {description}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Returns a run on a lost disk, and the directory that makes its commits fail until it is removed.
+fn open_failing_storage(disk: &Disk) -> (OpenDisk, PathBuf) {
+    disk.open_storage().write_record("vote", "a");
+    fs::remove_dir_all(&disk.config.data_directory).unwrap();
+    let run = disk.open_storage();
+    let obstacle = disk.get_log_path().with_extension("tmp");
+    fs::create_dir(&obstacle).unwrap();
+    (run, obstacle)
+}
+
+fn expect_failed_write(run: &OpenDisk) {
+    (run.storage).write_records(WriteId(9), vec![(b"failed".into(), Some(Bytes::new()))]);
+    assert!(matches!(
+        run.receive_event(),
+        StorageEvent::Written(WriteId(9), Err(WriteError::Failed(_)))
+    ));
+}
+
+#[test]
+fn an_operation_that_hangs_is_an_error_until_it_completes() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let health = &run.storage.get_statistics().health;
+    // Opening a FIFO for reading blocks until it has a writer.
+    let digest = Digest([1; 32]);
+    let path = (disk.config.data_directory).join(format!("content/{digest}"));
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    run.storage.read_blob(BlobName::Content(digest));
+    wait_until("the hung disk is reported", || health.get_error().is_some());
+
+    let writer = fs::File::create(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    drop(writer);
+    run.receive_event();
+    assert_eq!(health.get_error(), None);
+}
+
+#[test]
+fn the_error_of_a_commit_ends_without_another_write() {
+    let disk = Disk::new();
+    let (run, obstacle) = open_failing_storage(&disk);
+    let health = &run.storage.get_statistics().health;
+    expect_failed_write(&run);
+    assert!(health.get_error().is_some());
+    fs::remove_dir(&obstacle).unwrap();
+    wait_until("the disk is writable", || health.get_error().is_none());
+}
+
+#[test]
+fn a_recovery_that_repeats_a_failed_write_ends_the_damage() {
+    let disk = Disk::new();
+    let (run, obstacle) = open_failing_storage(&disk);
+    expect_failed_write(&run);
+    fs::remove_dir(&obstacle).unwrap();
+    run.write_record("vote", "b");
+    run.storage.mark_intact();
+    drop(run);
+    let run = disk.open_storage();
+    assert_eq!(run.stored.condition, Intact);
+    assert_eq!(run.get_record("vote"), Some("b"));
+}
+
+#[test]
+fn marking_the_disk_intact_is_repeated_until_it_succeeds() {
+    let disk = Disk::new();
+    let (run, obstacle) = open_failing_storage(&disk);
+    let statistics = run.storage.get_statistics();
+    run.storage.mark_intact();
+    wait_until("the commit fails", || {
+        statistics.health.get_error().is_some()
+    });
+    assert!(statistics.is_damaged.load(Ordering::Relaxed));
+    fs::remove_dir(&obstacle).unwrap();
+    wait_until("the damage ends", || {
+        !statistics.is_damaged.load(Ordering::Relaxed)
+    });
+    drop(run);
+    assert_eq!(disk.open_storage().stored.condition, Intact);
+}
