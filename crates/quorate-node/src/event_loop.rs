@@ -173,6 +173,7 @@ impl EventLoop {
     fn take_snapshot(&self) -> Snapshot {
         Snapshot {
             party: self.party.get_statistics(),
+            quorum_size: self.roster.get_parameters().get_quorum_size(),
             outcomes: self.party.summarize_outcomes(),
             member_names: self
                 .roster

@@ -41,6 +41,7 @@ const COUNTER_NAMES: [(&str, &str); 19] = [
 /// The state of a party at one moment. It holds no amount or share.
 pub(crate) struct Snapshot {
     pub party: PartyStatistics,
+    pub quorum_size: usize,
     pub outcomes: Vec<SeriesOutcomes>,
     /// In roster order, which starts with the banks.
     pub member_names: Vec<String>,
@@ -241,6 +242,7 @@ mod tests {
                 faulty_parties: PartySet::from_iter([quorate_types::ids::PartyId(1)]),
                 ..PartyStatistics::default()
             },
+            quorum_size: 3,
             outcomes: Vec::new(),
             member_names: vec!["bank-01".to_owned(), "bank-02".to_owned()],
             traffic: Traffic::default(),

@@ -76,6 +76,12 @@ async fn get_readiness(State(sender): State<EventSender>) -> Result<&'static str
             "the disk is full or failing\n",
         ));
     }
+    if snapshot.party.responsive_peer_count + 1 < snapshot.quorum_size {
+        return Err((
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the party is not in contact with a quorum\n",
+        ));
+    }
     snapshot.party.is_ready.then_some("ok\n").ok_or((
         StatusCode::SERVICE_UNAVAILABLE,
         "the party has not synced with a quorum\n",

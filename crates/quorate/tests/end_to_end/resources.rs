@@ -38,6 +38,26 @@ fn fetch_status(cluster: &TestCluster) -> Value {
     serde_json::from_str(&cluster.run_as(RISK_DESK, "cluster status --json").stdout).unwrap()
 }
 
+fn read_party_config(cluster: &TestCluster, bank: usize) -> NodeConfig {
+    let path = cluster.get_party_config_path(to_party(bank));
+    toml::from_str(&std::fs::read_to_string(path).unwrap()).unwrap()
+}
+
+#[test]
+fn a_party_that_is_cut_off_fails_its_readiness_check() {
+    let cluster = TestCluster::start_cluster("--parties 4 --latency-ms 0");
+    let address = read_party_config(&cluster, 4).metrics_address.unwrap();
+    let config = ureq::Agent::config_builder().proxy(None);
+    let agent = config.http_status_as_error(false).build().new_agent();
+    for (change, expected_status) in [("--heal", 200), ("--cut", 503), ("--heal", 200)] {
+        (cluster.run_quorate(&format!("cluster link cluster --party 4 {change}"))).expect_success();
+        wait_until(&format!("/readyz answers {expected_status}"), || {
+            let response = agent.get(format!("http://{address}/readyz")).call();
+            response.unwrap().status() == expected_status
+        });
+    }
+}
+
 #[test]
 fn a_party_whose_log_is_not_read_runs_jobs_and_stops() {
     let cluster = TestCluster::start_cluster("--parties 4");
@@ -58,8 +78,7 @@ fn a_party_whose_log_is_not_read_runs_jobs_and_stops() {
 fn idle_connections_leave_file_descriptors_for_jobs_and_for_a_scraper() {
     let cluster = TestCluster::start_cluster("--parties 4");
     let mut party = restart_party(&cluster, 1, 100, Stdio::null());
-    let text = std::fs::read_to_string(cluster.get_party_config_path(to_party(1))).unwrap();
-    let config: NodeConfig = toml::from_str(&text).unwrap();
+    let config = read_party_config(&cluster, 1);
     let open_connections =
         |address| Vec::from_iter((0..110).map(|_| TcpStream::connect(address).unwrap()));
     let _metrics_connections = open_connections(config.metrics_address.unwrap());
