@@ -11,7 +11,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from datetime import datetime
+from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,9 @@ DESK = "risk-desk"
 ROW_COUNT = 240
 GROUP_SIZE = 3
 TOP_COUNT = 10
+# The rows of a set's second report, and of a series after its amendment.
+SMALL_TOP_COUNT = 3
+SET_REPORTS = f"[[report]]\nname = 'all'\n[[report]]\nname = 'few'\ntop = {SMALL_TOP_COUNT}"
 SERIES_PERIOD = "60s"
 # Slows the last job, so that the kill interrupts it.
 SLOW_LATENCY_MS = 600
@@ -145,9 +148,35 @@ class Recorder:
         self.write_file("input.csv", ["input,value", "left,c"])
         self.run_command(f"input submit program input.csv --approve {digest}", BANKS[0])
 
+    def create_sets(self) -> None:
+        """Creates a set with all inputs, and one with two."""
+        self.write_file("reports.toml", [SET_REPORTS])
+        for job_id, input_count in [("set", len(BANKS)), ("open-set", 2)]:
+            self.create_report(job_id, "--reports reports.toml")
+            self.generate_amounts(job_id)
+            self.submit_inputs(job_id, BANKS[:input_count])
+
+    def create_amended_series(self, options: str) -> None:
+        """Creates a series whose first occurrence can be restated, and amends its later ones."""
+        self.create_report("amended", options)
+        for occurrence in range(1, 4):
+            job_id = f"amended@{occurrence}"
+            self.generate_amounts(job_id, carried_from="amended@1" if occurrence > 1 else None)
+            del self.reports[job_id]["rows"][SMALL_TOP_COUNT if occurrence > 1 else TOP_COUNT :]
+        for bank in BANKS:
+            path = self.directory / "cluster" / bank / "client.toml"
+            config = path.read_text()
+            path.write_text(config.replace("window_seconds = 0", "window_seconds = 86400"))
+            self.submit_inputs("amended@1", [bank])
+            path.write_text(config)
+        self.run_command(f"job amend amended --top {SMALL_TOP_COUNT}", DESK)
+
     def record_unfinished_jobs(self) -> None:
         """Saves the snapshot `unfinished`."""
-        self.create_report("hourly", f"--every {SERIES_PERIOD}")
+        self.create_sets()
+        series_options = f"--every {SERIES_PERIOD} --start-at {datetime.now(UTC):%FT%TZ}"
+        self.create_report("hourly", series_options)
+        self.create_amended_series(series_options)
         for occurrence in range(1, 5):
             self.generate_amounts(
                 f"hourly@{occurrence}", carried_from="hourly@1" if occurrence > 1 else None
@@ -155,6 +184,7 @@ class Recorder:
         self.submit_inputs("hourly@1", BANKS)
         self.wait_until_deadline("hourly@1")
         self.submit_inputs("hourly@2", BANKS[:3])
+        self.submit_inputs("amended@2", BANKS[:3])
 
         rows = (f"C{index},G{index // GROUP_SIZE}" for index in range(ROW_COUNT))
         self.write_file("groups.csv", ["counterparty_id,group_id", *rows])
@@ -175,6 +205,7 @@ class Recorder:
         self.wait_until_deadline("hourly@2")
         self.run_command("job result hourly@2 --wait", DESK)
         self.submit_inputs("hourly@3", BANKS[:1])
+        self.run_command("job result amended@2 --wait", DESK)
         for party, peer in itertools.combinations(range(1, len(BANKS) + 1), 2):
             link = f"--party {party} --peer {peer}"
             self.run_command(f"cluster link cluster {link} --latency-ms {SLOW_LATENCY_MS}")

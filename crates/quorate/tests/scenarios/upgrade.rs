@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use quorate_client::{ClientConfig, Job, JobState};
+use quorate_client::{ClientConfig, Job, JobResult, JobState};
 use quorate_files::{Exposures, format_amount};
 use quorate_node::NodeConfig;
 use quorate_node::storage::{Storage, StorageEvent};
@@ -16,6 +16,7 @@ use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
+use crate::amendments::restate_occurrence;
 use crate::cluster::{Cluster, sleep_seconds};
 use crate::world::{Node, World};
 
@@ -94,6 +95,16 @@ impl UpgradedCluster {
 
     async fn submit_inputs(&self, id: &str, bank_indices: impl IntoIterator<Item = usize>) {
         let job = self.get_job(id).await;
+        self.submit_amounts(&job, id, bank_indices).await;
+    }
+
+    /// Submits to `job` the amounts that the manifest has for the report `id`.
+    async fn submit_amounts(
+        &self,
+        job: &Job,
+        id: &str,
+        bank_indices: impl IntoIterator<Item = usize>,
+    ) {
         for index in bank_indices {
             let rows: String = (self.reports[id].amounts[index].iter().enumerate())
                 .map(|(row, &amount)| format!("C{row},{}\n", format_amount(amount.into())))
@@ -102,19 +113,26 @@ impl UpgradedCluster {
             let exposures = Exposures::parse_bytes("input.csv", text.as_bytes()).unwrap();
             let values = job.compute_values(&exposures).unwrap();
             let outcome = self.cluster.banks[index]
-                .submit_input(&job, values, false, self.cluster.get_deadline())
+                .submit_input(job, values, false, self.cluster.get_deadline())
                 .await;
             outcome.unwrap_or_else(|error| panic!("{id}, bank index {index}: {error}"));
+        }
+    }
+
+    async fn verify_set(&self, id: &str) {
+        let (desk, job_id) = (&self.cluster.desk, id.parse().unwrap());
+        for (name, row_count) in [("all", 10), ("few", 3)] {
+            let deadline = self.cluster.get_deadline();
+            let outcome = desk.get_named_result(&job_id, Some(name), true, deadline);
+            let expected = &self.reports[id].rows[..row_count];
+            assert_eq!(list_rows(&outcome.await.unwrap()), expected, "{id} {name}");
         }
     }
 
     async fn verify_report(&self, id: &str) {
         let outcome = self.cluster.wait_for_result(&self.get_job(id).await).await;
         let result = outcome.unwrap_or_else(|error| panic!("{id}: {error}"));
-        let rows: Vec<_> = (result.to_report().unwrap().rows.into_iter())
-            .map(|row| (row.counterparty_id, row.total_exposure.unwrap()))
-            .collect();
-        assert_eq!(rows, self.reports[id].rows, "{id}");
+        assert_eq!(list_rows(&result), self.reports[id].rows, "{id}");
         assert_eq!(result.included_banks.len(), BANK_COUNT, "{id}");
         assert_eq!(result.stale_banks, self.reports[id].stale_banks, "{id}");
     }
@@ -132,6 +150,12 @@ impl UpgradedCluster {
             self.verify_report(id).await;
         }
     }
+}
+
+fn list_rows(result: &JobResult) -> Vec<(String, i128)> {
+    (result.to_report().unwrap().rows.into_iter())
+        .map(|row| (row.counterparty_id, row.total_exposure.unwrap()))
+        .collect()
 }
 
 fn load_membership(member_directory: &Path) -> Membership {
@@ -229,6 +253,42 @@ async fn check_archive(upgraded: &UpgradedCluster) {
     check_finished_reports(upgraded).await;
 }
 
+/// The snapshot has archived jobs, whose results a lost disk gets from the stored entries.
+async fn check_archived_jobs(upgraded: &UpgradedCluster) {
+    let counts = upgraded.cluster.count_archived_jobs();
+    assert!(counts.iter().all(|&count| count >= 4), "{counts:?}");
+    check_archive(upgraded).await;
+    upgraded.verify_set("set").await;
+}
+
+async fn check_sets(upgraded: &UpgradedCluster) {
+    upgraded.verify_set("set").await;
+    upgraded.submit_inputs("open-set", 2..BANK_COUNT).await;
+    upgraded.verify_set("open-set").await;
+}
+
+/// The amendment starts with `amended@2`, and the last bank's input is that of `amended@1`.
+async fn check_amended_series(upgraded: &UpgradedCluster) {
+    upgraded.submit_inputs("amended@3", 0..3).await;
+    let deadline = upgraded.get_job("amended@3").await.instance.get_deadline();
+    let now = upgraded.cluster.lock_world().now;
+    tokio::time::sleep(deadline - now).await;
+    for id in ["amended@1", "amended@2", "amended@3"] {
+        upgraded.verify_report(id).await;
+    }
+}
+
+/// The first bank corrects its input with equal amounts, so the other stored inputs give the same rows.
+async fn check_restatement(upgraded: &UpgradedCluster) {
+    let (cluster, source) = (&upgraded.cluster, "amended@1");
+    sleep_seconds(150).await;
+    let job = restate_occurrence(cluster, source, "fix").await.unwrap();
+    let job = job.with_restatement_consent(true);
+    upgraded.submit_amounts(&job, source, [0]).await;
+    let result = cluster.wait_for_result(&job).await.unwrap();
+    assert_eq!(list_rows(&result), upgraded.reports[source].rows);
+}
+
 macro_rules! define_tests {
     ($archive:literal) => {
         define_tests!(
@@ -244,7 +304,6 @@ macro_rules! define_tests {
         );
     };
     ($archive:literal, $($name:ident: $check:path),+) => {
-        use super::*;
         $(
             #[tokio::test(start_paused = true)]
             async fn $name() {
@@ -255,9 +314,38 @@ macro_rules! define_tests {
 }
 
 mod from_0_1_0_prss {
+    use super::*;
+
     define_tests!("0.1.0-prss");
 }
 
 mod from_0_1_0_dealt {
+    use super::*;
+
     define_tests!("0.1.0-dealt");
+}
+
+macro_rules! define_0_2_0_tests {
+    ($archive:literal) => {
+        define_tests!($archive);
+        define_tests!(
+            $archive,
+            archived_jobs_keep_their_results: check_archived_jobs,
+            sets_keep_their_results_and_inputs: check_sets,
+            a_series_keeps_its_amendment: check_amended_series,
+            an_occurrence_can_be_restated: check_restatement
+        );
+    };
+}
+
+mod from_0_2_0_prss {
+    use super::*;
+
+    define_0_2_0_tests!("0.2.0-prss");
+}
+
+mod from_0_2_0_dealt {
+    use super::*;
+
+    define_0_2_0_tests!("0.2.0-dealt");
 }
