@@ -3,7 +3,7 @@
 //! An epoch is numbered by the start of its rotation period in seconds since the Unix epoch, so
 //! all parties ask for the same one without any coordination. Each epoch has one register.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -144,22 +144,18 @@ impl KeyEpochs {
         }
     }
 
-    /// Returns the register groups of the epochs outside `used_epochs` that were superseded before
-    /// `superseded_before`.
-    pub(super) fn find_expired_groups(
-        &self,
-        used_epochs: &BTreeSet<u64>,
-        superseded_before: Timestamp,
-    ) -> Vec<Vec<u8>> {
-        let successor_times = self.installed_at.values().skip(1);
-        (self.installed_at.keys().zip(successor_times))
-            .filter(|(epoch, time)| **time < superseded_before && !used_epochs.contains(epoch))
-            .map(|(epoch, _)| encode_group(*epoch))
-            .collect()
+    pub(super) fn iter_epochs(&self) -> impl Iterator<Item = u64> {
+        self.installed_at.keys().copied()
+    }
+
+    /// Returns the latest of the epochs that were installed before `cutoff`.
+    pub(super) fn find_latest_epoch_before(&self, cutoff: Timestamp) -> Option<u64> {
+        let mut epochs = self.installed_at.iter().rev();
+        epochs.find_map(|(&epoch, &installed_at)| (installed_at < cutoff).then_some(epoch))
     }
 }
 
-fn encode_group(epoch: u64) -> Vec<u8> {
+pub(super) fn encode_group(epoch: u64) -> Vec<u8> {
     [GROUP_PREFIX, &epoch.to_be_bytes()].concat()
 }
 
@@ -201,17 +197,13 @@ mod tests {
     }
 
     #[test]
-    fn epoch_expires_only_if_it_is_unused_and_was_superseded_before_the_cutoff() {
+    fn epoch_supersedes_the_earlier_ones_only_if_it_was_installed_before_the_cutoff() {
         let mut epochs = KeyEpochs::new(None, Some(PERIOD));
         epochs.installed_at = [100, 200, 300, 400]
             .map(|epoch| (epoch, get_time(epoch)))
             .into();
-        for (cutoff, expected) in [(400, vec![200]), (9000, vec![200, 300])] {
-            let groups = epochs.find_expired_groups(&[100].into(), get_time(cutoff));
-            assert_eq!(
-                groups,
-                Vec::from_iter(expected.into_iter().map(encode_group))
-            );
+        for (cutoff, expected) in [(100, None), (400, Some(300)), (9000, Some(400))] {
+            assert_eq!(epochs.find_latest_epoch_before(get_time(cutoff)), expected);
         }
     }
 }

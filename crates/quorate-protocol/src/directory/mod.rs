@@ -13,6 +13,7 @@ pub(crate) mod fixture;
 mod history;
 mod job;
 mod job_id;
+mod key_retirement;
 mod keys;
 mod lifecycle;
 mod list_changes;
@@ -130,10 +131,11 @@ impl Directory {
     pub(crate) fn new(
         now: Timestamp,
         roster: Arc<Roster>,
-        registers: Registers,
+        mut registers: Registers,
         mut keys: KeyEpochs,
         bundles: &'static dyn BundleScheme,
     ) -> Self {
+        registers.set_epoch_replacer(key_retirement::replace_key_epoch);
         keys.restore_epochs(now, &registers);
         let decisions = registers.iter_decisions(GROUP_PREFIX);
         let groups = BTreeSet::from_iter(decisions.map(|(key, _)| &key.group[..]));

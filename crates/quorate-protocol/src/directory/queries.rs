@@ -191,7 +191,8 @@ impl Directory {
             .map(Claim::get_key_epoch)
             .max();
         let has_keys = |&epoch: &u64| matches!(self.find_keys(epoch), Ok(Some(_)));
-        claimed.filter(has_keys).or(self.keys.find_plan_epoch())
+        let is_usable = |&epoch: &u64| self.registers.get_usable_epochs().contains_epoch(epoch);
+        (claimed.filter(has_keys).filter(is_usable)).or(self.keys.find_plan_epoch())
     }
 
     /// Returns the PRSS keys of `epoch`, or `None` if this party has not learned them yet.

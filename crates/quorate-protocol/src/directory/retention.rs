@@ -88,17 +88,18 @@ impl Retention {
         Some(Timestamp::default() + (now - (Timestamp::default() + grace_period)))
     }
 
-    /// Announces this party's expired groups, and deletes those that t peers have announced too.
+    /// Announces this party's expired jobs, and deletes those that t peers have announced too.
     /// A deletion spreads to every party, so one wrong clock or setting must not cause it.
+    /// Key epochs that were superseded before `cutoff` are deleted once they are proven unused.
     pub(crate) fn delete_agreed_groups(
         &mut self,
         context: &mut Context,
         directory: &mut Directory,
         cutoff: Timestamp,
     ) {
+        directory.retire_key_epochs(cutoff);
+        directory.delete_unused_key_epochs(context);
         let mut deletions = self.find_expired_jobs(context, directory);
-        let key_groups = (directory.keys).find_expired_groups(&find_used_epochs(directory), cutoff);
-        deletions.extend(key_groups.into_iter().map(|group| (group, Vec::new())));
         deletions.truncate(MAX_ANNOUNCED_ITEM_COUNT);
         let mut undeleted_groups = BTreeSet::new();
         for (group, tombstone) in deletions {
@@ -217,16 +218,6 @@ impl Retention {
                 || context.now >= job.get_end_time()? + retention);
         is_expired.then_some(plan.closing)
     }
-}
-
-fn find_used_epochs(directory: &Directory) -> BTreeSet<u64> {
-    let find_epoch = |job: &Job| match job.get_closing() {
-        Some(Closing::Run { key_epoch }) => Some(key_epoch),
-        Some(Closing::Cancelled { .. }) => None,
-        None => Some(job.get_claim()?.get_key_epoch()),
-    };
-    let epochs = directory.jobs.values().filter_map(find_epoch);
-    epochs.chain(directory.archive.iter_key_epochs()).collect()
 }
 
 #[cfg(test)]

@@ -21,6 +21,7 @@ impl Registers {
         let Some(changed) = self.incarnations.receive_vector(from, &message.vector) else {
             return;
         };
+        self.retire_epochs(&message.usable_epochs);
         self.handle_new_incarnations(context, changed);
         if self.incarnations.get_vector().get(&from) != Some(&message.sender) {
             if !matches!(*message.body, Body::Superseded) {
@@ -34,6 +35,7 @@ impl Registers {
             Body::Votes { votes, is_retry } => self.handle_votes(context, from, votes, is_retry),
             Body::Outcomes(entries) => self.learn_entries(entries),
             Body::Superseded => {}
+            Body::UnusedEpochs(epochs) => _ = self.retirement.reports.insert(from, epochs),
             Body::PullRequest(request) => {
                 if changed.contains(from) && !self.is_synced() {
                     // The peer has just started, so it missed this party's request.
@@ -94,6 +96,7 @@ impl Registers {
             self.writer.mark_dirty(RecordName::Incarnations);
             self.discard_votes(peer);
             self.continuity.discard_peer(peer);
+            self.retirement.reports.remove(&peer);
             self.catch_up.unanswered_requests.remove(&peer);
             self.discard_sync_answer(context, peer);
             self.resend_votes(context, peer);
@@ -108,6 +111,7 @@ impl Registers {
         Into::into(Message {
             sender: self.incarnation,
             vector,
+            usable_epochs: self.retirement.usable_epochs.clone(),
             body: Box::new(body),
         })
     }

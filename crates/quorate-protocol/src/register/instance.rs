@@ -51,15 +51,21 @@ impl Instance {
     }
 
     /// Applies every rule that changes this party's vote. `nonce` identifies its incarnation.
-    pub(crate) fn advance_vote(&mut self, quorums: &Quorums, nonce: u64) {
+    /// `replace_value` maps every value that this party is free to choose, and never an accepted one.
+    pub(crate) fn advance_vote(
+        &mut self,
+        quorums: &Quorums,
+        nonce: u64,
+        replace_value: &impl Fn(&Bytes) -> Bytes,
+    ) {
         for vote in self.durable_votes.values() {
             self.vote.adopt_ballots(vote);
         }
         if self.vote.get_accepted_ballot().is_none() {
-            self.endorse_candidate(quorums);
+            self.endorse_candidate(quorums, replace_value);
             self.accept_endorsed_value(quorums);
         }
-        self.complete_own_ballot(quorums, nonce);
+        self.complete_own_ballot(quorums, nonce, replace_value);
     }
 
     /// Promises a new ballot owned by `nonce`, if there is a value for it.
@@ -88,13 +94,17 @@ impl Instance {
         leading_count + silent_voters.len() < quorums.vote_count
     }
 
-    fn endorse_candidate(&mut self, quorums: &Quorums) {
+    fn endorse_candidate(&mut self, quorums: &Quorums, replace_value: &impl Fn(&Bytes) -> Bytes) {
         let recovered = self.vote.get_endorsement();
         if recovered.is_some_and(|(_, state)| state.is_supporting()) {
             return;
         }
         let Some(candidate) = self.find_candidate(quorums).or(self.proposal.as_ref()) else {
             return;
+        };
+        let candidate = Proposal {
+            value: replace_value(&candidate.value),
+            ..*candidate
         };
         let is_permitted = recovered.is_none_or(|(proposal, state)| {
             !state.is_abstaining() && proposal.value == candidate.value
@@ -103,7 +113,7 @@ impl Instance {
             true => EndorsementState::Cast,
             false => EndorsementState::Void,
         };
-        self.vote.choice = Choice::Endorsed(candidate.clone(), state);
+        self.vote.choice = Choice::Endorsed(candidate, state);
     }
 
     fn accept_endorsed_value(&mut self, quorums: &Quorums) {
@@ -117,7 +127,12 @@ impl Instance {
         }
     }
 
-    fn complete_own_ballot(&mut self, quorums: &Quorums, nonce: u64) {
+    fn complete_own_ballot(
+        &mut self,
+        quorums: &Quorums,
+        nonce: u64,
+        replace_value: &impl Fn(&Bytes) -> Bytes,
+    ) {
         let ballot = self.vote.promised;
         if ballot.round == 0 || ballot.owner != nonce || self.vote.get_acceptance().is_some() {
             return;
@@ -126,7 +141,11 @@ impl Instance {
         if promises.filter(|vote| vote.promised == ballot).count() >= quorums.vote_count
             && let Some(value) = self.find_ballot_value(quorums)
         {
-            self.vote.choice = Choice::Accepted(ballot, value.clone());
+            let value = match self.vote.get_accepted_ballot() {
+                Some(_) => value.clone(),
+                None => replace_value(value),
+            };
+            self.vote.choice = Choice::Accepted(ballot, value);
         }
     }
 

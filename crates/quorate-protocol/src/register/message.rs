@@ -1,5 +1,6 @@
 //! The messages of the registers, and the limit on their size.
 
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use super::continuity;
 use super::incarnation::{Incarnation, VectorEncoding};
 use super::key::RegisterKey;
 use super::log::{Cursor, Entry};
+use super::retirement::UsableEpochs;
 use super::vote::Vote;
 
 /// A list of votes or entries ends with the item that reaches this size.
@@ -19,6 +21,7 @@ pub(super) const PAGE_BYTES: usize = 256 << 10;
 pub struct Message {
     pub(super) sender: Incarnation,
     pub(super) vector: VectorEncoding,
+    pub(super) usable_epochs: UsableEpochs,
     pub(super) body: Box<Body>,
 }
 
@@ -37,6 +40,8 @@ pub(super) enum Body {
     PullRequest(PullRequest),
     PullResponse(PullResponse),
     Continuity(continuity::Message),
+    /// The sender has durably retired these epochs, and has no decision or vote that can name one.
+    UnusedEpochs(BTreeSet<u64>),
 }
 
 /// Asks for the entries that the sender has not read, and during a sync for the votes too.

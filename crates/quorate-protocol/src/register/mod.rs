@@ -14,6 +14,7 @@ mod log;
 mod message;
 mod quorums;
 mod records;
+mod retirement;
 mod sync;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -38,6 +39,8 @@ use self::log::{DecisionLog, Entry, Subject};
 pub use self::message::Message;
 use self::quorums::Quorums;
 use self::records::RecordName;
+use self::retirement::Retirement;
+pub(crate) use self::retirement::UsableEpochs;
 use self::sync::SyncProgress;
 use self::vote::Proposal;
 use self::vote_delay::VoteDelay;
@@ -115,6 +118,7 @@ pub struct Registers {
     writer: Writer,
     vote_delay: VoteDelay,
     continuity: Continuity,
+    retirement: Retirement,
     events: VecDeque<RegisterEvent>,
     /// A register for which a peer has reported another decision than this party has.
     conflicting_key: Option<RegisterKey>,
@@ -144,6 +148,7 @@ impl Registers {
             vote_delay: VoteDelay::default(),
             writer: Writer::default(),
             continuity: Continuity::new(context, quorums, entropy),
+            retirement: Retirement::default(),
             events: VecDeque::new(),
         };
         registers.load_records(stored);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Registers;
 use super::incarnation::IncarnationVector;
 use super::log::{Cursor, Entry, Subject};
+use super::retirement::UsableEpochs;
 use super::vote::Vote;
 use crate::storage::{DiskCondition, RecordKey, StoredState};
 
@@ -25,6 +26,7 @@ pub(super) enum RecordName {
     Cursors,
     /// The decision of a register overwrites this party's vote.
     Subject(Subject),
+    UsableEpochs,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +41,7 @@ enum Record {
         sequence: u64,
         value: Bytes,
     },
+    UsableEpochs(UsableEpochs),
 }
 
 impl Registers {
@@ -52,6 +55,9 @@ impl Registers {
                 own_segments: self.log.segments.clone(),
                 peer_cursors: self.catch_up.cursors.clone(),
             }),
+            RecordName::UsableEpochs => {
+                Some(Record::UsableEpochs(self.retirement.usable_epochs.clone()))
+            }
             RecordName::Subject(subject) => match self.log.get_entry(subject).cloned() {
                 Some((sequence, value)) => Some(Record::Entry { sequence, value }),
                 None => self.get_own_vote(name).map(|(_, vote)| Record::Vote(vote)),
@@ -106,6 +112,10 @@ impl Registers {
                 // The value ends the record, and shares the memory of the storage layer's copy.
                 let value = record.slice(record.len() - value.len()..);
                 self.log.insert_entry(sequence, Entry { subject, value });
+            }
+            (RecordName::UsableEpochs, Record::UsableEpochs(epochs)) => {
+                self.retirement.usable_epochs = epochs.clone();
+                self.retirement.durable_epochs = epochs;
             }
             _ => return None,
         }

@@ -129,7 +129,9 @@ impl Registers {
                 self.learn_entries([Entry { subject, value }]);
             } else if is_synced {
                 let previous_vote = instance.vote.clone();
-                instance.advance_vote(&self.quorums, self.incarnation.nonce);
+                instance.advance_vote(&self.quorums, self.incarnation.nonce, &|value| {
+                    self.retirement.replace_retired_epoch(&key, value)
+                });
                 if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters)) {
                     instance.start_ballot(&self.quorums, self.incarnation.nonce);
                 }

@@ -12,6 +12,7 @@ use super::incarnation::{Incarnation, IncarnationVector};
 use super::key::RegisterKey;
 use super::log::Subject;
 use super::records::RecordName;
+use super::retirement::UsableEpochs;
 use super::vote::Vote;
 use crate::action::Action;
 use crate::context::Context;
@@ -46,6 +47,7 @@ struct PendingWrite {
     names: BTreeSet<RecordName>,
     votes: Vec<(RegisterKey, Vote)>,
     vector: Option<IncarnationVector>,
+    usable_epochs: Option<UsableEpochs>,
     follows_sync: bool,
 }
 
@@ -107,6 +109,9 @@ impl Registers {
         if let Some(vector) = write.vector {
             self.writer.durable_vector = vector;
         }
+        if let Some(epochs) = write.usable_epochs {
+            self.retirement.durable_epochs = epochs;
+        }
         if write.follows_sync && std::mem::take(&mut self.writer.is_disk_damaged) {
             context.outbox.push_action(Action::MarkDiskIntact);
         }
@@ -144,6 +149,9 @@ impl Registers {
             vector: names
                 .contains(&RecordName::Incarnations)
                 .then(|| self.incarnations.get_vector().clone()),
+            usable_epochs: names
+                .contains(&RecordName::UsableEpochs)
+                .then(|| self.retirement.usable_epochs.clone()),
             follows_sync: self.is_synced(),
             names,
         });

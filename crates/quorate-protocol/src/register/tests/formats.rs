@@ -3,11 +3,11 @@
 use quorate_types::ids::{PartyId, encode_value};
 
 use super::cluster::{ABSENT, Cluster, INPUT, build_key};
-use crate::register::Message;
 use crate::register::incarnation::{Incarnation, VectorEncoding};
 use crate::register::log::{Cursor, Entry, Subject};
 use crate::register::message::{Body, PullRequest, PullResponse, VotePage};
 use crate::register::vote::{Ballot, Choice, Vote};
+use crate::register::{Message, UsableEpochs};
 
 fn format_bytes(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
@@ -65,22 +65,25 @@ fn message_encodings_are_stable() {
         (full_vector, Body::Superseded),
         (VectorEncoding::Digest(9), Body::PullRequest(request)),
         (VectorEncoding::Digest(9), Body::PullResponse(response)),
+        (VectorEncoding::Digest(9), Body::UnusedEpochs([7].into())),
     ]
     .map(|(vector, body)| {
         format_bytes(&encode_value(&Message {
             sender,
             vector,
+            usable_epochs: UsableEpochs::default(),
             body: Box::new(body),
         }))
     });
     assert_eq!(
         encodings,
         [
-            "010201090001036a6f6205030402030405696e70757401",
-            "01020109010101036a6f6206616273656e74",
-            "0102000100010202",
-            "010201090306070801036a6f6205",
-            "0102010904010206070801036a6f62050006070001010000"
+            "0102010900000001036a6f6205030402030405696e70757401",
+            "010201090000010101036a6f6206616273656e74",
+            "01020001000102000002",
+            "0102010900000306070801036a6f6205",
+            "01020109000004010206070801036a6f62050006070001010000",
+            "010201090000060107"
         ]
     );
 }
@@ -93,6 +96,10 @@ fn record_encodings_are_stable() {
     cluster.pass_deadline([0], 1);
     cluster.call_parties([0], |registers| {
         registers.delete_group("old".into(), ABSENT).unwrap();
+        registers.retire_epochs(&UsableEpochs {
+            first_epoch: 9,
+            earlier_epochs: [7].into(),
+        });
     });
     cluster.run_for(10);
     let records = cluster.nodes[0].disk.records.iter();
@@ -106,7 +113,8 @@ fn record_encodings_are_stable() {
             "720101 0101f281d2eede98b8d722000201b6fecef2f9c0a7d1d6010002b597d1d5bfb6aefe5f00",
             "72010200036a6f6200 030005696e707574",
             "72010200036a6f6201 0200000106616273656e740101",
-            "72010201036f6c64 030106616273656e74"
+            "72010201036f6c64 030106616273656e74",
+            "720103 04090107"
         ]
     );
 }

@@ -9,4 +9,5 @@ mod model_checks;
 mod randomized;
 mod recovery;
 mod retention;
+mod retirement_model;
 mod voting;

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use itertools::Itertools;
 use quorate_types::ids::{PartyId, PartySet};
 use stateright::{Model, Property};
 
@@ -16,6 +18,12 @@ use crate::register::vote::{Proposal, Vote};
 pub(crate) const AGREEMENT: &str = "at most one value is decided";
 pub(crate) const DEADLINE: &str = "a default is decided only after enough deadlines have passed";
 pub(crate) const PROGRESS: &str = "a value is decided after all faults and ballots";
+pub(crate) const RETIREMENT: &str = "no decision names an epoch that a quorum reports as unused";
+pub(crate) const REPLACEMENT: &str = "an epoch is deleted, and its replacement is decided";
+pub(crate) const RETENTION: &str = "an epoch is decided although a party reports it as unused";
+
+pub(crate) const OLD_EPOCH: Bytes = Bytes::from_static(b"old epoch");
+const NEW_EPOCH: Bytes = Bytes::from_static(b"new epoch");
 
 const MAX_PARTY_COUNT: usize = 4;
 
@@ -32,6 +40,21 @@ pub(crate) enum Fault {
     Rollback,
 }
 
+/// The rules by which parties retire [`OLD_EPOCH`] and report it as unused.
+#[derive(Clone, Copy)]
+pub(crate) struct RetirementRules {
+    /// The number of reports that deletes the epoch.
+    pub report_count: usize,
+    /// A party does not report after any vote, also one that does not name the epoch.
+    pub is_any_vote_a_use: bool,
+    /// A vote tells its receiver of the sender's retirement.
+    pub is_sent_with_votes: bool,
+    /// A sync answer tells its receiver of the sender's retirement.
+    pub is_recovered: bool,
+    /// Reports of superseded incarnations are discarded.
+    pub has_fencing: bool,
+}
+
 #[derive(Clone)]
 pub(crate) struct RegisterModel {
     pub quorums: Quorums,
@@ -44,6 +67,7 @@ pub(crate) struct RegisterModel {
     pub faults: Vec<Fault>,
     /// Votes of superseded incarnations are discarded.
     pub has_fencing: bool,
+    pub retirement: Option<RetirementRules>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -53,8 +77,11 @@ struct PartyState {
     is_damaged: bool,
     /// The responders and the sources of a sync in progress.
     sync: Option<(PartySet, PartySet)>,
-    /// All votes that the party has sent, with its vector at that time.
-    sent_votes: BTreeSet<(Vector, Vote)>,
+    /// All votes that the party has sent, with its vector and `has_retired` at that time.
+    sent_votes: BTreeSet<(Vector, Vote, bool)>,
+    has_retired: bool,
+    /// The party's vector at each report that the epoch is unused.
+    sent_reports: BTreeSet<Vector>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -79,11 +106,15 @@ pub(crate) enum Step {
         party: usize,
         peer: usize,
     },
+    RetireEpoch {
+        party: usize,
+    },
 }
 
 impl RegisterModel {
-    /// Calls `visit` with each set of up to a quorum of votes that a party with `vector` may count.
-    fn visit_views(&self, state: &State, vector: Vector, visit: &mut impl FnMut(&Instance)) {
+    /// Calls `visit` with each set of up to a quorum of votes that a party with `vector` may count,
+    /// and with whether one of them follows a retirement.
+    fn visit_views(&self, state: &State, vector: Vector, visit: &mut impl FnMut(&Instance, bool)) {
         self.extend_view(state, vector, &mut Vec::new(), visit);
     }
 
@@ -91,24 +122,24 @@ impl RegisterModel {
         &self,
         state: &'a State,
         vector: Vector,
-        view: &mut Vec<(usize, u8, &'a Vote)>,
-        visit: &mut impl FnMut(&Instance),
+        view: &mut Vec<(usize, u8, &'a Vote, bool)>,
+        visit: &mut impl FnMut(&Instance, bool),
     ) {
-        let is_stale = |&(party, incarnation, _): &(usize, u8, _)| incarnation < vector[party];
+        let is_stale = |&(party, incarnation, ..): &(usize, u8, _, _)| incarnation < vector[party];
         if self.has_fencing && view.iter().any(is_stale) {
             return;
         }
         let mut instance = Instance::default();
-        for &(party, _, vote) in view.iter() {
+        for &(party, _, vote, _) in view.iter() {
             instance.record_vote(PartyId(party as u8), vote.clone());
         }
-        visit(&instance);
+        visit(&instance, view.iter().any(|&(.., has_retired)| has_retired));
         if view.len() == self.quorums.vote_count {
             return;
         }
         for party in view.last().map_or(0, |last| last.0 + 1)..state.parties.len() {
-            for (sent_vector, vote) in &state.parties[party].sent_votes {
-                view.push((party, sent_vector[party], vote));
+            for (sent_vector, vote, has_retired) in &state.parties[party].sent_votes {
+                view.push((party, sent_vector[party], vote, *has_retired));
                 self.extend_view(state, merge_vectors(vector, *sent_vector), view, visit);
                 view.pop();
             }
@@ -125,12 +156,21 @@ impl RegisterModel {
                 starts_ballot,
             });
         };
-        self.visit_views(state, own.vector, &mut |view| {
+        self.visit_views(state, own.vector, &mut |view, follows_retirement| {
+            let has_retired = own.has_retired
+                || (follows_retirement
+                    && self
+                        .retirement
+                        .is_some_and(|rules| rules.is_sent_with_votes));
+            let replace_value = |value: &Bytes| match has_retired && *value == OLD_EPOCH {
+                true => NEW_EPOCH,
+                false => value.clone(),
+            };
             let mut instance = view.clone();
             for proposal in [&None, &self.proposals[party]] {
                 instance.vote = own.vote.clone();
                 instance.proposal = proposal.clone();
-                instance.advance_vote(&self.quorums, nonce);
+                instance.advance_vote(&self.quorums, nonce, &replace_value);
                 if instance.vote != own.vote {
                     add_step(&instance.vote, false);
                 }
@@ -153,6 +193,8 @@ impl RegisterModel {
         let own = &mut state.parties[party];
         own.merge_vector(source.vector);
         own.vote.recover_from(&source.vote);
+        own.has_retired |=
+            source.has_retired && self.retirement.is_some_and(|rules| rules.is_recovered);
         if let Some((responders, sources)) = &mut own.sync {
             responders.insert(PartyId(peer as u8));
             if !source.is_damaged {
@@ -174,25 +216,54 @@ impl RegisterModel {
     }
 
     /// Returns every value that some learner can decide.
-    fn find_decisions(&self, state: &State) -> BTreeSet<bytes::Bytes> {
+    fn find_decisions(&self, state: &State) -> BTreeSet<Bytes> {
         let mut acceptances = state.clone();
         for party in &mut acceptances.parties {
             party
                 .sent_votes
-                .retain(|(_, vote)| vote.get_acceptance().is_some());
+                .retain(|(_, vote, _)| vote.get_acceptance().is_some());
         }
         let mut decisions = BTreeSet::new();
-        self.visit_views(&acceptances, Vector::default(), &mut |view| {
+        self.visit_views(&acceptances, Vector::default(), &mut |view, _| {
             decisions.extend(view.find_decision(&self.quorums).cloned());
         });
         decisions
+    }
+
+    /// Returns whether `own` reports the epoch as unused. A party that has learned another decision
+    /// reports too, which is safe by [`AGREEMENT`].
+    fn may_report(&self, own: &PartyState) -> bool {
+        let has_vote = match self.retirement.is_some_and(|rules| rules.is_any_vote_a_use) {
+            true => own.vote != Vote::default(),
+            false => own.vote.get_value() == Some(&OLD_EPOCH),
+        };
+        own.has_retired && own.sync.is_none() && !has_vote
+    }
+
+    /// Returns whether some party can count enough reports to delete the epoch.
+    fn is_epoch_deleted(&self, state: &State) -> bool {
+        let Some(rules) = self.retirement else {
+            return false;
+        };
+        let reports = (state.parties.iter().enumerate())
+            .flat_map(|(party, own)| own.sent_reports.iter().map(move |vector| (party, vector)));
+        reports.combinations(rules.report_count).any(|reports| {
+            let is_current = |&(party, vector): &(usize, &Vector)| {
+                reports
+                    .iter()
+                    .all(|(_, other)| other[party] <= vector[party])
+            };
+            reports.iter().map(|(party, _)| party).all_unique()
+                && (!rules.has_fencing || reports.iter().all(is_current))
+        })
     }
 }
 
 impl PartyState {
     fn send_vote(&mut self) {
         if self.vote != Vote::default() {
-            self.sent_votes.insert((self.vector, self.vote.clone()));
+            self.sent_votes
+                .insert((self.vector, self.vote.clone(), self.has_retired));
         }
     }
 
@@ -237,7 +308,15 @@ impl Model for RegisterModel {
                     steps.extend(peers.map(|peer| Step::ReadPeer { party, peer }));
                 }
             }
-            let earlier_votes = own.sent_votes.iter().map(|(_, vote)| vote.clone());
+            // A retirement without a report only removes choices of the old epoch.
+            let retired = PartyState {
+                has_retired: true,
+                ..own.clone()
+            };
+            if self.retirement.is_some() && !own.has_retired && self.may_report(&retired) {
+                steps.insert(Step::RetireEpoch { party });
+            }
+            let earlier_votes = own.sent_votes.iter().map(|(_, vote, _)| vote.clone());
             let stored_votes = match self.faults.get(state.fault_count) {
                 None => vec![],
                 Some(Fault::Restart) => vec![own.vote.clone()],
@@ -271,7 +350,7 @@ impl Model for RegisterModel {
                 let own = &mut state.parties[party];
                 let incarnation = own.vector[party] + 1;
                 if fault != Fault::Restart {
-                    own.vector = Vector::default();
+                    (own.vector, own.has_retired) = (Vector::default(), false);
                 }
                 own.vector[party] = incarnation;
                 own.vote = stored_vote;
@@ -283,12 +362,17 @@ impl Model for RegisterModel {
                 self.read_peer(&mut state, party, peer);
                 self.finish_sync(&mut state.parties[party]);
             }
+            Step::RetireEpoch { party } => state.parties[party].has_retired = true,
+        }
+        // A report stays in the network for good, so sending it at once covers every later time.
+        for own in state.parties.iter_mut().filter(|own| self.may_report(own)) {
+            own.sent_reports.insert(own.vector);
         }
         Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always(AGREEMENT, |model: &Self, state| {
                 model.find_decisions(state).len() <= 1
             }),
@@ -307,6 +391,23 @@ impl Model for RegisterModel {
                     && state.ballot_count == model.max_ballot_count
                     && !model.find_decisions(state).is_empty()
             }),
-        ]
+        ];
+        if self.retirement.is_some() {
+            properties.extend([
+                Property::always(RETIREMENT, |model: &Self, state| {
+                    !(model.is_epoch_deleted(state)
+                        && model.find_decisions(state).contains(&OLD_EPOCH))
+                }),
+                Property::sometimes(REPLACEMENT, |model: &Self, state| {
+                    model.is_epoch_deleted(state)
+                        && model.find_decisions(state).contains(&NEW_EPOCH)
+                }),
+                Property::sometimes(RETENTION, |model: &Self, state: &State| {
+                    state.parties.iter().any(|own| !own.sent_reports.is_empty())
+                        && model.find_decisions(state).contains(&OLD_EPOCH)
+                }),
+            ]);
+        }
+        properties
     }
 }

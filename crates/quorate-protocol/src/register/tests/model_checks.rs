@@ -17,7 +17,7 @@ fn make_proposal(value: Bytes) -> Option<Proposal> {
 }
 
 /// Two of four parties propose different inputs.
-fn build_four_party_model(max_ballot_count: usize, faults: &[Fault]) -> RegisterModel {
+pub(super) fn build_four_party_model(max_ballot_count: usize, faults: &[Fault]) -> RegisterModel {
     RegisterModel {
         quorums: Quorums::new(4, 1),
         min_deadline_count: 2,
@@ -25,11 +25,12 @@ fn build_four_party_model(max_ballot_count: usize, faults: &[Fault]) -> Register
         max_ballot_count,
         faults: faults.to_vec(),
         has_fencing: true,
+        retirement: None,
     }
 }
 
 /// Two of three parties propose different inputs.
-fn build_three_party_model(max_ballot_count: usize, faults: &[Fault]) -> RegisterModel {
+pub(super) fn build_three_party_model(max_ballot_count: usize, faults: &[Fault]) -> RegisterModel {
     let mut model = build_four_party_model(max_ballot_count, faults);
     model.proposals.truncate(3);
     model.quorums.vote_count = 2;
@@ -48,13 +49,13 @@ fn build_deadline_model(
     model
 }
 
-fn assert_safe(model: RegisterModel) {
+pub(super) fn assert_safe(model: RegisterModel) {
     let checker = model.checker().spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
-fn assert_violation(model: RegisterModel, property: &'static str) {
+pub(super) fn assert_violation(model: RegisterModel, property: &'static str) {
     let checker = model
         .checker()
         .finish_when(HasDiscoveries::AnyFailures)

@@ -1,0 +1,127 @@
+//! Retires superseded key epochs, and deletes those that no job uses or can come to use.
+//!
+//! A job uses the epoch that its closing names. `register::retirement` has the proof.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use quorate_api::plan::Closing;
+use quorate_types::ids::encode_value;
+use quorate_types::time::Timestamp;
+
+use super::announcements::MAX_ANNOUNCED_ITEM_COUNT;
+use super::keys::encode_group;
+use super::{Directory, GROUP_PREFIX, JobRegister};
+use crate::context::Context;
+use crate::register::{RegisterKey, UsableEpochs};
+
+fn is_closing_register(key: &RegisterKey) -> bool {
+    key.group.starts_with(GROUP_PREFIX)
+        && JobRegister::from_index(key.index) == JobRegister::Closing
+}
+
+/// Returns the epoch that `value` names if it is a closing, and the bytes that follow the closing.
+fn decode_key_epoch<'a>(key: &RegisterKey, value: &'a [u8]) -> Option<(u64, &'a [u8])> {
+    match is_closing_register(key).then(|| postcard::take_from_bytes(value))? {
+        Ok((Closing::Run { key_epoch }, suffix)) => Some((key_epoch, suffix)),
+        _ => None,
+    }
+}
+
+/// Returns the closing `value` with a usable epoch, if it names a retired one.
+pub(super) fn replace_key_epoch(
+    usable_epochs: &UsableEpochs,
+    key: &RegisterKey,
+    value: &[u8],
+) -> Option<Bytes> {
+    let (epoch, suffix) = decode_key_epoch(key, value)?;
+    let key_epoch = usable_epochs.first_epoch;
+    (!usable_epochs.contains_epoch(epoch)).then(|| {
+        [&encode_value(&Closing::Run { key_epoch }), suffix]
+            .concat()
+            .into()
+    })
+}
+
+impl Directory {
+    /// Retires the epochs that were superseded before `cutoff`, unless an open job is prepared with one.
+    pub(super) fn retire_key_epochs(&mut self, cutoff: Timestamp) {
+        let Some(first_epoch) = self.keys.find_latest_epoch_before(cutoff) else {
+            return;
+        };
+        let claims = self.iter_open_jobs().filter_map(|(_, job)| job.get_claim());
+        let earlier_epochs = (claims.map(|claim| claim.get_key_epoch()))
+            .filter(|&epoch| epoch < first_epoch)
+            .collect();
+        self.registers.retire_epochs(&UsableEpochs {
+            first_epoch,
+            earlier_epochs,
+        });
+    }
+
+    /// Reports the retired epochs that this party knows no use of, and deletes those with 2t+1 reports.
+    pub(super) fn delete_unused_key_epochs(&mut self, context: &mut Context) {
+        let epochs = self.find_unused_key_epochs();
+        let epochs = epochs.into_iter().take(MAX_ANNOUNCED_ITEM_COUNT).collect();
+        for epoch in self.registers.report_unused_epochs(context, epochs) {
+            let group = encode_group(epoch).into();
+            if let Err(error) = self.registers.delete_group(group, Bytes::new()) {
+                tracing::warn!(epoch, %error, "a deletion was refused");
+            }
+        }
+    }
+
+    fn find_unused_key_epochs(&self) -> BTreeSet<u64> {
+        let registers = &self.registers;
+        let mut epochs = BTreeSet::from_iter(self.keys.iter_epochs());
+        epochs.retain(|&epoch| !registers.get_usable_epochs().contains_epoch(epoch));
+        for epoch in self.archive.iter_key_epochs() {
+            epochs.remove(&epoch);
+        }
+        // The registers are read directly, because a closing can arrive before its job's definition.
+        let mut decisions = registers.iter_decisions(GROUP_PREFIX);
+        while !epochs.is_empty()
+            && let Some((key, value)) = decisions.next()
+        {
+            if let Some((epoch, _)) = decode_key_epoch(key, value) {
+                epochs.remove(&epoch);
+            }
+        }
+        // An archive entry that is not indexed, and an undecided closing, may name any epoch.
+        if !epochs.is_empty()
+            && (registers.iter_voted_keys().any(is_closing_register)
+                || registers.iter_archive_entries().count() != self.archive.get_job_count())
+        {
+            epochs.clear();
+        }
+        epochs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::JobRegisters;
+    use crate::directory::fixture::get_job_id;
+
+    #[test]
+    fn only_a_closing_with_a_retired_epoch_is_replaced_and_keeps_its_suffix() {
+        let usable_epochs = UsableEpochs {
+            first_epoch: 300,
+            earlier_epochs: [100].into(),
+        };
+        let encode_run = |key_epoch| encode_value(&(Closing::Run { key_epoch }, 1u8));
+        let cancellation = encode_value(&Closing::Cancelled { ends_series: false });
+        for (register, value, expected) in [
+            (JobRegister::Closing, encode_run(200), Some(encode_run(300))),
+            (JobRegister::Closing, encode_run(100), None),
+            (JobRegister::Closing, encode_run(400), None),
+            (JobRegister::Closing, cancellation, None),
+            (JobRegister::Definition, encode_run(200), None),
+        ] {
+            let key = get_job_id().to_register_key(register);
+            let replacement = replace_key_epoch(&usable_epochs, &key, &value);
+            assert_eq!(replacement, expected.map(Bytes::from));
+        }
+    }
+}
