@@ -150,6 +150,14 @@ impl Message {
         }
     }
 
+    /// Returns the message of the engine, if this is one.
+    pub(crate) fn get_engine_message(&self) -> Option<&engine::Message> {
+        match self {
+            Self::Engine(message) => Some(message),
+            _ => None,
+        }
+    }
+
     /// Returns the pieces of the frame: the format version, the postcard encoding and the CRC-32 of
     /// both, then the bulk data, which is not copied.
     pub fn to_frame(&self) -> Vec<Bytes> {

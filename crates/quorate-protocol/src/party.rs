@@ -254,7 +254,12 @@ impl Party {
             if let Some(action) = self.forwarded_actions.pop_front() {
                 return Some(action);
             }
-            let mut action = self.outbox.poll_action()?;
+            let action = self.outbox.poll_action()?;
+            let offers = &mut self.components.resources.engine.offers;
+            let Some(mut action) = offers.convert_action(&mut self.outbox, self.party, action)
+            else {
+                continue;
+            };
             if let Action::Send {
                 receivers,
                 message,

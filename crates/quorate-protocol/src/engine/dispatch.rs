@@ -3,11 +3,14 @@
 use bytes::Bytes;
 use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 
+use super::chunked::{Downloads, Head};
 use super::dealt::{Decision, PoolBody, SegmentPool};
 use super::job::Job;
+use super::message::ChunkControl;
 use super::mode::ModeEvent;
 use super::progress::Progress;
 use super::resources::JobContext;
+use super::scheduler::Scheduler;
 use super::task::Output;
 use super::{Body, Engine, Message, PieceKind, TaskOutput, list_snapshot_names};
 use crate::action::Delivery;
@@ -24,6 +27,10 @@ impl Engine {
         self.early_messages.expire_messages(now);
         resources.catch_up.expire_requests(context);
         resources.mask_recovery.expire_requests(context);
+        self.offers.expire_offers(context);
+        (resources.downloads).handle_tick(context, |context, head| {
+            is_payload_obsolete(context, &self.scheduler, head)
+        });
         for job in (self.open_jobs).advance_pools(&mut resources.extend_context(context)) {
             self.dispatch_early_messages(context, PlanDigest(job.0));
         }
@@ -40,6 +47,7 @@ impl Engine {
     pub(crate) fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
         (self.resources.catch_up).cancel_requests(|_, sources| sources.contains(peer));
         (self.resources.mask_recovery).cancel_requests(|_, sources| sources.contains(peer));
+        self.resources.downloads.handle_link_reset(context, peer);
         (self.resources.faults).send_report(context, PartySet::from_iter([peer]));
         let plans = self.scheduler.list_active_plans();
         self.send_progress(context, PartySet::from_iter([peer]), &plans);
@@ -162,6 +170,29 @@ impl Engine {
                 return self.resources.faults.set_report(sender, report);
             }
             Message::Latencies(row) => return self.resources.latencies.set_row(sender, row),
+            Message::Offer {
+                plan,
+                attempt,
+                body,
+                offer,
+            } => {
+                let head = Head {
+                    sender,
+                    plan,
+                    attempt,
+                    body,
+                };
+                return match is_payload_obsolete(context, &self.scheduler, &head) {
+                    true => Downloads::decline_offer(context, &head, &offer),
+                    false => (self.resources.downloads).accept_offer(context, head, offer),
+                };
+            }
+            Message::Chunks(id, ChunkControl::Unavailable) => {
+                return (self.resources.downloads).remove_source(context.now, id, sender);
+            }
+            Message::Chunks(id, control) => {
+                return (self.offers).apply_control(context.outbox, (id, sender), control);
+            }
             Message::Job {
                 plan,
                 attempt,
@@ -170,6 +201,20 @@ impl Engine {
             } => (plan, attempt, body, payload),
         };
         match (body, self.scheduler.get_job(plan)) {
+            (Body::Chunk(id, index), _) => {
+                let downloads = &mut self.resources.downloads;
+                if let Some((head, payload)) =
+                    downloads.add_chunk(context, sender, (id, index), payload)
+                {
+                    let message = Message::Job {
+                        plan: head.plan,
+                        attempt: head.attempt,
+                        body: head.body,
+                        payload,
+                    };
+                    self.handle_message(context, head.sender, message);
+                }
+            }
             (Body::Pool(body), _) => {
                 self.handle_pool_message(context, (JobDigest(plan.0), sender), body, payload)
             }
@@ -278,5 +323,18 @@ impl Engine {
                 }
             });
         }
+    }
+}
+
+/// Returns whether `head` answers a request that its job would not repeat. The sender of any other
+/// payload withdraws it.
+fn is_payload_obsolete(context: &Context, scheduler: &Scheduler, head: &Head) -> bool {
+    let job = scheduler.get_job(head.plan);
+    match head.body {
+        Body::Snapshot => !job.is_some_and(|job| job.needs_snapshot(context)),
+        Body::Piece(header, PieceKind::Value) => {
+            !job.is_some_and(|job| job.needs_value(head.attempt, header.layer))
+        }
+        _ => false,
     }
 }

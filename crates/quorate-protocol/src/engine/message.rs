@@ -41,6 +41,51 @@ pub enum Message {
     Latencies(LatencyRow),
     /// The parties whose shares the sender has found wrong.
     FaultReport(PartySet),
+    /// Replaces a [`Self::Job`] whose payload follows in chunks.
+    Offer {
+        /// That of the message.
+        plan: PlanDigest,
+        /// That of the message.
+        attempt: Attempt,
+        /// That of the message.
+        body: Body,
+        /// Describes the payload.
+        offer: Offer,
+    },
+    /// Controls the transfer of an offered payload.
+    Chunks(PayloadId, ChunkControl),
+}
+
+/// Names an offered payload by its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PayloadId(pub(super) Digest);
+
+/// A payload that its sender keeps until the receiver has all chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// The bytes before the first chunk, which may differ between the sources of one payload.
+    pub(super) prefix: Bytes,
+    /// The size of all chunks.
+    pub(super) size_bytes: u64,
+    /// The CRC-32 of all chunks.
+    pub(super) checksum: u32,
+    /// The payload with the lowest value is requested first.
+    pub(super) priority: u64,
+    /// The number of chunks that follow without a request.
+    pub(super) pushed_count: u32,
+}
+
+/// The content of a [`Message::Chunks`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ChunkControl {
+    /// Asks for the chunks with these indices.
+    Request(Vec<u32>),
+    /// Asks the source to drop the chunks that it has queued.
+    Cancel,
+    /// The receiver needs no further chunk.
+    Release,
+    /// The source no longer offers the payload.
+    Unavailable,
 }
 
 impl Message {
@@ -84,6 +129,8 @@ pub enum Body {
     Recovery(RecoveryBody),
     /// Dealing, which belongs to no plan or attempt.
     Pool(PoolBody),
+    /// The payload is the chunk with this index of an offered payload.
+    Chunk(PayloadId, u32),
 }
 
 /// Identifies an opening. Pieces are combined only if their headers are equal.

@@ -6,6 +6,7 @@ mod announcer;
 mod api;
 mod attempt;
 mod certificate;
+mod chunked;
 mod config;
 mod corroboration;
 mod dealt;
@@ -49,6 +50,7 @@ use self::announcer::Announcer;
 pub use self::api::{Assignment, EngineStatistics};
 pub(crate) use self::api::{EngineEvent, OpenJob, RunState, RunStatus};
 pub use self::attempt::{Attempt, EPOCHS_PER_RETRY};
+use self::chunked::Offers;
 pub use self::config::EngineConfig;
 use self::dealt::OpenJobs;
 pub use self::dealt::PoolBody;
@@ -81,6 +83,7 @@ pub struct Engine {
     announcer: Announcer,
     pub(crate) open_jobs: OpenJobs,
     early_messages: EarlyMessages,
+    pub(crate) offers: Offers,
     stored_jobs: StoredJobs,
     /// The plans that this party abandoned before it started.
     abandoned_plans: BTreeSet<PlanDigest>,
@@ -101,6 +104,7 @@ impl Engine {
             announcer: Announcer::default(),
             open_jobs: OpenJobs::default(),
             early_messages: EarlyMessages::default(),
+            offers: Offers::default(),
             stored_jobs: StoredJobs::new(stored),
             abandoned_plans: list_abandoned_plans(stored).collect(),
         }

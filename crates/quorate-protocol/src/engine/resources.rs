@@ -9,6 +9,7 @@ use quorate_types::identity::Identity;
 use quorate_types::ids::{PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 
+use super::chunked::Downloads;
 use super::dealt::MaskChunk;
 use super::faults::FaultLocator;
 use super::memory::MemoryBudget;
@@ -33,6 +34,7 @@ pub(crate) struct Resources {
     pub memory: MemoryBudget,
     pub catch_up: RequestTable<(PlanDigest, CatchUpItem)>,
     pub mask_recovery: RequestTable<(PlanDigest, MaskChunk)>,
+    pub downloads: Downloads,
     pub latencies: LatencyMatrix,
     pub link_load: LinkLoad,
     execution_count: u64,
@@ -82,6 +84,7 @@ impl Resources {
             memory: MemoryBudget::new(&config),
             catch_up: RequestTable::new(party_count, 1, window_bytes),
             mask_recovery: RequestTable::new(party_count, parameters.threshold + 1, window_bytes),
+            downloads: Downloads::new(party_count),
             latencies: LatencyMatrix::new(party_count),
             link_load: LinkLoad::default(),
             execution_count: 0,

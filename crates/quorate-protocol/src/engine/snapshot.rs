@@ -166,14 +166,7 @@ impl CertifiedSnapshot {
         prepared_state: Option<&Checkpoint>,
         is_stored: bool,
     ) -> Option<Self> {
-        let (&version, content) = data.split_first()?;
-        let ((preparation, needs_dealers), content) = match version {
-            PLAIN_FORMAT_VERSION => ((None, false), content),
-            PREPARED_FORMAT_VERSION | KEYED_FORMAT_VERSION => {
-                postcard::take_from_bytes(content).ok()?
-            }
-            _ => return None,
-        };
+        let (version, (preparation, needs_dealers), content) = decode_prefix(data)?;
         let ((certificate, mut snapshot, ids), rest): (
             (Certificate, Snapshot, Vec<VariableId>),
             _,
@@ -208,6 +201,28 @@ impl CertifiedSnapshot {
         Arc::make_mut(&mut self.snapshot).masks = masks;
         Self::new(self.snapshot, self.certificate, randomness)
     }
+}
+
+/// Returns the offset in an encoded snapshot from which it is the same at all parties.
+pub(crate) fn find_certificate_end(data: &[u8]) -> Option<usize> {
+    let (_, rest) = postcard::take_from_bytes::<Certificate>(decode_prefix(data)?.2).ok()?;
+    Some(data.len() - rest.len())
+}
+
+/// [`Snapshot::preparation`] and [`Snapshot::needs_dealers`].
+type PreparationFields = (Option<PreparationId>, bool);
+
+/// Returns the format version of an encoded snapshot, the fields after it, and the remaining bytes.
+fn decode_prefix(data: &[u8]) -> Option<(u8, PreparationFields, &[u8])> {
+    let (&version, content) = data.split_first()?;
+    let (fields, content) = match version {
+        PLAIN_FORMAT_VERSION => ((None, false), content),
+        PREPARED_FORMAT_VERSION | KEYED_FORMAT_VERSION => {
+            postcard::take_from_bytes(content).ok()?
+        }
+        _ => return None,
+    };
+    Some((version, fields, content))
 }
 
 fn encode_snapshot(snapshot: &Snapshot, certificate: &Certificate, is_head_only: bool) -> Bytes {

@@ -90,6 +90,12 @@ pub(crate) const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(1200);
 /// The delay after a round in which every peer was asked in vain. It doubles with each round.
 pub(crate) const FETCH_RETRY_DELAYS: RangeInclusive<Duration> =
     Duration::from_millis(250)..=Duration::from_secs(4);
+/// A chunked transfer ends after this long without a request or a chunk.
+pub(crate) const CHUNKED_TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same at the sender, while the receiver is unresponsive. A new offer continues the transfer.
+pub(crate) const ABSENT_RECEIVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A receiver keeps the chunks of a payload for at least this long after its last offer has ended.
+pub(crate) const WITHDRAWN_OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// While the link is reserved, a request lasts until no chunk has arrived for this long.
 pub(crate) const RESERVED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a client's upload may still be in flight before the party fetches the blob itself.

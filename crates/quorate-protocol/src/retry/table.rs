@@ -93,21 +93,45 @@ impl<Key: Ord> RequestTable<Key> {
             self.cancel_requests(|other, _| *other == key);
         }
         let sources = self.choose_sources(context, holders)?;
+        (self.insert_request(context.now, key, size_bytes, sources)).is_repeated = is_repeated;
+        Some(sources)
+    }
+
+    /// Registers that `sources` send `key` without a request, whatever their windows allow.
+    pub(crate) fn record_request(
+        &mut self,
+        now: Timestamp,
+        key: Key,
+        size_bytes: usize,
+        sources: PartySet,
+    ) {
+        if !self.requests.contains_key(&key) {
+            self.insert_request(now, key, size_bytes, sources);
+        }
+    }
+
+    /// `key` must not be requested yet.
+    fn insert_request(
+        &mut self,
+        now: Timestamp,
+        key: Key,
+        size_bytes: usize,
+        sources: PartySet,
+    ) -> &mut Request {
         let mut request = Request {
             size_bytes,
             pending: BTreeMap::new(),
             pieces: BTreeMap::new(),
-            sent_at: context.now,
-            is_repeated,
+            sent_at: now,
+            is_repeated: false,
         };
         for source in sources.iter() {
             let window = &mut self.sources[source.to_index()].window;
-            let start = window.start_request(context.now, request.get_counted_bytes());
+            let start = window.start_request(now, request.get_counted_bytes());
             request.pending.insert(source, start);
         }
-        self.requests.insert(key, request);
-        self.requested_at = context.now;
-        Some(sources)
+        self.requested_at = now;
+        self.requests.entry(key).or_insert(request)
     }
 
     /// Adds the piece that `sender` has computed as one of `sources`. Returns all pieces if it was

@@ -1,5 +1,7 @@
 //! Requests past a stated limit are refused, and the cluster keeps working.
 
+mod large_payloads;
+
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::limits::{MAX_ACTIVE_JOB_COUNT, MAX_BUNDLE_BYTES, MAX_TRANSFER_BYTES};

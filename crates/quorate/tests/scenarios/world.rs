@@ -19,6 +19,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// The one-way latency of every link.
 pub const LATENCY: Duration = TICK_INTERVAL;
+/// A larger message between parties is dropped, as by the transport at its higher limit.
+pub const MAX_MESSAGE_BYTES: usize = 9 << 20;
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 
 pub struct Node {
@@ -137,6 +139,9 @@ impl World {
         handle(party, now);
         while let Some(action) = party.poll_action() {
             match action {
+                Action::Send { message, .. }
+                    if message.to_frame().iter().map(Bytes::len).sum::<usize>()
+                        > MAX_MESSAGE_BYTES => {}
                 Action::Send {
                     receivers, message, ..
                 } => {

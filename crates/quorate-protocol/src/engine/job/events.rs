@@ -72,7 +72,10 @@ impl Job {
         payload: Bytes,
     ) {
         match body {
-            Body::Snapshot => self.verify_snapshot(context, SnapshotSource::Peer(sender), payload),
+            Body::Snapshot => {
+                self.state.is_verifying_snapshot = true;
+                self.verify_snapshot(context, SnapshotSource::Peer(sender), payload)
+            }
             Body::RequestSnapshot { has_preparation } => {
                 self.state.commit.queue_peer(sender, has_preparation)
             }
@@ -97,6 +100,9 @@ impl Job {
         attempt: Attempt,
         output: JobOutput,
     ) {
+        if matches!(output, JobOutput::Snapshot(SnapshotSource::Peer(_), _)) {
+            self.state.is_verifying_snapshot = false;
+        }
         match output {
             _ if self.state.outcome.get_failure().is_some() => {}
             JobOutput::Recovery(output) => {
@@ -291,11 +297,12 @@ impl Job {
             Some(target) if target.is_result => u32::MAX,
             target => target.map_or(0, |target| target.layer),
         };
+        let is_verifying = self.state.is_verifying_snapshot;
         let (job, run, ..) = self.state.borrow_components(context);
         if sources.is_empty() {
             let key = (job.channel.plan, CatchUpItem::Snapshot);
             (context.engine.catch_up).cancel_requests(|&other, _| other == key);
-        } else {
+        } else if !is_verifying {
             let has_preparation =
                 (run.iter()).any(|run| run.source.get_omittable_state().is_some());
             let body = Body::RequestSnapshot { has_preparation };

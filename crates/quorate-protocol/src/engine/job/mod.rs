@@ -31,7 +31,7 @@ use super::mode::RandomnessMode;
 use super::progress::Progress;
 use super::resources::JobContext;
 use super::snapshot::Snapshot;
-use super::{Assignment, RunState, RunStatus};
+use super::{Assignment, Attempt, RunState, RunStatus};
 use crate::context::Context;
 use crate::preparation::AttemptState;
 
@@ -93,6 +93,22 @@ impl Job {
         let run = self.state.phase.get_run();
         self.state.is_admitted
             && run.is_some_and(|run| layer.wrapping_sub(run.get_opened_count()) <= 1)
+    }
+
+    /// Returns whether a responsive peer has a snapshot that this party lacks.
+    pub(crate) fn needs_snapshot(&self, context: &Context) -> bool {
+        !self.state.is_verifying_snapshot
+            && !(self.mode.find_snapshot_sources(context, &self.state)).is_empty()
+    }
+
+    /// Returns whether the job is in `attempt`, and lacks the value of `layer`.
+    pub(crate) fn needs_value(&self, attempt: Attempt, layer: u32) -> bool {
+        let run = self.state.phase.get_run();
+        attempt == self.state.attempt
+            && run.is_some_and(|run| {
+                layer >= run.get_opened_count()
+                    && run.openings.get_layers().get_value(layer).is_none()
+            })
     }
 
     /// Returns the size of the retained pieces, values and corrections.

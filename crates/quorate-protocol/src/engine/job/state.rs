@@ -50,6 +50,8 @@ pub(crate) struct JobState {
     pub outcome: OutcomeAgreement,
     /// Whether the job fits the memory budget and may compute.
     pub is_admitted: bool,
+    /// Whether a task verifies a peer's snapshot, so that no further copy is needed.
+    pub is_verifying_snapshot: bool,
     /// The latest usable preparation of the job.
     pub grant: Option<PreparationGrant>,
     /// For a preparation, the due job that waits for it.
@@ -113,6 +115,7 @@ impl JobState {
             commit: Commit::new(assignment.randomness.create_slots()),
             outcome: OutcomeAgreement::default(),
             is_admitted: false,
+            is_verifying_snapshot: false,
             grant: None,
             dependent: None,
             rank_per_layer: layer_rank_us * u64::from(mode.interleaves_jobs),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use super::entry::{Entry, Part};
@@ -229,8 +229,10 @@ impl CorrectionExchange {
                 }
             }
         }
+        // A request would make a dealer whose correction is arriving in chunks deal it again.
+        let active_dealers = (context.engine.downloads).find_sources(PlanDigest(pool.job.0));
         for (request, dealers) in requests {
-            let receivers = dealers & context.responsive_peers;
+            let receivers = (dealers & context.responsive_peers) - active_dealers;
             pool.send_control(context, receivers, request);
         }
     }
