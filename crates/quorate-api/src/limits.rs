@@ -26,6 +26,8 @@ pub const MAX_UPLOADED_BYTES: u64 = 64 * MAX_BUNDLE_BYTES;
 pub const MIN_CHARGED_UPLOAD_BYTES: u64 = 1 << 20;
 /// The most amendments that start with one occurrence. A further one starts with the next.
 pub const MAX_AMENDMENT_COUNT: u32 = 15;
+/// The most successful amendment requests for one occurrence, repetitions included.
+pub const MAX_AMENDMENT_REQUEST_COUNT: u32 = 16_384;
 /// The most restatements of one occurrence. Each lets the correcting bank choose rows to be reported.
 pub const MAX_RESTATEMENT_COUNT: u32 = 4;
 /// The most jobs that are collecting inputs or running.

@@ -86,4 +86,7 @@ pub enum Refusal {
     /// Another bank corrects its input.
     #[error("job {0} is a restatement, to which only the correcting bank submits")]
     NotCorrectingBank(JobId),
+    /// The series was cancelled.
+    #[error("series {0} has ended, and its ID cannot be reused")]
+    SeriesEnded(JobId),
 }

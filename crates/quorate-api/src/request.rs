@@ -19,7 +19,7 @@ use crate::job_filter::JobFilter;
 use crate::job_id::JobId;
 use crate::plan::{InputRecord, JobFailure, Participation, Plan};
 use crate::refusal::Refusal;
-use crate::specification::Definition;
+use crate::specification::{Definition, JobInstance};
 use crate::statement::Signatures;
 use crate::transfer::{TransferRange, TransferStatus};
 use crate::write_error::WriteError;
@@ -67,7 +67,8 @@ pub enum RequestBody {
     /// Uploads a range of a bundle. Answered with `Transfer`, and again whenever the status changes.
     Transfer(Box<TransferRange>),
     /// Proposes a value for one register of the client's own slot, and waits for its decision.
-    /// Answered with `InputSaved` or `Superseded`, preceded by `InputMissing` if the party lacks the input.
+    /// Answered with `InputSaved`, `Superseded` or `WrongTime`, preceded by `InputMissing` if the party
+    /// lacks the input.
     CommitInput {
         /// The job.
         job: JobId,
@@ -95,15 +96,26 @@ pub enum RequestBody {
         /// Waits until the occurrence can no longer be amended.
         requires_final: bool,
     },
-    /// Proposes an amendment whose content 2t+1 parties have stored. Answered with the `Definition` that
-    /// its first occurrence then has, or with `Superseded` if that can no longer be amended.
-    AmendSeries(Box<AmendmentProposal>),
+    /// Proposes a value for one register in the chain of an occurrence, and waits for its decision.
+    /// Answered with `Done` if the value has won, and otherwise with `Superseded`.
+    AmendSeries {
+        /// The occurrence.
+        job: JobId,
+        /// [`AmendmentRegister::position`].
+        position: u32,
+        /// The value.
+        request: Box<AmendmentRequest>,
+    },
     /// Like `StoreContent`, with only the digest of the counterparty list. Answered with `ListNeeded`
     /// unless the party has stored that list recently, or with `Busy` while another client uploads it.
     OfferList(
         Digest,
         #[serde(deserialize_with = "deserialize_blobs")] Vec<Bytes>,
     ),
+    /// Answered with the first undecided `AmendmentRegister` of a series.
+    GetAmendmentRegister(JobId),
+    /// Answered with `Time`, also below quorum.
+    GetTime,
 }
 
 impl RequestBody {
@@ -176,6 +188,30 @@ pub enum ResponseBody {
     ListNeeded,
     /// The party does not hold the input; another response follows when it does.
     InputMissing,
+    /// The register that the next amendment of a series must win.
+    AmendmentRegister(Box<AmendmentRegister>),
+    /// The party's wall time, if other parties' clocks have supported it.
+    Time(Option<Timestamp>),
+    /// The party does not propose the input, because its time does not fit the party's.
+    WrongTime,
+}
+
+/// An undecided register in the amendment chain of an occurrence. All earlier ones of the series are decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AmendmentRegister {
+    /// The occurrence, with the definition that the earlier registers give it.
+    pub job: JobInstance,
+    /// The zero-based position in the chain.
+    pub position: u32,
+}
+
+/// What a creator proposes for an [`AmendmentRegister`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AmendmentRequest {
+    /// A random value that distinguishes the request from earlier ones.
+    pub nonce: u64,
+    /// An amendment whose content 2t+1 parties have stored, or `None` to confirm the definition.
+    pub amendment: Option<AmendmentProposal>,
 }
 
 /// An amendment of a series, as its register decides it.

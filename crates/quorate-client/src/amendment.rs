@@ -6,22 +6,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
-use quorate_api::refusal::Refusal;
-use quorate_api::request::{AmendmentProposal, RequestBody, ResponseBody};
-use quorate_api::specification::{Definition, JobInstance, get_table_id};
+use quorate_api::request::{
+    AmendmentProposal, AmendmentRegister, AmendmentRequest, RequestBody, ResponseBody,
+};
+use quorate_api::specification::{Definition, JobInstance, Specification, get_table_id};
 use quorate_circuit::Program;
 use quorate_files::{CounterpartyList, MemoryColumn};
+use quorate_types::ids::PartyId;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use serde::Deserialize;
 
+use self::changes::AmendedJob;
 use crate::client::Client;
 use crate::creation::await_completion;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
-use crate::job::{Job, accept_occurrence, download_job, read_schedule};
+use crate::job::{Job, download_job};
 use crate::options::split_names;
 
 /// The options of `quorate job amend`. The series keeps what they omit.
@@ -67,6 +73,8 @@ pub enum ListSource {
     Rows(CounterpartyList),
 }
 
+/// Returns once a request has won a register, also if the series has these options. An earlier call that
+/// timed out has proposed for that register or for a decided one, so it cannot take effect later.
 pub(crate) async fn amend_series<E: Environment>(
     client: &Client<E>,
     id: &JobId,
@@ -74,111 +82,126 @@ pub(crate) async fn amend_series<E: Environment>(
     list: Option<ListSource>,
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
-    let (_, mut instance) = read_schedule(client, id, true, deadline).await?;
-    if instance.definition.signer != client.member {
-        return Err(Refusal::NotCreator(id.clone()).into());
-    }
-    let mut occurrence = (instance
-        .occurrence
-        .filter(|_| id.get_occurrence().is_none()))
-    .ok_or_else(|| Refusal::NotSeries(id.clone()))?;
-    occurrence +=
-        u32::from(instance.get_amendment_deadline() <= Some(client.environment.get_wall_time()));
     let changes = Arc::new((options, list));
+    let mut prepared: Option<(Job, AmendedJob)> = None;
     loop {
-        instance.occurrence = Some(occurrence);
-        let current = read_latest_amendment(client, instance.clone(), deadline).await?;
-        let (roster, policy, creator) =
-            (client.roster.clone(), client.policy.clone(), client.member);
-        let (changes, job) = (changes.clone(), current.clone());
-        let build = move || (changes.0).apply_to(&roster, &policy, &job, changes.1.as_ref());
-        let changes::AmendedJob {
-            mut specification,
-            program,
-            counterparties,
-            blobs,
-        } = client.environment.run_blocking(build).await?;
-        let old = &current.instance.definition.value;
-        if specification == old.specification {
-            return Ok(current);
-        }
-        specification.origin = old.specification.build_next_origin(occurrence);
-        let created_at = old.created_at;
-        instance.definition = Signed::new(
-            &client.identity,
-            creator,
-            Definition {
+        let (party, register) = read_register(client, id, deadline).await?;
+        let AmendmentRegister {
+            job: mut instance,
+            position,
+        } = register;
+        // Without a new definition the work is not repeated, so that a short period leaves time to propose.
+        let (current, amended) = match prepared.take() {
+            Some(pair) if pair.0.instance.definition == instance.definition => pair,
+            _ => {
+                let current = download_job(client, party, instance.clone(), deadline).await?;
+                let amended = prepare_amendment(client, &changes, &current, deadline).await?;
+                (current, amended)
+            }
+        };
+        let mut amendment = None;
+        if let Some(occurrence) = instance.occurrence
+            && let old = &instance.definition.value
+            && amended.specification != old.specification
+        {
+            let specification = Specification {
+                origin: old.specification.build_next_origin(occurrence),
+                ..amended.specification.clone()
+            };
+            let created_at = old.created_at;
+            let definition = Definition {
                 specification,
                 created_at,
-            },
-        );
-        await_completion(
-            client,
-            "storing the job's content",
-            RequestBody::StoreContent(blobs),
-            deadline,
-        )
-        .await?;
-        match propose_amendment(client, &instance, &program, deadline).await? {
-            Some(decided) if decided == instance.definition => {
-                let (instance, program) = (Arc::new(instance), Arc::new(program));
-                return Ok(Job {
-                    instance,
-                    program,
-                    counterparties,
-                    ..current
-                });
-            }
-            Some(_) => {}
-            None => occurrence += 1,
+            };
+            instance.definition = Signed::new(&client.identity, client.member, definition);
+            amendment = Some(AmendmentProposal {
+                definition: instance.definition.clone(),
+                tables: list_tables(&amended.program),
+            });
         }
+        if propose_amendment(client, (instance.get_id(), position), amendment, deadline).await? {
+            return Ok(Job {
+                instance: Arc::new(instance),
+                program: Arc::new(amended.program),
+                counterparties: amended.counterparties,
+                ..current
+            });
+        }
+        prepared = Some((current, amended));
     }
 }
 
-/// Returns the occurrence `instance` under every amendment that has succeeded.
-async fn read_latest_amendment<E: Environment>(
+/// Returns the latest register that a quorum names, and a party that knows its definition.
+async fn read_register<E: Environment>(
     client: &Client<E>,
-    instance: JobInstance,
+    id: &JobId,
     deadline: Timestamp,
-) -> Result<Job, ClientError> {
-    let request = RequestBody::GetOccurrence {
-        job: instance.get_id(),
-        requires_final: false,
-    };
+) -> Result<(PartyId, AmendmentRegister), ClientError> {
+    let request = RequestBody::GetAmendmentRegister(id.clone());
     let mut exchange = Exchange::start_request(client, "reading the series", request, deadline);
-    let answers = exchange
-        .collect_quorum(|_, answer| accept_occurrence(client, &instance, answer))
-        .await?;
-    let (party, latest) = (answers.into_iter().rev())
-        .max_by_key(|(_, instance)| instance.get_specification().get_amendment_number())
-        .ok_or_else(|| exchange.build_timeout_error())?;
-    download_job(client, party, latest, deadline).await
-}
-
-/// Returns the definition that the occurrence then has, or `None` if it can no longer be amended.
-async fn propose_amendment<E: Environment>(
-    client: &Client<E>,
-    instance: &JobInstance,
-    program: &Program,
-    deadline: Timestamp,
-) -> Result<Option<Signed<Definition>>, ClientError> {
-    let tables = match program {
-        Program::ReportSet(set) => set
-            .reports
-            .iter()
-            .map(|report| get_table_id(report))
-            .collect(),
-        _ => Vec::new(),
+    let is_valid = |job: &JobInstance| {
+        job.definition.signer == client.member
+            && job.get_specification().id == *id
+            && job.definition.verify_signature(&client.roster).is_ok()
     };
-    let definition = instance.definition.clone();
-    let request = RequestBody::AmendSeries(Box::new(AmendmentProposal { definition, tables }));
-    let mut answers = Exchange::start_request(client, "amending the series", request, deadline)
+    let answers = exchange
         .collect_quorum(|_, answer| match answer {
-            ResponseBody::Superseded => Some(None),
-            answer => accept_occurrence(client, instance, answer).map(Some),
+            ResponseBody::AmendmentRegister(register) if is_valid(&register.job) => Some(*register),
+            _ => None,
         })
         .await?;
-    Ok(answers
-        .pop()
-        .and_then(|(_, decided)| Some(decided?.definition)))
+    (answers.into_iter().rev())
+        .max_by_key(|(_, register)| (register.job.occurrence, register.position))
+        .ok_or_else(|| exchange.build_timeout_error())
+}
+
+/// Applies `changes` to `current`, and stores the content at a quorum if the result differs.
+async fn prepare_amendment<E: Environment>(
+    client: &Client<E>,
+    changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
+    current: &Job,
+    deadline: Timestamp,
+) -> Result<AmendedJob, ClientError> {
+    let (roster, policy) = (client.roster.clone(), client.policy.clone());
+    let (changes, job) = (changes.clone(), current.clone());
+    let build = move || (changes.0).apply_to(&roster, &policy, &job, changes.1.as_ref());
+    let amended = client.environment.run_blocking(build).await?;
+    if amended.specification != *current.instance.get_specification() {
+        let request = RequestBody::StoreContent(amended.blobs.clone());
+        await_completion(client, "storing the job's content", request, deadline).await?;
+    }
+    Ok(amended)
+}
+
+fn list_tables(program: &Program) -> Vec<ContentId> {
+    match program {
+        Program::ReportSet(set) => {
+            Vec::from_iter(set.reports.iter().map(|report| get_table_id(report)))
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Returns whether a quorum knows that the request has won the register at `position` of `job`.
+async fn propose_amendment<E: Environment>(
+    client: &Client<E>,
+    (job, position): (JobId, u32),
+    amendment: Option<AmendmentProposal>,
+    deadline: Timestamp,
+) -> Result<bool, ClientError> {
+    let nonce = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();
+    let request = Box::new(AmendmentRequest { nonce, amendment });
+    let request = RequestBody::AmendSeries {
+        job,
+        position,
+        request,
+    };
+    let answers = Exchange::start_request(client, "amending the series", request, deadline)
+        .collect_quorum(|_, answer| match answer {
+            ResponseBody::Done => Some(true),
+            ResponseBody::Superseded => Some(false),
+            _ => None,
+        })
+        .await?;
+    Ok(answers.into_iter().all(|(_, has_won)| has_won))
 }

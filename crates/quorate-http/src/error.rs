@@ -65,6 +65,7 @@ impl ErrorCode {
             Refusal::ConflictingJob(_)
             | Refusal::NotOpen(_)
             | Refusal::NotSeries(_)
+            | Refusal::SeriesEnded(_)
             | Refusal::NotRestatable(_)
             | Refusal::RestatementWindow(..)
             | Refusal::TooManyRestatements(_)

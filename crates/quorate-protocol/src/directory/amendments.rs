@@ -1,21 +1,30 @@
 //! Decides which definition each occurrence of a series has.
 //!
-//! An occurrence has a chain of registers. Each decides an amendment or the end of the chain, and the
-//! occurrence has the last amendment, or else the definition of its predecessor. No party proposes an
-//! input or a closing before the chain has ended, so all of them belong to one definition.
+//! An occurrence has a chain of registers. Each decides an amendment, a confirmation or the end of the
+//! chain, and the occurrence has the last amendment, or else the definition of its predecessor. No party
+//! proposes an input or a closing before the chain has ended, so all of them belong to one definition.
 
 use std::collections::BTreeSet;
 
 use quorate_api::job_id::JobId;
-use quorate_api::limits::MAX_AMENDMENT_COUNT;
+use quorate_api::limits::{MAX_AMENDMENT_COUNT, MAX_AMENDMENT_REQUEST_COUNT};
 use quorate_api::plan::Closing;
-use quorate_api::request::AmendmentProposal;
+use quorate_api::request::{AmendmentProposal, AmendmentRegister, AmendmentRequest};
 use quorate_api::specification::JobInstance;
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
 
-use super::{Job, JobRegister, JobRegisters, ProposalKind};
+use super::{Directory, Job, JobRegister, JobRegisters, ProposalKind};
 use crate::register::{RegisterKey, Registers};
+
+/// What one register of a chain decides. The first two variants have the encoding of release 0.2.0.
+#[derive(Serialize, Deserialize)]
+enum ChainValue {
+    End,
+    Amendment(Box<AmendmentProposal>),
+    Request(Box<AmendmentRequest>),
+}
 
 /// The decided amendment registers of one occurrence.
 pub(super) struct AmendmentChain {
@@ -52,16 +61,59 @@ pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> 
         has_ended: instance.get_amendment_deadline().is_none()
             || get_decision(JobRegister::Closing).is_some_and(has_no_suffix),
     };
+    let mut amendment_count = 0;
     while !chain.has_ended
         && let position = chain.position
         && let Some(value) = get_decision(JobRegister::Amendment { position })
-        && let Ok(amendment) = postcard::from_bytes::<Option<_>>(value)
+        && let Ok(value) = postcard::from_bytes(value)
     {
+        let (is_end, amendment) = match value {
+            ChainValue::End => (true, None),
+            ChainValue::Amendment(amendment) => (false, Some(*amendment)),
+            ChainValue::Request(request) => (false, request.amendment),
+        };
+        amendment_count += u32::from(amendment.is_some());
         chain.position += 1;
-        chain.has_ended = amendment.is_none() || chain.position == MAX_AMENDMENT_COUNT;
+        chain.has_ended = is_end
+            || amendment_count == MAX_AMENDMENT_COUNT
+            || chain.position == MAX_AMENDMENT_REQUEST_COUNT;
         chain.last = amendment.or(chain.last);
     }
     chain
+}
+
+impl Directory {
+    /// Returns whether this party knows that the series with the name of `id` has no further occurrence.
+    pub(crate) fn has_series_ended(&self, id: &JobId) -> bool {
+        (self.iter_occurrences(id).next_back())
+            .and_then(|(_, job)| job.get_decided_closing())
+            .is_some_and(Closing::is_end_of_series)
+    }
+
+    /// Returns the value that a register of a chain has if `request` wins it.
+    pub(crate) fn build_chain_value(request: &AmendmentRequest) -> impl Serialize + use<> {
+        ChainValue::Request(Box::new(request.clone()))
+    }
+
+    /// Returns the first register in the chains of `series` that this party does not know to be decided.
+    pub(crate) fn find_amendment_register(&self, series: &JobId) -> Option<AmendmentRegister> {
+        let (id, last) = self.iter_occurrences(series).next_back()?;
+        if self.archive.contains_job(id) {
+            return None;
+        }
+        let mut job = last.instance.clone();
+        loop {
+            let chain = read_amendments(&self.registers, &job);
+            if let Some(amendment) = chain.last {
+                job.definition = amendment.definition;
+            }
+            if !chain.has_ended {
+                let position = chain.position;
+                return Some(AmendmentRegister { job, position });
+            }
+            job.occurrence = Some(job.occurrence?.checked_add(1)?);
+        }
+    }
 }
 
 /// The undecided amendment registers for which this party has proposed the end of the chain.
@@ -129,7 +181,7 @@ impl ChainEnds {
         if has_ended || self.0.contains(&key) {
             return;
         }
-        let value = encode_value(&None::<AmendmentProposal>).into();
+        let value = encode_value(&ChainValue::End).into();
         let result = match kind {
             ProposalKind::Requested => registers.propose_value(key.clone(), value),
             ProposalKind::Default => registers.propose_default(key.clone(), value),

@@ -1,12 +1,14 @@
 //! The requests that amend a series or restate an occurrence.
 
-use quorate_api::limits::MAX_RESTATEMENT_COUNT;
+use quorate_api::job_id::JobId;
+use quorate_api::limits::{MAX_AMENDMENT_REQUEST_COUNT, MAX_RESTATEMENT_COUNT};
 use quorate_api::names::get_bank_names;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{AmendmentProposal, ResponseBody};
-use quorate_api::specification::{Restatement, Specification};
+use quorate_api::request::{AmendmentProposal, AmendmentRegister, AmendmentRequest, ResponseBody};
+use quorate_api::specification::{Definition, Restatement, Specification};
 use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_types::ids::{MemberId, PartyId, encode_value};
+use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
@@ -14,65 +16,111 @@ use crate::context::Context;
 use crate::directory::{Directory, JobRegister, JobRegisters};
 use crate::runs::Resources;
 
-/// Answers once the amendment's register is decided, or the chain of its occurrence has ended.
+/// Returns the definition that `member` has created the series `id` with, once this party knows it.
+fn find_own_series(
+    directory: &Directory,
+    member: MemberId,
+    id: &JobId,
+) -> Result<Option<Signed<Definition>>, Refusal> {
+    let series = id.with_occurrence(None);
+    let Some(ResponseBody::Definition(first)) = read_definition(directory, &series)? else {
+        return Ok(None);
+    };
+    if first.signer != member {
+        return Err(Refusal::NotCreator(series));
+    }
+    if first.value.specification.series.is_none() {
+        return Err(Refusal::NotSeries(series));
+    }
+    Ok(Some(*first))
+}
+
+/// Returns whether this party would propose a value for `register` now.
+fn is_register_open(
+    context: &Context,
+    directory: &Directory,
+    register: &AmendmentRegister,
+) -> bool {
+    directory.is_synced() && register.job.get_amendment_deadline() > Some(context.get_wall_time())
+}
+
+/// Answers once the first undecided amendment register of the series `id` can still be won.
+pub(super) fn read_amendment_register(
+    context: &Context,
+    directory: &Directory,
+    member: MemberId,
+    id: &JobId,
+) -> Outcome {
+    if find_own_series(directory, member, id)?.is_none() {
+        return Ok(None);
+    }
+    if id.get_occurrence().is_some() {
+        return Err(Refusal::NotSeries(id.clone()));
+    }
+    if directory.has_series_ended(id) {
+        return Err(Refusal::SeriesEnded(id.clone()));
+    }
+    Ok((directory.find_amendment_register(id))
+        .filter(|register| is_register_open(context, directory, register))
+        .map(|register| ResponseBody::AmendmentRegister(Box::new(register))))
+}
+
+/// Answers once the register at `position` in the chain of the occurrence `id` is decided, or the chain has ended.
 pub(super) fn amend_series(
     context: &Context,
     resources: &mut Resources,
-    member: MemberId,
-    proposal: &AmendmentProposal,
+    (id, member, position): (&JobId, MemberId, u32),
+    request: &AmendmentRequest,
     is_started: &mut bool,
 ) -> Outcome {
-    let (directory, amended) = (&resources.directory, &proposal.definition);
-    let specification = &amended.value.specification;
-    let Some(ResponseBody::Definition(first)) = read_definition(directory, &specification.id)?
-    else {
+    let directory = &resources.directory;
+    let Some(first) = find_own_series(directory, member, id)? else {
         return Ok(None);
     };
-    if first.signer != member || amended.signer != member {
-        return Err(Refusal::NotCreator(specification.id.clone()));
-    }
-    if first.value.specification.series.is_none() {
-        return Err(Refusal::NotSeries(specification.id.clone()));
-    }
     let build_refusal = || Refusal::InvalidRequest("the amendment is malformed".to_owned());
-    let amendment = (specification.get_amendment())
-        .filter(|amendment| {
-            amendment.first_occurrence > 0 && proposal.tables.len() <= MAX_REPORT_COUNT
-        })
+    let occurrence = (id.get_occurrence())
+        .filter(|_| position < MAX_AMENDMENT_REQUEST_COUNT)
         .ok_or_else(build_refusal)?;
-    let id = specification
-        .id
-        .with_occurrence(Some(amendment.first_occurrence));
-    directory.find_job(&id)?;
-    // An amendment of the predecessor must not be decided after this one.
-    let is_known = directory.is_synced() && directory.find_inherited_definition(&id).is_some();
-    let Some((current, is_final)) = directory.find_instance(&id).filter(|_| is_known) else {
+    let (register, value) = (
+        JobRegister::Amendment { position },
+        Directory::build_chain_value(request),
+    );
+    match directory
+        .get_registers()
+        .get_decision(&id.to_register_key(register))
+    {
+        Some(decided) if *decided == encode_value(&value) => return Ok(Some(ResponseBody::Done)),
+        Some(_) => return Ok(Some(ResponseBody::Superseded)),
+        None if directory.has_series_ended(id) => return Ok(Some(ResponseBody::Superseded)),
+        None => {}
+    }
+    let Some(next) = directory.find_amendment_register(id) else {
         return Ok(None);
     };
-    if current.get_specification().get_amendment_number() >= amendment.number {
-        return Ok(Some(ResponseBody::Definition(Box::new(current.definition))));
-    }
-    if is_final {
+    // No register is proposed before all earlier ones of the series are decided.
+    let order = (next.job.occurrence, next.position).cmp(&(Some(occurrence), position));
+    if order.is_gt() {
         return Ok(Some(ResponseBody::Superseded));
     }
-    if specification.origin
-        != current
-            .get_specification()
-            .build_next_origin(amendment.first_occurrence)
-        || current.get_amendment_deadline() <= Some(context.get_wall_time())
+    if order.is_lt()
+        || !is_register_open(context, directory, &next)
         || std::mem::replace(is_started, true)
     {
         return Ok(None);
     }
-    let roster = directory.get_roster();
-    amended
-        .verify_signature(roster)
-        .map_err(|_| build_refusal())?;
-    first.value.validate_amendment(roster, &amended.value)?;
-    let register = JobRegister::Amendment {
-        position: amendment.position,
-    };
-    resources.propose_value(context, (&id, register), &Some(proposal));
+    if let Some(AmendmentProposal { definition, tables }) = &request.amendment {
+        let roster = directory.get_roster();
+        if definition.signer != member
+            || definition.verify_signature(roster).is_err()
+            || definition.value.specification.origin
+                != next.job.get_specification().build_next_origin(occurrence)
+            || tables.len() > MAX_REPORT_COUNT
+        {
+            return Err(build_refusal());
+        }
+        first.value.validate_amendment(roster, &definition.value)?;
+    }
+    resources.propose_value(context, (id, register), &value);
     Ok(None)
 }
 

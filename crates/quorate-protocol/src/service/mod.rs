@@ -25,7 +25,7 @@ use quorate_types::identity::Identity;
 use quorate_types::ids::{ClientId, Digest, PartyId};
 use quorate_types::roster::Roster;
 
-use self::corrections::amend_series;
+use self::corrections::{amend_series, read_amendment_register};
 use self::held_inputs::AwaitedInputs;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
@@ -170,6 +170,10 @@ impl Service {
                 let jobs = list_jobs(context, resources, runs, filter);
                 return requester.send_response(context, jobs);
             }
+            RequestBody::GetTime => {
+                let time = (!context.wall_clock.is_unconfirmed).then(|| context.get_wall_time());
+                return requester.send_response(context, ResponseBody::Time(time));
+            }
             RequestBody::GetPartyStatus => {
                 let status = get_party_status(context, resources, runs, &self.host);
                 return requester.send_response(context, status);
@@ -178,10 +182,9 @@ impl Service {
                 return requester.send_response(context, ResponseBody::Busy);
             }
             RequestBody::CreateJob(definition) => definition.value.specification.id.clone(),
-            RequestBody::AmendSeries(proposal) => {
-                proposal.definition.value.specification.id.clone()
-            }
             RequestBody::GetOccurrence { job, .. }
+            | RequestBody::AmendSeries { job, .. }
+            | RequestBody::GetAmendmentRegister(job)
             | RequestBody::GetDefinition(job)
             | RequestBody::GetContent(job, _)
             | RequestBody::GetSlot(job)
@@ -283,8 +286,17 @@ impl Service {
             RequestBody::CreateJob(definition) => {
                 create_job(context, resources, runs, member, definition, is_started)
             }
-            RequestBody::AmendSeries(proposal) => {
-                amend_series(context, resources, member, proposal, is_started)
+            RequestBody::AmendSeries {
+                position, request, ..
+            } => amend_series(
+                context,
+                resources,
+                (id, member, *position),
+                request,
+                is_started,
+            ),
+            RequestBody::GetAmendmentRegister(_) => {
+                read_amendment_register(context, &resources.directory, member, id)
             }
             RequestBody::GetOccurrence { requires_final, .. } => {
                 read_occurrence(&resources.directory, id, *requires_final)

@@ -2,12 +2,15 @@
 
 mod floor;
 mod kept_options;
+mod order;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{AmendmentProposal, InputProposal, RequestBody, ResponseBody};
+use quorate_api::request::{
+    AmendmentProposal, AmendmentRequest, InputProposal, RequestBody, ResponseBody,
+};
 use quorate_client::{
     AmendmentOptions, ClientError, Job, JobId, JobOptions, JobState, ListSource, Policy,
     RestatementOptions, format_time,
@@ -364,10 +367,18 @@ async fn parties_refuse_an_amendment_of_another_member_or_of_the_currency() {
             MemberId(member as u16),
             amended.clone(),
         );
-        let request = RequestBody::AmendSeries(Box::new(AmendmentProposal {
+        let amendment = Some(AmendmentProposal {
             definition,
             tables: Vec::new(),
-        }));
+        });
+        let request = RequestBody::AmendSeries {
+            job: parse_id("hourly@2"),
+            position: 0,
+            request: Box::new(AmendmentRequest {
+                nonce: 0,
+                amendment,
+            }),
+        };
         let answer = cluster.send_request(member, request).await;
         assert!(
             matches!(&answer, ResponseBody::Refused(refusal) if refusal.to_string().contains(cause)),
