@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 use rand::seq::IteratorRandom;
 
 use super::Registers;
 use super::log::Cursor;
-use super::message::{Body, PullRequest, PullResponse, take_page};
+use super::message::{Body, PullRequest, PullResponse, take_page, take_unpaged};
+use super::page_streams::PageStreams;
 use super::records::RecordName;
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
-use crate::peers::timeouts::{PULL_INTERVAL, STREAM_TIMEOUT};
+use crate::peers::timeouts::PULL_INTERVAL;
 
 /// Full pages stay off the control connection, where they would delay votes.
 const FULL_PAGE_DELIVERY: Delivery = Delivery::Bulk {
@@ -27,19 +29,32 @@ pub(super) struct CatchUp {
     pub cursors: BTreeMap<PartyId, Cursor>,
     /// The latest request of each peer, until it can be answered.
     pub unanswered_requests: BTreeMap<PartyId, PullRequest>,
-    /// The only peer whose next page is requested at once, and the time of its last page. After
-    /// its log is read, the log digest usually avoids reading those of the others.
-    stream: Option<(PartyId, Timestamp)>,
+    streams: PageStreams,
+    /// This party has every entry that each peer had at this time.
+    read_times: BTreeMap<PartyId, Timestamp>,
     next_pull_at: Timestamp,
 }
 
 impl Registers {
+    /// Returns the latest time at which 2t peers had no entry that this party lacks. Contact with a
+    /// quorum proves nothing of the kind, because catching up can take any time.
+    pub(crate) fn get_caught_up_time(&self) -> Option<Timestamp> {
+        let times = self.catch_up.read_times.values().sorted().rev();
+        times.copied().nth(self.quorums.vote_count - 2)
+    }
+
     pub(super) fn send_pull_request(&self, context: &mut Context, peer: PartyId) {
+        self.request_entries(context, peer, false);
+    }
+
+    fn request_entries(&self, context: &mut Context, peer: PartyId, is_page_requested: bool) {
         let cursor = self.catch_up.cursors.get(&peer);
         let request = PullRequest {
             cursor: cursor.copied().unwrap_or_default(),
             log_digest: self.log.get_digest(),
             first_vote: self.get_next_sync_key(peer),
+            is_page_requested,
+            sent_at: context.now,
         };
         let receivers = PartySet::from_iter([peer]);
         self.send_body(
@@ -51,6 +66,11 @@ impl Registers {
     }
 
     pub(super) fn poll_pull_timer(&mut self, context: &mut Context) {
+        if let Some(peer) =
+            (self.catch_up.streams).poll_timeout(context.now, context.responsive_peers)
+        {
+            self.request_entries(context, peer, true);
+        }
         if self.is_synced() && context.now >= self.catch_up.next_pull_at {
             self.catch_up.next_pull_at = context.now + PULL_INTERVAL;
             if let Some(peer) = context.responsive_peers.iter().choose(&mut self.entropy) {
@@ -70,8 +90,13 @@ impl Registers {
             };
             let is_answerable = match request.first_vote {
                 Some(_) => self.writer.is_recorded(peer, requester),
-                // The log of a recovering party differs from all others, and holds nothing new.
-                None => self.is_source && !is_left_to_peers,
+                // The log of a recovering or lagging party differs from all others, and holds nothing new.
+                // A stream that has begun continues, or two parties could wait for each other.
+                None => {
+                    self.is_source
+                        && !is_left_to_peers
+                        && (request.is_page_requested || !self.catch_up.streams.is_streaming())
+                }
             };
             if !is_answerable {
                 self.catch_up.unanswered_requests.insert(peer, request);
@@ -80,21 +105,26 @@ impl Registers {
             let end = self.log.get_end();
             let is_equal = request.log_digest == self.log.get_digest();
             let start = if is_equal { end } else { request.cursor };
-            let page = take_page(&mut self.log.iter_entries(start).peekable());
-            let next_cursor = page.last().map_or(end, |(_, cursor)| *cursor);
+            let entries = self.log.iter_entries(start);
+            let page = match request.is_page_requested {
+                true => Some(take_page(&mut entries.peekable())),
+                false => take_unpaged(entries),
+            };
+            let next_cursor = (page.as_ref())
+                .map_or(start, |page| page.last().map_or(end, |(_, cursor)| *cursor));
             let has_more_entries = next_cursor != end;
+            let delivery = match has_more_entries && page.is_some() {
+                true => FULL_PAGE_DELIVERY,
+                false => Delivery::Control,
+            };
             let first_vote = request.first_vote.clone().filter(|_| !has_more_entries);
             let response = PullResponse {
                 requester,
                 request,
-                entries: page.into_iter().map(|(entry, _)| entry).collect(),
+                entries: page.into_iter().flatten().map(|(entry, _)| entry).collect(),
                 next_cursor,
                 has_more_entries,
                 vote_page: first_vote.map(|first| self.build_vote_page(first)),
-            };
-            let delivery = match has_more_entries {
-                true => FULL_PAGE_DELIVERY,
-                false => Delivery::Control,
             };
             let receivers = PartySet::from_iter([peer]);
             self.send_body(context, receivers, Body::PullResponse(response), delivery);
@@ -110,26 +140,36 @@ impl Registers {
         if response.requester != self.incarnation {
             return;
         }
+        let (request, has_more_entries) = (response.request, response.has_more_entries);
+        let is_source = (response.vote_page.as_ref()).is_none_or(|page| page.is_source);
         self.learn_entries(response.entries);
-        if let Some((first, page)) = response.request.first_vote.zip(response.vote_page) {
+        if let Some((first, page)) = request.first_vote.zip(response.vote_page) {
             self.handle_vote_page(context, from, &first, page);
         }
-        let cursor = self.catch_up.cursors.entry(from).or_default();
-        if *cursor != response.request.cursor || *cursor == response.next_cursor {
-            return;
+        let catch_up = &mut self.catch_up;
+        if is_source && !has_more_entries {
+            let read_at = catch_up.read_times.entry(from).or_default();
+            *read_at = request.sent_at.max(*read_at);
         }
-        *cursor = response.next_cursor;
-        self.writer.defer_write(RecordName::Cursors);
-        let stream = self.catch_up.stream;
-        let streaming_peer = stream
-            .filter(|(_, last_page_at)| context.now - *last_page_at < STREAM_TIMEOUT)
-            .map(|(peer, _)| peer);
-        if response.has_more_entries && streaming_peer.is_none_or(|peer| peer == from) {
-            self.catch_up.stream = Some((from, context.now));
-            self.send_pull_request(context, from);
-        } else if streaming_peer == Some(from) {
-            self.catch_up.stream = None;
+        let cursor = catch_up.cursors.entry(from).or_default();
+        if *cursor == request.cursor && *cursor != response.next_cursor {
+            *cursor = response.next_cursor;
+            self.writer.defer_write(RecordName::Cursors);
+        }
+        let ends_stream = request.is_page_requested && !has_more_entries;
+        let may_match_digests = ends_stream && catch_up.streams.is_sequential();
+        let page_requested_at = request.is_page_requested.then_some(request.sent_at);
+        let peers = (catch_up.streams).record_answer(
+            context.now,
+            from,
+            page_requested_at,
+            has_more_entries,
+        );
+        if may_match_digests {
             self.send_sync_requests(context);
+        }
+        for peer in peers.iter() {
+            self.request_entries(context, peer, true);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::iter::Peekable;
 
 use bytes::Bytes;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::continuity;
@@ -15,6 +16,9 @@ use super::vote::Vote;
 
 /// A list of votes or entries ends with the item that reaches this size.
 pub(super) const PAGE_BYTES: usize = 256 << 10;
+
+/// The most entries in the answer to a request that may go to all peers, and may be repeated.
+pub(super) const MAX_UNPAGED_BYTES: usize = 16 << 10;
 
 /// A message between the registers of two parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +56,10 @@ pub(super) struct PullRequest {
     pub log_digest: u128,
     /// The first register whose vote is requested.
     pub first_vote: Option<RegisterKey>,
+    /// Otherwise the receiver sends the entries only if they fit into [`MAX_UNPAGED_BYTES`].
+    pub is_page_requested: bool,
+    /// By the sender's monotonic clock.
+    pub sent_at: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +91,16 @@ pub(super) fn take_page<T: Serialize>(items: &mut Peekable<impl Iterator<Item = 
         page.push(item);
     }
     page
+}
+
+/// Returns all of `items` if their encoding fits into [`MAX_UNPAGED_BYTES`].
+pub(super) fn take_unpaged<T: Serialize>(items: impl Iterator<Item = T>) -> Option<Vec<T>> {
+    let mut size_bytes = 0;
+    let check_size = |item: T| {
+        size_bytes += postcard::experimental::serialized_size(&item).ok()?;
+        (size_bytes <= MAX_UNPAGED_BYTES).then_some(item)
+    };
+    items.map(check_size).collect()
 }
 
 /// Splits `items` into pages, none of which is empty.

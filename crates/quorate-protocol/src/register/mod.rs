@@ -12,6 +12,7 @@ mod instance;
 mod key;
 mod log;
 mod message;
+mod page_streams;
 mod quorums;
 mod records;
 mod retirement;

@@ -41,6 +41,9 @@ pub(crate) struct Node {
     pub cut_links: PartySet,
     /// The receivers that the votes of this party reach only through a sync.
     pub vote_cut_links: PartySet,
+    /// The bandwidth of this party's link, which all its messages share, if it is limited.
+    pub bytes_per_ms: Option<u64>,
+    link_idle_at_us: u64,
     outbox: Outbox,
 }
 
@@ -344,6 +347,14 @@ impl Cluster {
             let mut delay_ms = self.rng.random_range(self.latency_ms.clone());
             if self.rng.random_bool(self.fault_probability) {
                 delay_ms += self.rng.random_range(0..3000);
+            }
+            for node in [from, to] {
+                let (node, now_us) = (&mut self.nodes[node], self.now_ms * 1000);
+                if let Some(bytes_per_ms) = node.bytes_per_ms {
+                    node.link_idle_at_us = node.link_idle_at_us.max(now_us)
+                        + encoding.len() as u64 * 1000 / bytes_per_ms;
+                    delay_ms += (node.link_idle_at_us - now_us) / 1000;
+                }
             }
             self.schedule_event(delay_ms, to, Event::Message(from, encoding.to_vec()));
         }

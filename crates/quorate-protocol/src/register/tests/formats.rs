@@ -1,6 +1,7 @@
 //! Snapshots of the wire and disk formats.
 
 use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::time::Timestamp;
 
 use super::cluster::{ABSENT, Cluster, INPUT, build_key};
 use crate::register::incarnation::{Incarnation, VectorEncoding};
@@ -39,6 +40,8 @@ fn message_encodings_are_stable() {
         cursor,
         log_digest: 8,
         first_vote: Some(build_key(5)),
+        is_page_requested: true,
+        sent_at: Timestamp(10),
     };
     let response = PullResponse {
         requester: sender,
@@ -81,8 +84,8 @@ fn message_encodings_are_stable() {
             "0102010900000001036a6f6205030402030405696e70757401",
             "010201090000010101036a6f6206616273656e74",
             "01020001000102000002",
-            "0102010900000306070801036a6f6205",
-            "01020109000004010206070801036a6f62050006070001010000",
+            "0102010900000306070801036a6f6205010a",
+            "01020109000004010206070801036a6f6205010a0006070001010000",
             "010201090000060107"
         ]
     );

@@ -10,4 +10,5 @@ mod randomized;
 mod recovery;
 mod retention;
 mod retirement_model;
+mod slow_link;
 mod voting;

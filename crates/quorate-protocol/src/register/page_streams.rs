@@ -1,0 +1,119 @@
+//! Selects the peers that send full pages of their logs, so that duplicates do not fill a slow link.
+//!
+//! One peer streams its log at first, because afterwards the log digest usually avoids reading the
+//! others. Each stream that ends quickly allows one more in parallel.
+
+use std::collections::BTreeMap;
+
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::Timestamp;
+
+use crate::peers::timeouts::STREAM_TIMEOUT;
+use crate::retry::{Backoff, DelayRange};
+
+const PAGE_TIMEOUTS: DelayRange =
+    std::time::Duration::from_secs(1)..=STREAM_TIMEOUT.saturating_mul(16);
+
+#[derive(Default)]
+pub(super) struct PageStreams {
+    /// The peers whose last answer left entries unread.
+    unread_peers: PartySet,
+    /// When each outstanding page was requested.
+    requests: BTreeMap<PartyId, Timestamp>,
+    /// The number of streams that may run beside the first.
+    parallel_count: usize,
+    /// It never shrinks during one catch-up, so a slow link carries only a few duplicates.
+    backoff: Backoff,
+    /// When a further peer is asked, unless a page arrives first.
+    timeout_at: Timestamp,
+}
+
+impl PageStreams {
+    pub(super) fn is_streaming(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Returns whether only one stream may run.
+    pub(super) fn is_sequential(&self) -> bool {
+        self.parallel_count == 0
+    }
+
+    /// Records an answer of `peer`, with the time of its request if that asked for a page. Returns
+    /// the peers to request a page from.
+    pub(super) fn record_answer(
+        &mut self,
+        now: Timestamp,
+        peer: PartyId,
+        page_requested_at: Option<Timestamp>,
+        has_more_entries: bool,
+    ) -> PartySet {
+        self.unread_peers = self.unread_peers.without_party(peer);
+        if has_more_entries {
+            self.unread_peers.insert(peer);
+        }
+        let mut peers = PartySet::default();
+        if let Some(requested_at) = page_requested_at
+            && self.requests.get(&peer) == Some(&requested_at)
+        {
+            self.requests.remove(&peer);
+            // The first page to arrive continues, and the requests that timeouts have added end.
+            while self.requests.len() > self.parallel_count {
+                self.requests.pop_last();
+            }
+            if has_more_entries {
+                peers.insert(peer);
+                self.add_request(now, peer);
+            } else if now - requested_at < *PAGE_TIMEOUTS.start() {
+                self.parallel_count += 1;
+            }
+        }
+        while self.requests.len() <= self.parallel_count
+            && let Some(peer) = (self.unread_peers - self.get_requested_peers())
+                .iter()
+                .next()
+        {
+            peers.insert(peer);
+            self.add_request(now, peer);
+        }
+        if self.requests.is_empty() {
+            *self = Self::default();
+        }
+        peers
+    }
+
+    /// Returns a further peer to request a page from, if no page has arrived in time or none can.
+    pub(super) fn poll_timeout(
+        &mut self,
+        now: Timestamp,
+        responsive_peers: PartySet,
+    ) -> Option<PartyId> {
+        let requested_peers = self.get_requested_peers();
+        let is_expired = now >= self.timeout_at;
+        if requested_peers.is_empty()
+            || !(is_expired || (requested_peers & responsive_peers).is_empty())
+        {
+            return None;
+        }
+        let other_peers = responsive_peers - requested_peers;
+        let peer = ((other_peers & self.unread_peers).iter().next())
+            .or(other_peers.iter().next())
+            .or(responsive_peers
+                .iter()
+                .min_by_key(|peer| self.requests.get(peer)))?;
+        if is_expired {
+            self.backoff.record_failure(PAGE_TIMEOUTS);
+            self.parallel_count = 0;
+        }
+        self.add_request(now, peer);
+        Some(peer)
+    }
+
+    fn add_request(&mut self, now: Timestamp, peer: PartyId) {
+        self.requests.insert(peer, now);
+        self.timeout_at = now + self.backoff.get_delay(PAGE_TIMEOUTS);
+    }
+
+    fn get_requested_peers(&self) -> PartySet {
+        self.requests.keys().copied().collect()
+    }
+}
