@@ -59,8 +59,9 @@ impl Content {
         }
     }
 
-    /// Reverts [`Self::retain_private_blob`], and pins the blob until `now`.
+    /// Reverts [`Self::retain_private_blob`], and pins the blob only until `now`.
     pub(crate) fn release_private_blob(&mut self, now: Timestamp, digest: Digest) {
+        self.unpin_blob(digest);
         self.pin_blob(digest, now);
         self.missing_private_blobs.remove(&digest);
         if let Some(entry) = self.entries.get_mut(&digest) {
@@ -76,31 +77,43 @@ impl Content {
         }
     }
 
-    /// Leaves the lifetime of a referenced blob to its references.
+    /// Leaves the lifetime of a referenced input blob to its references.
     pub(crate) fn unpin_blob(&mut self, digest: Digest) {
         if let Some(entry) = self.entries.get_mut(&digest) {
             entry.pinned_until = Timestamp::default();
+            entry.is_input = true;
         }
     }
 
-    /// Keeps every unreferenced blob until the sweep horizon passes `pinned_until`.
+    /// Keeps every unreferenced blob that may be an undecided upload until the sweep horizon passes `pinned_until`.
     pub(crate) fn pin_unreferenced(&mut self, pinned_until: Timestamp) {
         for entry in self.entries.values_mut() {
-            if entry.reference_count == 0 {
+            if entry.reference_count == 0 && !entry.is_input {
                 entry.pinned_until = entry.pinned_until.max(pinned_until);
             }
         }
     }
 
-    /// Deletes the unreferenced blobs whose pin ends before `horizon`.
-    pub(crate) fn sweep_blobs(&mut self, context: &mut Context, horizon: Timestamp) {
+    /// Deletes the unreferenced blobs whose pin ends before `horizon`. With `has_unknown_references`, a job
+    /// may need any program, table or list, so only inputs are deleted.
+    pub(crate) fn sweep_blobs(
+        &mut self,
+        context: &mut Context,
+        horizon: Timestamp,
+        has_unknown_references: bool,
+    ) {
+        self.sweep_pins(context, horizon);
         self.sweep_candidates.retain(|digest| {
             let entry = self.entries.get(digest);
             let Some(entry) = entry.filter(|entry| entry.reference_count == 0 && !entry.is_private)
             else {
                 return false;
             };
-            if entry.pinned_until >= horizon || entry.unwritten_data.is_some() || entry.is_reading {
+            if entry.pinned_until >= horizon
+                || entry.unwritten_data.is_some()
+                || entry.is_reading
+                || (has_unknown_references && !entry.is_input)
+            {
                 return true;
             }
             if entry.file != FileState::Absent {

@@ -10,6 +10,7 @@ mod fetcher;
 mod lane;
 mod lifetime;
 mod message;
+mod pins;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -81,6 +82,8 @@ struct Entry {
     pinned_until: Timestamp,
     /// Whether the blob is kept without being fetched, because no peer has it.
     is_private: bool,
+    /// Whether a job has referenced the blob as an input, so that it is no program, table or list.
+    is_input: bool,
     file: FileState,
     unwritten_data: Option<Bytes>,
     is_reading: bool,
@@ -93,6 +96,8 @@ pub struct Content {
     entries: BTreeMap<Digest, Entry>,
     /// Includes every entry that is neither referenced nor private.
     sweep_candidates: BTreeSet<Digest>,
+    /// The end of each pin that has a record.
+    durable_pins: BTreeMap<Digest, Timestamp>,
     /// The private blobs that are not durable.
     missing_private_blobs: BTreeSet<Digest>,
     file_check: FileCheck,
@@ -124,7 +129,8 @@ impl Content {
             }
             _ => None,
         });
-        Self {
+        let mut content = Self {
+            durable_pins: BTreeMap::new(),
             sweep_candidates: entries.clone().map(|(digest, _)| digest).collect(),
             file_check: FileCheck::new(stored, entries.clone().map(|(digest, _)| digest)),
             entries: entries.collect(),
@@ -144,7 +150,9 @@ impl Content {
                 DiskCondition::Damaged => now + RECOVERY_DURATION,
             },
             events: VecDeque::new(),
-        }
+        };
+        content.restore_pins(stored);
+        content
     }
 
     /// Takes the oldest event.

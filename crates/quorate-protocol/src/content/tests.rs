@@ -395,7 +395,7 @@ fn a_sweep_keeps_referenced_and_pinned_blobs_and_unrequested_data_is_dropped() {
         });
     }
     harness.content.add_reference(blobs[0].0, harness.now);
-    harness.run_event(|content, context| content.sweep_blobs(context, Timestamp(20)));
+    harness.run_event(|content, context| content.sweep_blobs(context, Timestamp(20), false));
     harness.deliver_message(
         PartyId(1),
         Message::Data((blobs[3].0.digest, 0), blobs[3].1.clone()),

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
 use quorate_types::ids::{Digest, PlanDigest};
 use quorate_types::time::Timestamp;
@@ -27,12 +26,9 @@ impl Directory {
     ) -> Option<(ArchiveEntry, Bytes)> {
         let (plan, ended_at) = (job.get_plan()?, job.get_end_time()?);
         let reports = Vec::from_iter(self.iter_reports(&job.get_id()));
-        // Only the program tells whether the job has reports.
-        let is_program_known = job.get_program().is_some()
-            || matches!(job.get_failure(), Some(JobFailure::Execution(_)));
         let report_count = job.get_report_set().map_or(0, |set| set.reports.len());
         let ended_count = reports.iter().filter(|report| report.has_ended()).count();
-        if !is_program_known || ended_count != report_count {
+        if !job.is_program_known() || ended_count != report_count {
             return None;
         }
         let public_blobs = (job.instance.get_specification().iter_content())
@@ -65,6 +61,11 @@ impl Directory {
         }
     }
 
+    /// Returns whether every archive entry has decoded. One that has not may need any blob or key.
+    pub(super) fn is_archive_indexed(&self) -> bool {
+        !self.archive.has_unknown_entry
+    }
+
     /// Applies the encoded entry `data` of the job `id`, and releases its inputs.
     pub(super) fn insert_archived_job(
         &mut self,
@@ -74,6 +75,7 @@ impl Directory {
         data: Bytes,
     ) {
         let Some(entry) = self.archive.insert_job(id, data) else {
+            self.archive.has_unknown_entry = true;
             return tracing::error!(job = %id, "an archive entry does not decode");
         };
         for blob in entry.iter_blobs() {

@@ -221,6 +221,12 @@ impl Job {
         Some(self.program.as_ref()?.0.clone())
     }
 
+    /// Returns whether the program is decoded, or is known never to run. Only it tells whether the job
+    /// has reports, and so which tables and results belong to the job.
+    pub(super) fn is_program_known(&self) -> bool {
+        self.program.is_some() || matches!(self.failure, Some(JobFailure::Execution(_)))
+    }
+
     /// Returns the program if it is known and a plan may need dealers.
     pub(crate) fn get_prepared_program(&self) -> Option<&PreparedProgram> {
         self.program.as_ref()?.1.as_ref()
@@ -347,7 +353,10 @@ impl Job {
         }
     }
 
-    pub(super) fn release_blobs(self, context: &mut Context, content: &mut Content) {
+    pub(super) fn release_blobs(mut self, context: &mut Context, content: &mut Content) {
+        if self.report.is_none() {
+            self.release_inputs(context, content);
+        }
         for digest in self.referenced_blobs {
             content.remove_reference(context, digest);
         }

@@ -89,8 +89,7 @@ impl Directory {
         }
         // An archive entry that is not indexed, and an undecided closing, may name any epoch.
         if !epochs.is_empty()
-            && (registers.iter_voted_keys().any(is_closing_register)
-                || registers.iter_archive_entries().count() != self.archive.get_job_count())
+            && (registers.iter_voted_keys().any(is_closing_register) || !self.is_archive_indexed())
         {
             epochs.clear();
         }

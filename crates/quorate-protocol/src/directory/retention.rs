@@ -1,11 +1,11 @@
 //! Deletes jobs, blobs and keys that are no longer needed.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
 use quorate_api::plan::Closing;
+use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_types::ids::{PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use super::announcements::{
     Announcement, Announcements, MAX_ANNOUNCED_ITEM_COUNT, MAX_SCANNED_JOB_COUNT, SCAN_INTERVAL,
 };
-use super::{Directory, Job, JobRegisters};
+use super::{Directory, GROUP_PREFIX, Job, JobId, JobRegister, JobRegisters};
 use crate::action::Delivery;
 use crate::content::Content;
 use crate::context::Context;
 use crate::peers::ClockOffset;
+use crate::register::RegisterKey;
 use crate::storage::{BlobName, StoredState};
 
 /// How long a party must have been part of a quorum before it deletes anything, and how long a blob
@@ -121,30 +122,39 @@ impl Retention {
         }
     }
 
-    /// On the first call, returns the checkpoints that were on disk at start and belong to no job.
-    /// `list_plans` returns the plans that a checkpoint can belong to.
+    /// Returns the checkpoints that were on disk at start and belong to no job, once this party knows
+    /// every plan that can have one. `list_plans` returns the plans that a checkpoint can belong to.
     pub(crate) fn take_orphaned_plans(
         &mut self,
         directory: &Directory,
         list_plans: fn(PlanDigest) -> [PlanDigest; 2],
     ) -> Vec<PlanDigest> {
-        let mut names = std::mem::take(&mut self.stored_plans);
-        let plans = LazyCell::new(|| {
-            BTreeSet::from_iter(
-                directory
-                    .jobs
-                    .values()
-                    .filter_map(|job| Some(job.get_plan()?.digest)),
-            )
-        });
+        if self.stored_plans.is_empty()
+            || directory.registers.get_caught_up_time().is_none()
+            || directory.iter_open_jobs().any(|(_, job)| job.is_closing())
+            || !directory.is_archive_indexed()
+        {
+            return Vec::new();
+        }
+        let mut plans = BTreeSet::new();
+        for job in directory.jobs.values() {
+            // Without its program, a job may be a set with any number of reports.
+            let report_count = MAX_REPORT_COUNT as u8 * u8::from(job.get_program().is_none());
+            if let Some(plan) = job.get_plan() {
+                let reports = (0..report_count).map(Some).chain([None]);
+                plans.extend(reports.map(|report| plan.digest.derive_report(report)));
+            }
+        }
         let has_job =
             |plan| plans.contains(&plan) || directory.archive.find_result_owner(plan).is_some();
+        let mut names = std::mem::take(&mut self.stored_plans);
         names.retain(|&name| !list_plans(name).into_iter().any(has_job));
         names
     }
 
     /// An uploaded bundle is pinned until the deadline of its job. The horizon stays before the
     /// deadline of every job without a plan, so a storage receipt holds until the plan is decided.
+    /// It also stays before the time up to which this party has read a quorum's decisions.
     pub(crate) fn sweep_blobs(
         &mut self,
         context: &mut Context,
@@ -152,9 +162,15 @@ impl Retention {
         content: &mut Content,
         cutoff: Timestamp,
     ) {
-        let cutoff = context.wall_clock.offset.to_wall_time(cutoff);
+        let Some(caught_up_at) = directory.registers.get_caught_up_time() else {
+            return;
+        };
+        let cutoff = context
+            .wall_clock
+            .offset
+            .to_wall_time(cutoff.min(caught_up_at));
         let deadlines = (directory.iter_open_jobs()).map(|(_, job)| job.instance.get_deadline());
-        // Pins are not durable: a blob from before the start may belong to any open job.
+        // The pins of bundles are not durable: a blob from before the start may belong to any open job.
         if !std::mem::replace(&mut self.has_pinned_stored_blobs, true) {
             content.pin_unreferenced(
                 deadlines
@@ -162,7 +178,8 @@ impl Retention {
                     .fold(context.get_wall_time(), Timestamp::max),
             );
         }
-        content.sweep_blobs(context, deadlines.fold(cutoff, Timestamp::min));
+        let horizon = deadlines.fold(cutoff, Timestamp::min);
+        content.sweep_blobs(context, horizon, has_unknown_references(directory));
     }
 
     /// Returns the register group and the tombstone of each job that is due for deletion.
@@ -218,6 +235,24 @@ impl Retention {
                 || context.now >= job.get_end_time()? + retention);
         is_expired.then_some(plan.closing)
     }
+}
+
+/// Returns whether a job may need a program, a table or a list that has no reference yet.
+fn has_unknown_references(directory: &Directory) -> bool {
+    let is_definition = |key: &RegisterKey| {
+        let register = JobRegister::from_index(key.index);
+        key.group.starts_with(GROUP_PREFIX)
+            && matches!(
+                register,
+                JobRegister::Definition | JobRegister::Amendment { .. }
+            )
+    };
+    // An archive entry names the tables of its job.
+    let lacks_program =
+        |(id, job): (&JobId, &Job)| !job.is_program_known() && !directory.archive.contains_job(id);
+    directory.jobs.iter().any(lacks_program)
+        || directory.registers.iter_voted_keys().any(is_definition)
+        || !directory.is_archive_indexed()
 }
 
 #[cfg(test)]

@@ -169,7 +169,11 @@ impl Uploads {
                     OfferOutcome::Upload => Ok(Some(ResponseBody::ListNeeded)),
                     OfferOutcome::Wait => Ok(Some(ResponseBody::Busy)),
                     OfferOutcome::Skip => {
-                        content.pin_blob(list, context.get_wall_time() + CREATION_PIN_DURATION);
+                        content.pin_blob_durably(
+                            context,
+                            list,
+                            context.get_wall_time() + CREATION_PIN_DURATION,
+                        );
                         self.verify_content(context, requester, blobs)
                     }
                 }
@@ -257,6 +261,9 @@ impl Uploads {
         let mut remaining_blobs = BTreeSet::new();
         for (digest, data) in upload.blobs {
             content.store_blob_with_priority(context, digest, data, upload.pinned_until, priority);
+            if matches!(upload.uploader, Uploader::Client(_)) {
+                content.pin_blob_durably(context, digest, upload.pinned_until);
+            }
             remaining_blobs.insert(digest);
         }
         self.unwritten.push(UnwrittenUpload {

@@ -4,6 +4,7 @@
 
 mod amendments;
 mod archive;
+mod blob_retention;
 mod cluster;
 mod completeness;
 mod creation;

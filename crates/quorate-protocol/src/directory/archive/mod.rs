@@ -23,6 +23,8 @@ pub(crate) struct Archive {
     /// By the prefix of a plan digest.
     jobs_by_result: BTreeMap<u64, JobId>,
     job_counts_by_epoch: BTreeMap<u64, usize>,
+    /// Whether an entry was left out, because it does not decode.
+    pub(super) has_unknown_entry: bool,
 }
 
 impl Archive {

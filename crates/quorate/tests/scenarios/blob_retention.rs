@@ -1,0 +1,105 @@
+//! A party deletes no blob because it is unaware of the job that needs it.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use quorate_api::request::RequestBody;
+use quorate_client::JobOptions;
+use quorate_protocol::storage::BlobName;
+use quorate_types::ids::Digest;
+
+use crate::amendments::{REPORTS, format_rows, submit_input};
+use crate::cluster::{Cluster, build_parameters, sleep_seconds};
+use crate::packet_filter::has_job_register;
+
+/// Covers the minute before a party's first deletion, and the minute after a blob's last use.
+const DELETION_SECONDS: u64 = 130;
+const CREATION_PIN_SECONDS: u64 = 3600;
+const DESK: usize = 4;
+
+fn list_blobs(cluster: &Cluster, index: usize) -> BTreeSet<BlobName> {
+    cluster.lock_world().nodes[index]
+        .blobs
+        .keys()
+        .copied()
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn set_keeps_its_results_and_tables_while_its_program_is_unavailable() {
+    let cluster = &Cluster::start_default().await;
+    let mut options = JobOptions {
+        top: Some(3),
+        reports: Some(REPORTS.to_owned()),
+        ..JobOptions::default()
+    };
+    let list = options.parse_list("list", b"counterparty_id,parent\nC1,P\nC2,P\nC3,Q\nC4,R\n");
+    let parameters = options.build_report("set".parse().unwrap(), list.unwrap());
+    let job = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    for bank in 0..4 {
+        submit_input(cluster, &job, bank, 1).await.unwrap();
+    }
+    let expected_rows = format_rows(cluster, "set", Some("parents")).await;
+    sleep_seconds(2).await;
+
+    let name = BlobName::Content(job.instance.get_specification().program.digest);
+    cluster.stop_parties(0..4);
+    let programs = [0, 1, 2, 3].map(|index| cluster.lock_world().nodes[index].blobs.remove(&name));
+    let expected_blobs = list_blobs(cluster, 0);
+    cluster.start_parties(0..4);
+    sleep_seconds(DELETION_SECONDS).await;
+    assert_eq!(list_blobs(cluster, 0), expected_blobs);
+
+    cluster.stop_parties(0..4);
+    (cluster.lock_world().nodes[0].blobs).insert(name, programs[0].clone().unwrap());
+    cluster.start_parties(0..4);
+    assert_eq!(
+        format_rows(cluster, "set", Some("parents")).await,
+        expected_rows
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploaded_content_is_kept_for_an_hour_across_a_restart() {
+    let cluster = &Cluster::start_default().await;
+    let count_records = || cluster.lock_world().nodes[0].stored.records.len();
+    let (data, initial_record_count) = (Bytes::from_static(b"program"), count_records());
+    let name = BlobName::Content(Digest::from_bytes(&data));
+    cluster
+        .send_request(DESK, RequestBody::StoreContent(vec![data]))
+        .await;
+    cluster.stop_parties([0]);
+    cluster.start_parties([0]);
+    sleep_seconds(CREATION_PIN_SECONDS - 10).await;
+    assert_eq!(list_blobs(cluster, 0), [name].into());
+    sleep_seconds(DELETION_SECONDS).await;
+    assert_eq!(list_blobs(cluster, 0), [].into());
+    // The only new record is that of the retired key epochs.
+    assert_eq!(count_records(), initial_record_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn party_that_cannot_catch_up_keeps_the_content_of_a_job_that_it_does_not_know() {
+    let cluster = &Cluster::start_default().await;
+    let parameters = build_parameters("daily");
+    let hold_back_job = async {
+        // Party 3 stores the content, and gets no request for the job.
+        let ignore_proposal = async {
+            while cluster.count_blobs()[3] == 0 {
+                tokio::time::sleep(crate::world::LATENCY / 2).await;
+            }
+            cluster.lock_world().nodes[3].ignores_clients = true;
+        };
+        let (job, ()) = tokio::join!(cluster.create_job(&parameters), ignore_proposal);
+        job.unwrap();
+        let expected_blobs = list_blobs(cluster, 3);
+        sleep_seconds(CREATION_PIN_SECONDS + DELETION_SECONDS).await;
+        assert_eq!(list_blobs(cluster, 3), expected_blobs);
+    };
+    cluster
+        .run_with_drops(
+            |_, receiver, message| receiver == 3 && has_job_register(message, "daily"),
+            hold_back_job,
+        )
+        .await;
+}
