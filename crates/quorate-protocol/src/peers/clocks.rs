@@ -11,7 +11,7 @@ use quorate_types::time::Timestamp;
 const AGREEMENT_TOLERANCE: Duration = Duration::from_secs(2);
 /// A larger difference from the wall time is an error of a clock, and a larger change is a step.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(5);
-/// An error is reported after it has lasted this long. Delayed heartbeats cause shorter ones.
+/// An error is reported after it has lasted this long. A step of all clocks causes shorter ones.
 const REPORT_DELAY: Duration = Duration::from_secs(1);
 
 /// The reading of a wall clock minus this process's monotonic time, in microseconds.
@@ -32,6 +32,24 @@ impl ClockOffset {
     /// Returns whether more than skew and latency separate the two offsets.
     pub(crate) fn differs_from(self, other: Self) -> bool {
         self.get_distance(other) > MAX_CLOCK_ERROR
+    }
+
+    /// Returns the estimate of a peer's clock after a heartbeat, which gives this offset and was in
+    /// transit for at most `max_transit_time`. A late heartbeat understates the offset, so the
+    /// `previous` estimate, or else the host's clock, changes only as far as the heartbeat proves.
+    pub(super) fn estimate_peer_offset(
+        self,
+        max_transit_time: Option<Duration>,
+        previous: Option<Self>,
+        host_offset: Self,
+    ) -> Option<Self> {
+        let Some(time) = max_transit_time else {
+            let may_be_late =
+                self < host_offset && self.get_distance(host_offset) > AGREEMENT_TOLERANCE;
+            return (!may_be_late).then_some(self);
+        };
+        let max_offset = Self(self.0.saturating_add_unsigned(time.as_micros() as u64));
+        Some(previous.unwrap_or(host_offset).clamp(self, max_offset))
     }
 
     fn get_distance(self, other: Self) -> Duration {

@@ -31,8 +31,10 @@ const MIN_RELAY_GAIN_MS: u32 = 20;
 pub struct LinkReport {
     party: PartyId,
     time: Timestamp,
-    /// The reading of the host's wall clock.
-    wall_time: Timestamp,
+    /// The wall clock of the host of `party` when the heartbeat is sent, as far as the sender knows it.
+    wall_time: Option<Timestamp>,
+    /// In the sender's own report, a time that the receiver's monotonic clock has passed by then.
+    receiver_time: Option<Timestamp>,
     heard_parties: PartySet,
     /// The parties that `party` finds unresponsive or slow, which may include itself.
     suspects: PartySet,
@@ -49,8 +51,8 @@ struct Peer {
     recent_until: Timestamp,
     /// The latest report and the local time of its arrival.
     report: Option<(LinkReport, Timestamp)>,
-    /// The offset of the peer's wall clock according to that report.
-    clock_offset: ClockOffset,
+    /// The offset of the peer's wall clock, if its reports have bounded it.
+    clock_offset: Option<ClockOffset>,
     /// Since when every path to the peer has led through other parties.
     indirect_since: Option<Timestamp>,
     round_trip_ms: Option<u16>,
@@ -75,6 +77,7 @@ pub(crate) struct Router {
     /// A change of the suspects advances at most one heartbeat per interval.
     next_early_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
+    started_at: Timestamp,
 }
 
 /// What every component may read about the links, as of the last tick.
@@ -146,6 +149,7 @@ impl Router {
             next_heartbeat_at: now,
             next_early_heartbeat_at: now,
             last_event_at: now,
+            started_at: now,
         }
     }
 
@@ -189,7 +193,7 @@ impl Router {
     pub(crate) fn list_clock_offsets(&self, now: Timestamp) -> Vec<(PartyId, ClockOffset)> {
         (PartySet::with_all(self.peers.len()).iter())
             .filter(|&party| self.get_report(now, party).is_some())
-            .map(|party| (party, self.peers[party.to_index()].clock_offset))
+            .filter_map(|party| Some((party, self.peers[party.to_index()].clock_offset?)))
             .collect()
     }
 
@@ -281,6 +285,10 @@ impl Router {
     ) {
         let heard_parties = self.get_heard_parties(now);
         let was_frozen = self.is_recent(now, self.party, self.view.resumed_at);
+        // A time outside this range is that of an earlier process.
+        let max_transit_time = (reports.first().and_then(|report| report.receiver_time))
+            .filter(|time| (self.started_at..=now).contains(time))
+            .map(|time| now - time);
         for mut report in (reports.iter().copied()).filter(|report| report.party != self.party) {
             let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
                 continue;
@@ -302,7 +310,13 @@ impl Router {
             });
             if report.party == sender || (is_newer && !heard_parties.contains(report.party)) {
                 peer.report = Some((report, now));
-                peer.clock_offset = ClockOffset::new(now, report.wall_time);
+                peer.clock_offset = report.wall_time.and_then(|time| {
+                    ClockOffset::new(now, time).estimate_peer_offset(
+                        max_transit_time,
+                        peer.clock_offset,
+                        self.clock_offset,
+                    )
+                });
             }
         }
     }
@@ -328,7 +342,10 @@ impl Router {
         let own_report = LinkReport {
             party: self.party,
             time: now,
-            wall_time: self.clock_offset.to_wall_time(now),
+            wall_time: Some(self.clock_offset.to_wall_time(now)),
+            receiver_time: (self.peers[receiver.to_index()].report)
+                .filter(|&(_, received_at)| self.is_recent(now, receiver, received_at))
+                .map(|(report, received_at)| report.time + (now - received_at)),
             heard_parties,
             suspects: self.suspects,
             round_trip_ms: None,
@@ -346,8 +363,11 @@ impl Router {
             .filter(|report| {
                 !(direct_parties.contains(report.party) && report.heard_parties.contains(receiver))
             })
-            .map(|report| LinkReport {
-                round_trip_ms: self.peers[report.party.to_index()].round_trip_ms,
+            .map(|report| (report, &self.peers[report.party.to_index()]))
+            .map(|(report, peer)| LinkReport {
+                wall_time: peer.clock_offset.map(|offset| offset.to_wall_time(now)),
+                receiver_time: None,
+                round_trip_ms: peer.round_trip_ms,
                 ..report
             });
         std::iter::once(own_report).chain(other_reports).collect()
@@ -512,5 +532,7 @@ impl Router {
     }
 }
 
+#[cfg(test)]
+mod clock_tests;
 #[cfg(test)]
 mod tests;
