@@ -1,5 +1,6 @@
 """Exact conversion between numbers and the integers of a program: 12.50 with 2 places is 1250."""
 
+from collections.abc import Sequence
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any, TypeAlias
@@ -22,16 +23,13 @@ _FLOAT_LIMIT = 1e15
 
 def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray[np.int64]:
     """Returns `values * 10**decimal_places`. It never rounds, and its errors quote no value."""
-    require_positional(name, values)
-    array = np.asarray(values)
-    _require_all(name, ~np.ma.getmaskarray(np.asanyarray(values)), "is masked")
+    array = _convert_array(name, values)
     factor = 10**decimal_places
     if array.dtype.kind in "biu":
         limit = _INTEGER_LIMIT // factor
         _require_all(name, (array < limit) & (array > -limit), "is out of range")
         return np.asarray(array.astype(np.int64) * factor)
     if array.dtype.kind == "f":
-        array = array.astype(np.float64)
         _require_all(name, np.isfinite(array), "is missing or not finite")
         _require_all(
             name, abs(array) < _FLOAT_LIMIT / factor, "is a float that needs over 15 digits"
@@ -45,8 +43,9 @@ def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray
 
 def scale_constant(values: Numbers) -> tuple[npt.NDArray[np.int64], int]:
     """Returns the integers of `values` with the fewest decimal places that are exact."""
-    decimal_places = min(_count_decimal_places(np.asarray(values)), MAX_DECIMAL_PLACES)
-    return scale_values("the constant", values, decimal_places), decimal_places
+    array = _convert_array("the constant", values)
+    decimal_places = min(_count_decimal_places(array), MAX_DECIMAL_PLACES)
+    return scale_values("the constant", array, decimal_places), decimal_places
 
 
 def unscale_value(value: int, decimal_places: int) -> int | Decimal:
@@ -62,11 +61,40 @@ def unscale_values(values: npt.NDArray[np.int64], decimal_places: int) -> npt.ND
     return np.array(elements, dtype=object).reshape(values.shape)
 
 
+def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
+    """Returns `values` as an array in which every float has 64 bits and its own shortest decimal.
+
+    NumPy would drop the masks of nested arrays and widen their floats, so each is converted alone.
+    """
+    require_positional(name, values)
+    if hasattr(values, "columns") and len(values.columns) > 0:
+        return _convert_array(name, [values[label] for label in values.columns]).T
+    if isinstance(values, Sequence) and not isinstance(values, str | bytes):
+        return np.asarray(
+            [
+                item if type(item) in (int, float, Decimal) else _convert_array(name, item)[()]
+                for item in values
+            ]
+        )
+    if np.ma.is_masked(values):
+        raise InvalidInputError(f"an element of {name} is masked")
+    array = np.asarray(values)
+    if array.dtype.kind != "f" or array.dtype.itemsize == 8:
+        return array
+    return np.array([_convert_float(item) for item in array.flat]).reshape(array.shape)
+
+
+def _convert_float(value: np.floating[Any]) -> float | Decimal:
+    """Returns a float or a `Decimal` with the shortest decimal of `value`."""
+    if value.itemsize < 8:
+        return float(np.format_float_scientific(value))
+    return float(value) if float(value) == value else Decimal(np.format_float_scientific(value))
+
+
 def _count_decimal_places(array: npt.NDArray[Any]) -> int:
     if array.dtype.kind == "f":
-        floats = array.astype(np.float64)
         for count in range(MAX_DECIMAL_PLACES):
-            if (np.rint(floats * 10**count) / 10**count == floats).all():
+            if (np.rint(array * 10**count) / 10**count == array).all():
                 return count
         return MAX_DECIMAL_PLACES
     elements = array.flat if array.dtype.kind == "O" else ()
@@ -75,8 +103,9 @@ def _count_decimal_places(array: npt.NDArray[Any]) -> int:
 
 
 def _scale_element(name: str, index: int, element: object, decimal_places: int) -> int:
-    if isinstance(element, float | np.floating | np.integer):
-        return int(scale_values(name, element, decimal_places))
+    is_number = isinstance(element, float | np.floating | np.integer)
+    if is_number and not isinstance(element, np.timedelta64):
+        return int(scale_values(name, np.asarray(element), decimal_places))
     cause = "is not a finite number"
     if isinstance(element, int) or (isinstance(element, Decimal) and element.is_finite()):
         scaled = Fraction(element) * 10**decimal_places

@@ -1,5 +1,5 @@
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import TypeAlias, final
 
 from quorate._tables import CounterpartyTable, ExposureTable, File
@@ -7,12 +7,16 @@ from quorate._tables import CounterpartyTable, ExposureTable, File
 _Path: TypeAlias = str | os.PathLike[str]
 _Outputs: TypeAlias = list[tuple[str, list[int], int, bytes]]
 
-__all__ = ["VERSION", "Builder", "Client", "Program", "matches_column", "stop_runtime"]
+__all__ = ["VERSION", "Builder", "Cells", "Client", "Program", "matches_column", "stop_runtime"]
 
 VERSION: str
 
 def stop_runtime() -> None: ...
 def matches_column(heading: str, name: str) -> bool: ...
+
+@final
+class Cells:
+    def __new__(cls, cells: Iterable[tuple[str, int]]) -> Cells: ...
 
 @final
 class Builder:

@@ -1,17 +1,17 @@
 """Turns Python's table types into the cells that the Rust parsers validate."""
 
-import numbers
 import os
-from collections.abc import Iterable, Mapping
-from decimal import Decimal
+from collections.abc import Iterable, Iterator, Mapping, Sized
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
 
 from quorate import _native
+from quorate._cells import convert_amount, convert_cell, convert_id, iter_values
 from quorate._labels import get_axes, require_positional_rows
 from quorate.errors import InvalidInputError
+from quorate.records import Counterparty
 
 
 class DataFrame(Protocol):
@@ -24,21 +24,21 @@ class DataFrame(Protocol):
 
 
 File: TypeAlias = str | os.PathLike[str] | bytes
-Counterparties: TypeAlias = File | DataFrame | Mapping[Any, str] | Iterable[str]
+Counterparties: TypeAlias = (
+    File | DataFrame | Mapping[Any, str] | Iterable[str] | Iterable[Counterparty]
+)
 Exposures: TypeAlias = (
     File | DataFrame | Mapping[Any, Any] | Iterable[tuple[Any, Any]] | npt.NDArray[Any]
 )
-# The text of each cell, and whether it is the digits of a number.
-Cells: TypeAlias = list[tuple[str, bool]]
-CounterpartyTable: TypeAlias = File | list[tuple[str, str, str | None]] | list[tuple[str, Cells]]
-ExposureTable: TypeAlias = File | tuple[list[str] | None, Cells] | list[tuple[str, Cells]]
-Columns: TypeAlias = list[tuple[str, list[Any]]]
+CounterpartyTable: TypeAlias = File | list[tuple[str, _native.Cells]]
+ExposureTable: TypeAlias = CounterpartyTable | tuple[_native.Cells | None, _native.Cells]
+Columns: TypeAlias = list[tuple[str, Iterable[Any]]]
 
 _ID_COLUMN = "counterparty_id"
 
 
 def convert_counterparties(table: Any) -> CounterpartyTable:
-    """Returns a path or a file's content unchanged, and any other table as rows."""
+    """Returns a path or a file's content unchanged, and any other list with all its columns."""
     if isinstance(table, str | os.PathLike | bytes):
         return table
     if isinstance(table, set | frozenset):
@@ -46,35 +46,20 @@ def convert_counterparties(table: Any) -> CounterpartyTable:
     if _is_series(table):
         table = _convert_list_series(table)
     if hasattr(table, "columns"):
-        columns = _list_columns(table)
-        ids = _find_column(columns, _ID_COLUMN)
-        names = _find_column(columns, "name", [None] * len(ids))
-        group_ids = _find_column(columns, "group_id", [None] * len(ids))
-        rows = list(zip(ids, names, group_ids, strict=True))
-    elif hasattr(table, "items"):
-        rows = [(key, name, None) for key, name in table.items()]
-    else:
-        rows = [(key, None, None) for key in table]
-    return [
-        (
-            _format_id(key),
-            "" if _is_missing(name) else str(name),
-            None if _is_missing(group_id) else _format_id(group_id),
-        )
-        for key, name, group_id in rows
+        return _convert_columns(_list_columns(table))
+    rows = [
+        (*row, None)
+        if hasattr(table, "items")
+        else row
+        if isinstance(row, Counterparty)
+        else (row, None, None)
+        for row in _iter_rows(table)
     ]
-
-
-def convert_set_list(table: Any) -> CounterpartyTable:
-    """Returns a path or a file's content unchanged, and any other list with all its columns."""
-    if isinstance(table, str | os.PathLike | bytes):
-        return table
-    if hasattr(table, "columns"):
-        columns = _list_columns(table)
-    else:
-        rows: Any = convert_counterparties(table)
-        columns = [(_ID_COLUMN, [row[0] for row in rows]), ("name", [row[1] for row in rows])]
-    return [(heading, list(map(_format_cell, cells))) for heading, cells in columns]
+    return [
+        (_ID_COLUMN, _native.Cells(convert_id(row[0]) for row in rows)),
+        ("name", _native.Cells(convert_cell(row[1]) for row in rows)),
+        ("group_id", _native.Cells(convert_cell(row[2]) for row in rows)),
+    ][: 3 if any(row[2] is not None for row in rows) else 2]
 
 
 def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
@@ -82,7 +67,7 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
     if isinstance(table, str | os.PathLike | bytes):
         return table
     if isinstance(table, np.ndarray) and table.ndim == 1:
-        return None, [_format_amount(amount) for amount in table.tolist()]
+        return None, _native.Cells(map(convert_amount, table))
     if _is_series(table) and table.index.nlevels > 1:
         table = table.to_frame("exposure")
     elif _is_series(table) and _may_be_row_numbers(table.index):
@@ -90,15 +75,21 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
             "the Series is ambiguous: its unnamed integer index may be row numbers; "
             f'if it holds the IDs, pass series.rename_axis("{_ID_COLUMN}")'
         )
+    elif _is_series(table):
+        ids = _native.Cells(map(convert_id, iter_values(table.index)))
+        return ids, _native.Cells(map(convert_amount, iter_values(table)))
     if hasattr(table, "columns"):
         columns = _list_columns(table)
         if not has_own_headings:
             _find_column(columns, "exposure")
-        return [(heading, list(map(_format_cell, cells))) for heading, cells in columns]
-    rows = list(table.items() if hasattr(table, "items") else table)
-    if not all(isinstance(row, tuple | list) and len(row) == 2 for row in rows):
-        raise InvalidInputError("expected pairs of a counterparty ID and an amount")
-    return [_format_id(key) for key, _ in rows], [_format_amount(amount) for _, amount in rows]
+        return _convert_columns(columns)
+    keys, amounts = [], []
+    for row in _iter_rows(table):
+        if not isinstance(row, tuple | list) or len(row) != 2:
+            raise InvalidInputError("expected pairs of a counterparty ID and an amount")
+        keys.append(row[0])
+        amounts.append(row[1])
+    return _native.Cells(map(convert_id, keys)), _native.Cells(map(convert_amount, amounts))
 
 
 def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
@@ -106,13 +97,37 @@ def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
     if _is_series(table):
         if not table.index.is_unique:
             raise InvalidInputError("the Series has a label twice")
-        return dict(table.items())
+        return dict(zip(table.index, iter_values(table), strict=True))
     other_columns = [
         label for label in table.columns if not any(_has_name(label, name) for name in names)
     ]
     require_positional_rows(table, other_columns)
     columns = _list_columns(table)
-    return {name: _find_column(columns, name) for name in names}
+    return {name: list(_find_column(columns, name)) for name in names}
+
+
+def _iter_rows(table: Any) -> Iterator[Any]:
+    """Yields the items of a mapping, or the elements of a collection or an unused iterator."""
+    if hasattr(table, "read") or isinstance(table, bytearray | memoryview):
+        raise InvalidInputError(
+            f"a {type(table).__name__} is not a table; pass a path, or the content as bytes"
+        )
+    try:
+        rows = iter(table.items() if hasattr(table, "items") else table)
+    except TypeError:
+        raise InvalidInputError(f"a {type(table).__name__} is not a table") from None
+    is_empty = True
+    for row in rows:
+        is_empty = False
+        yield row
+    if is_empty and not isinstance(table, Sized):
+        raise InvalidInputError(
+            "the iterator has no rows, so an earlier call may have consumed it; pass a list"
+        )
+
+
+def _convert_columns(columns: Columns) -> list[tuple[str, _native.Cells]]:
+    return [(heading, _native.Cells(map(convert_cell, values))) for heading, values in columns]
 
 
 def _is_series(table: Any) -> bool:
@@ -147,43 +162,17 @@ def _convert_list_series(series: Any) -> Any:
 def _list_columns(frame: Any) -> Columns:
     """Returns the columns, and the named levels of a pandas index."""
     if not get_axes(frame):
-        return [(str(label), frame[label].to_list()) for label in frame.columns]
-    columns = [(str(label), column.to_list()) for label, column in frame.items()]
+        return [(str(label), iter_values(frame[label])) for label in frame.columns]
+    columns: Columns = [(str(label), iter_values(column)) for label, column in frame.items()]
     for level, name in enumerate(frame.index.names):
         if name is not None and name not in frame.columns:
-            columns.append((str(name), frame.index.get_level_values(level).to_list()))
+            columns.append((str(name), iter_values(frame.index.get_level_values(level))))
     return columns
 
 
-def _find_column(columns: Columns, name: str, default: list[Any] | None = None) -> list[Any]:
+def _find_column(columns: Columns, name: str) -> Iterable[Any]:
     """Finds the column as a file's header is found, so that `Group ID` is never overlooked."""
     matches = [cells for heading, cells in columns if _has_name(heading, name)]
     if len(matches) == 1:
         return matches[0]
-    if not matches and default is not None:
-        return default
     raise InvalidInputError(f"expected one column {name}, found {len(matches)}")
-
-
-def _is_missing(cell: object) -> bool:
-    """Recognizes None, NaN, NaT, pandas.NA and empty text."""
-    if isinstance(cell, str):
-        return not cell.strip()
-    return str(cell) in ("None", "nan", "NaT", "<NA>")
-
-
-def _format_id(cell: object) -> str:
-    if isinstance(cell, str | numbers.Integral):
-        return str(cell).strip()
-    raise InvalidInputError(f"an ID must be a string or an integer, not {cell!r}")
-
-
-def _format_amount(cell: object) -> tuple[str, bool]:
-    """A float keeps its shortest digits and is never rounded."""
-    if isinstance(cell, Decimal):
-        return format(cell, "f"), True
-    return str(cell), not isinstance(cell, str)
-
-
-def _format_cell(cell: object) -> tuple[str, bool]:
-    return ("", False) if _is_missing(cell) else _format_amount(cell)

@@ -36,7 +36,7 @@ class Array:
     def __init__(self, builder: _native.Builder, index: int, decimal_places: int = 0) -> None:
         self._builder = builder
         self._index = index
-        self.decimal_places = decimal_places
+        self.decimal_places = operator.index(decimal_places)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -197,6 +197,7 @@ class Array:
 
     def rescale(self, decimal_places: int) -> Array:
         """Returns the array with `decimal_places`, rounded toward negative infinity if fewer."""
+        decimal_places = operator.index(decimal_places)
         if decimal_places < 0:
             raise ProgramError(f"decimal_places is {decimal_places}, expected at least 0")
         if decimal_places == self.decimal_places:
@@ -208,7 +209,7 @@ class Array:
 
     def reshape(self, shape: Shape, *other_lengths: int) -> Array:
         """Returns the elements with another shape, in which one length can be -1."""
-        lengths = [*convert_shape(shape), *other_lengths]
+        lengths = convert_shape(shape) + convert_shape(other_lengths)
         if -1 in lengths:
             lengths[lengths.index(-1)] = self.size // max(1, -math.prod(lengths))
         if tuple(lengths) == self.shape:
@@ -221,7 +222,10 @@ class Array:
         return self._derive("transpose", operand=self, axes=normalize_axis_tuple(order, self.ndim))
 
     def take(self, indices: npt.ArrayLike, axis: int) -> Array:
-        """Returns the public `indices` of `axis`."""
+        """Returns the public `indices` of `axis`. As in NumPy, a boolean is the index 0 or 1."""
+        require_positional("the index", indices)
+        if not isinstance(indices, Array) and np.asarray(indices).dtype == bool:
+            indices = np.asarray(indices, dtype=np.intp)
         return self[(*[slice(None)] * normalize_axis_index(axis, self.ndim), indices)]
 
     def _derive(self, name: str, decimal_places: int | None = None, **fields: object) -> Array:
@@ -265,7 +269,8 @@ Operand: TypeAlias = Array | Numbers
 
 def convert_shape(shape: Shape) -> list[int]:
     """Returns the length of each axis."""
-    return [operator.index(shape)] if isinstance(shape, SupportsIndex) else list(shape)
+    lengths = [shape] if isinstance(shape, SupportsIndex) else shape
+    return [operator.index(length) for length in lengths]
 
 
 def encode_record(record: object) -> str:

@@ -1,5 +1,6 @@
 """Declares the inputs and the outputs of a program."""
 
+import operator
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -41,6 +42,7 @@ class ProgramBuilder:
                 array has an additional first axis over the banks.
             default: The value of every element of an absent bank. Without it the job then fails.
         """
+        decimal_places = operator.index(decimal_places)
         if not 0 <= decimal_places <= MAX_DECIMAL_PLACES:
             raise ProgramError(
                 f"decimal_places is {decimal_places}, expected 0 to {MAX_DECIMAL_PLACES}"

@@ -11,13 +11,13 @@ from pathlib import Path
 from typing import Any, Self, Unpack, cast
 
 from quorate import _native
+from quorate._cells import NUMBER, convert_amount
 from quorate._tables import (
     Counterparties,
     Exposures,
     File,
     convert_counterparties,
     convert_exposures,
-    convert_set_list,
 )
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
 from quorate.program import BankArrays, Program, decode_outputs
@@ -90,8 +90,7 @@ class Client:
         `counterparties` is the path or the content of a file, a data frame with the columns of
         that file, a mapping from IDs to names, or a list of IDs.
         """
-        is_set = options.get("reports") is not None
-        table = (convert_set_list if is_set else convert_counterparties)(counterparties)
+        table = convert_counterparties(counterparties)
         encoded = _encode_options(options)
         self._get_client().create_report(job_id, table, encoded, self._format_timeout(timeout))
 
@@ -120,7 +119,7 @@ class Client:
 
         The series keeps what the call omits. `counterparties` is as in `create_report`.
         """
-        table = None if counterparties is None else convert_set_list(counterparties)
+        table = None if counterparties is None else convert_counterparties(counterparties)
         return self._get_client().amend_series(
             job_id, table, _encode_options(options), self._format_timeout(timeout)
         )
@@ -392,7 +391,8 @@ def _encode_options(options: Mapping[str, object]) -> str:
         elif name == "column":
             encoded[name] = ",".join(f"{key}={heading}" for key, heading in value.items()) or None
         elif name in ("round_to", "expect_total"):
-            encoded[name] = format(Decimal(str(value)), "f")
+            text, kind = convert_amount(value, name)
+            encoded[name] = format(Decimal(text), "f") if kind == NUMBER else text
         elif isinstance(value, datetime):
             encoded[name] = _format_time(name, value)
     present = {name: value for name, value in encoded.items() if value is not None}

@@ -14,8 +14,11 @@ mod tables;
 mod _native {
     #[pymodule_export]
     use crate::{
-        builder::Builder, client::Client, program::Program, runtime::stop_runtime,
-        tables::matches_column,
+        builder::Builder,
+        client::Client,
+        program::Program,
+        runtime::stop_runtime,
+        tables::{Cells, matches_column},
     };
 
     #[pymodule_export]

@@ -2,14 +2,15 @@
 
 use std::path::PathBuf;
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use quorate_api::refusal::Refusal;
 use quorate_circuit::custom::CustomProgram;
 use quorate_client::{ClientError, Job, JobOptions, ListSource, NetworkClient};
 use quorate_files::{
-    Counterparty, CounterpartyList, Exposures, FileError, InputFile, InputOptions, ListFile,
-    MemoryColumn, TableSource, parse_file,
+    Exposures, FileError, InputFile, InputOptions, ListFile, MemoryCell, MemoryColumn, TableSource,
+    parse_file,
 };
 
 use crate::program::{EncodedInput, decode_input};
@@ -17,15 +18,55 @@ use crate::program::{EncodedInput, decode_input};
 /// Errors name a table that has no path by this.
 const TABLE_NAME: &str = "table";
 
-/// The text of each amount, and whether it is the digits of a number.
-type Amounts = Vec<(String, bool)>;
+/// The cells of one column, for one call.
+#[pyclass(module = "quorate._native")]
+pub(crate) struct Cells(Vec<MemoryCell>);
+
+#[pymethods]
+impl Cells {
+    /// `cells` yields the text and the kind of each cell, as `quorate/_cells.py` defines them. It runs
+    /// Python code for each, during which other threads and signal handlers get the GIL.
+    #[new]
+    fn new(cells: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let convert_cell = |cell: PyResult<Bound<'_, PyAny>>| match cell?.extract()? {
+            (text, 0) => Ok(MemoryCell::Text(text)),
+            (text, 1) => Ok(MemoryCell::Number(text)),
+            (text, 2) => Ok(MemoryCell::Unsupported(text)),
+            (_, kind) => Err(PyValueError::new_err(format!(
+                "the kind of a cell is {kind}, expected 0 to 2"
+            ))),
+        };
+        cells
+            .try_iter()?
+            .map(convert_cell)
+            .collect::<PyResult<_>>()
+            .map(Self)
+    }
+}
+
+/// Moves the cells out of a [`Cells`] object, because a copy would hold the GIL.
+fn take_cells(cells: &Bound<'_, PyAny>) -> PyResult<Vec<MemoryCell>> {
+    Ok(std::mem::take(
+        &mut cells.extract::<PyRefMut<'_, Cells>>()?.0,
+    ))
+}
+
+fn take_optional_cells(cells: &Bound<'_, PyAny>) -> PyResult<Option<Vec<MemoryCell>>> {
+    (!cells.is_none()).then(|| take_cells(cells)).transpose()
+}
+
+fn take_columns(columns: &Bound<'_, PyAny>) -> PyResult<Vec<MemoryColumn>> {
+    let columns: Vec<(String, Bound<'_, PyAny>)> = columns.extract()?;
+    (columns.into_iter())
+        .map(|(heading, cells)| Ok((heading, take_cells(&cells)?)))
+        .collect()
+}
 
 #[derive(FromPyObject)]
 pub(crate) enum CounterpartyTable {
     Content(PyBackedBytes),
     File(PathBuf),
-    Rows(Vec<(String, String, Option<String>)>),
-    Frame(Vec<MemoryColumn>),
+    Frame(#[pyo3(from_py_with = take_columns)] Vec<MemoryColumn>),
 }
 
 #[derive(FromPyObject)]
@@ -33,13 +74,16 @@ pub(crate) enum ExposureTable {
     Content(PyBackedBytes),
     File(PathBuf),
     /// Without IDs, the amounts are in the order of the job's list.
-    Columns(Option<Vec<String>>, Amounts),
-    Frame(Vec<MemoryColumn>),
+    Columns(
+        #[pyo3(from_py_with = take_optional_cells)] Option<Vec<MemoryCell>>,
+        #[pyo3(from_py_with = take_cells)] Vec<MemoryCell>,
+    ),
+    Frame(#[pyo3(from_py_with = take_columns)] Vec<MemoryColumn>),
 }
 
 pub(crate) enum ParsedExposures {
     ById(Box<Exposures>),
-    InListOrder(Amounts, InputOptions),
+    InListOrder(Vec<MemoryCell>, InputOptions),
 }
 
 #[derive(FromPyObject)]
@@ -62,9 +106,6 @@ impl CounterpartyTable {
             Self::Content(bytes) => copy_file(TABLE_NAME, &bytes),
             Self::File(path) => parse_file(&path, copy_file),
             Self::Frame(columns) => Ok(ListSource::Columns(columns)),
-            rows => Ok(ListSource::Rows(
-                rows.parse_list(&mut JobOptions::default())?.list,
-            )),
         }
     }
 
@@ -74,10 +115,6 @@ impl CounterpartyTable {
             Self::File(path) => parse_file(&path, |name, bytes| options.parse_list(name, bytes)),
             Self::Frame(columns) => {
                 options.parse_list_source(TABLE_NAME, TableSource::Columns(&columns))
-            }
-            Self::Rows(rows) => {
-                let build_row = |(id, name, group_id)| Counterparty { id, name, group_id };
-                CounterpartyList::new(rows.into_iter().map(build_row).collect()).map(ListFile::from)
             }
         }
     }
@@ -98,7 +135,9 @@ impl ExposureTable {
             Self::Frame(columns) => {
                 Exposures::parse_table(TABLE_NAME, TableSource::Columns(&columns), &options)?
             }
-            Self::Columns(Some(ids), amounts) => parse_columns(ids.iter(), amounts, &options)?,
+            Self::Columns(Some(ids), amounts) => {
+                parse_columns(ids.iter().map(MemoryCell::get_text), amounts, &options)?
+            }
             Self::Columns(None, amounts) => {
                 return Ok(ParsedExposures::InListOrder(amounts, options));
             }
@@ -154,15 +193,19 @@ impl ArrayTable {
 
 fn parse_columns(
     ids: impl ExactSizeIterator<Item = impl AsRef<str>>,
-    amounts: Amounts,
+    amounts: Vec<MemoryCell>,
     options: &InputOptions,
 ) -> Result<Exposures, ClientError> {
     if ids.len() != amounts.len() {
         let cause = format!("{} amounts for {} counterparties", amounts.len(), ids.len());
         return Err(ClientError::InvalidInput(cause));
     }
-    let rows = ids
-        .zip(amounts)
-        .map(|(id, (text, is_number))| (id, text, is_number));
+    let rows = ids.zip(&amounts).map(|(id, amount)| {
+        (
+            id,
+            amount.get_text(),
+            matches!(amount, MemoryCell::Number(_)),
+        )
+    });
     Ok(Exposures::from_typed_rows(TABLE_NAME, rows, options)?)
 }

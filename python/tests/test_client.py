@@ -58,7 +58,7 @@ def test_a_report_takes_every_kind_of_table(cluster, clients, tmp_path):
     assert report.rows == [
         (1, "A", "Acme", Decimal("10000000000000.99")),
         (2, "B", "", Decimal("1002.00")),
-        (3, "G", "Cargo", Decimal("14.00")),
+        (3, "G", "", Decimal("14.00")),
     ]
     assert (report.as_of, report.included_banks) == ("2026-03-31T16:00:00Z", cluster.banks)
     assert "1002.00" not in repr(report)

@@ -174,7 +174,7 @@ impl JobResult {
     pub fn to_report(&self) -> Result<Report, ClientError> {
         let (list, groups) = self.job.get_input_rows()?;
         let build_error = || ClientError::InvalidCounterparties(self.job.get_id());
-        let list_labels = groups.map_or(Vec::new(), |groups| build_group_labels(list, groups));
+        let list_labels = groups.map_or(Vec::new(), |groups| list.label_groups(groups.ids));
         let (parameters, labels) = match (&self.set_report, &*self.job.program) {
             (Some(report), _) if report.parameters.get_input_row_count() == list.len() => {
                 (&report.parameters, &report.group_labels)
@@ -268,17 +268,4 @@ pub(crate) fn choose_view(is_bank: bool) -> usize {
 
 fn find_groups(list: &CounterpartyList) -> Option<Groups> {
     list.has_groups().then(|| list.get_groups())
-}
-
-/// Returns the ID of each group, with the name of its first counterparty.
-fn build_group_labels(list: &CounterpartyList, groups: Groups) -> Vec<(String, String)> {
-    let mut names = vec![""; groups.ids.len()];
-    for (&index, counterparty) in groups.indices.iter().zip(list.iter_counterparties()).rev() {
-        names[index] = counterparty.name;
-    }
-    groups
-        .ids
-        .into_iter()
-        .zip(names.into_iter().map(str::to_owned))
-        .collect()
 }

@@ -208,7 +208,11 @@ fn scan_decimal(
     let place_count = usize::from(place_count);
     let (sign, magnitude) = split_sign(text.trim());
     let magnitude = expand_exponent(magnitude.trim(), place_count)?;
-    let (integer, fraction, evidence) = split_fraction(&magnitude, known_mark);
+    let (integer, fraction, mut evidence) = split_fraction(&magnitude, known_mark);
+    // The expansion of `5E-2` has a mark that the file does not have.
+    if !text.contains(['.', ',']) {
+        evidence = MarkEvidence::Neutral;
+    }
     let is_integer_valid = is_digits(integer) || is_grouped(integer);
     if !is_integer_valid || !is_digits(fraction) || integer.len() + fraction.len() == 0 {
         return Err(AmountError::Malformed);
@@ -225,6 +229,8 @@ fn scan_decimal(
     if !is_excess_allowed {
         return Err(AmountError::TooManyDecimals);
     }
+    let is_rounded_up = excess >= "5"
+        || rounding == Rounding::HalfAwayFromZero && is_noisy_half(integer, fraction, place_count);
     let unit_count = (integer.bytes().filter(u8::is_ascii_digit))
         .chain(
             fraction
@@ -235,7 +241,7 @@ fn scan_decimal(
         .try_fold(0i64, |value, digit| {
             value.checked_mul(10)?.checked_add((digit - b'0').into())
         })
-        .and_then(|value| value.checked_add((excess >= "5").into()))
+        .and_then(|value| value.checked_add(is_rounded_up.into()))
         .ok_or(AmountError::OutOfRange)?;
     Ok((sign * unit_count, evidence))
 }
@@ -259,6 +265,24 @@ fn is_noise(integer: &str, excess: &str, place_count: usize) -> bool {
         || strip_run(b'9', millionth_count).is_some_and(|rest| !rest.is_empty())
         || strip_run(b'0', significant_count).is_some()
         || strip_run(b'9', significant_count).is_some_and(|rest| !rest.is_empty())
+}
+
+/// Returns whether the digits after `place_count` decimal places are just below a half, and reach
+/// it in the 15 significant digits that a workbook keeps of the same number.
+fn is_noisy_half(integer: &str, fraction: &str, place_count: usize) -> bool {
+    let Some(rest) = fraction
+        .get(place_count..)
+        .and_then(|excess| excess.strip_prefix('4'))
+    else {
+        return false;
+    };
+    let digits = integer.bytes().chain(fraction[..=place_count].bytes());
+    let significant_digits = digits
+        .filter(u8::is_ascii_digit)
+        .skip_while(|&digit| digit == b'0');
+    (15usize.checked_sub(significant_digits.count()))
+        .and_then(|nine_count| rest.split_at_checked(nine_count))
+        .is_some_and(|(nines, noise)| nines.bytes().all(|digit| digit == b'9') && noise >= "5")
 }
 
 fn split_sign(text: &str) -> (i64, &str) {

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use serde::Serialize;
 
 use crate::amount::format_amount;
+use crate::counterparties::normalize_id;
 use crate::csv_columns::CsvColumns;
 use crate::output::{escape_formula, escape_terminal_text};
 use crate::report::{OutputFormat, Report, ReportRow};
@@ -148,12 +149,14 @@ impl ReportComparison {
     fn compare_rows(&self) -> Vec<(&ReportRow, RowChange)> {
         let previous_rows = self.previous.iter().flat_map(|report| &report.rows);
         let mut unmatched: HashMap<_, _> = previous_rows
-            .map(|row| (&row.counterparty_id, row))
+            .map(|row| (normalize_id(&row.counterparty_id), row))
             .collect();
-        let mut pairs = Vec::from_iter(
-            (self.current.rows.iter())
-                .map(|row| (Some(row), unmatched.remove(&row.counterparty_id))),
-        );
+        let mut pairs = Vec::from_iter((self.current.rows.iter()).map(|row| {
+            (
+                Some(row),
+                unmatched.remove(&normalize_id(&row.counterparty_id)),
+            )
+        }));
         let mut exits = Vec::from_iter(unmatched.into_values());
         exits.sort_by_key(|row| row.rank);
         pairs.extend(exits.into_iter().map(|row| (None, Some(row))));

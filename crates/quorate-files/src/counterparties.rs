@@ -11,7 +11,9 @@ use quorate_circuit::report::trim_id;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::error::{FileError, FileErrorKind, LineError, check_limit};
+use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
+use crate::group_ids::{check_exported_id, check_group_ids};
+use crate::list_footer::{find_footer, has_sum_footer};
 use crate::options::InputOptions;
 use crate::output::{escape_formula, write_csv};
 use crate::table::{
@@ -83,6 +85,7 @@ impl CounterpartyList {
                 };
                 list.push_row(&row).map_err(|kind| kind.attach_line(line))
             })
+            .and_then(|()| list.check_new_rows(|index| index + 1))
             .and_then(|()| list.finish_rows(|index| index + 1))
             .map_err(|error| error.attach_file(LIST_NAME))
     }
@@ -137,7 +140,13 @@ impl CounterpartyList {
             })
         })
         .and_then(|summary| {
+            list.check_new_rows(|index| lines[index])?;
             let list = list.finish_rows(|index| lines[index])?;
+            if has_sum_footer(&list, source, options)? {
+                return Err(list
+                    .build_footer_error(list.len() - 1)
+                    .attach_line(lines[list.len() - 1]));
+            }
             list.check_outside_rows(&summary).map(|()| list)
         })
         .map_err(|error| error.attach_file(file_name))
@@ -189,6 +198,18 @@ impl CounterpartyList {
         }
     }
 
+    /// Returns each of `group_ids` with the name of the counterparty that has this ID, if any has.
+    pub fn label_groups(&self, group_ids: Vec<String>) -> Vec<(String, String)> {
+        let names = self
+            .iter_counterparties()
+            .map(|row| (normalize_id(row.id), row.name));
+        let names = HashMap::from_iter(names.filter(|(_, name)| !name.is_empty()));
+        Vec::from_iter(group_ids.into_iter().map(|id| {
+            let name = names.get(&*normalize_id(&id)).copied().unwrap_or_default();
+            (id, name.to_owned())
+        }))
+    }
+
     /// Writes the list as CSV, with text that a spreadsheet would evaluate escaped.
     pub fn to_csv(&self) -> String {
         let column_count = if self.has_groups() { 3 } else { 2 };
@@ -223,6 +244,27 @@ impl CounterpartyList {
         });
         self.cell_ends.push(cell_ends);
         Ok(())
+    }
+
+    /// Refuses the rows that an export has added or damaged. A stored list is never checked for them.
+    fn check_new_rows(&self, get_line: impl Fn(usize) -> usize) -> Result<(), LineError> {
+        if let Some(index) = find_footer(self, &get_line) {
+            return Err(self.build_footer_error(index).attach_line(get_line(index)));
+        }
+        let rows = self.iter_counterparties().enumerate();
+        let groups = rows
+            .clone()
+            .map(|(index, row)| (index, trim_id(row.group_id.unwrap_or_default())));
+        (rows.clone())
+            .try_for_each(|(index, row)| {
+                check_exported_id(ID_COLUMN.name, row.id).map_err(|kind| (index, kind))
+            })
+            .and_then(|()| check_group_ids("group_id", self, groups))
+            .map_err(|(index, kind)| kind.attach_line(get_line(index)))
+    }
+
+    fn build_footer_error(&self, index: usize) -> FileErrorKind {
+        FileErrorKind::ListFooter(truncate_cell(self.get_counterparty(index).id))
     }
 
     fn finish_rows(self, get_line: impl Fn(usize) -> usize) -> Result<Self, LineError> {

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use crate::amount::AmountError;
+use crate::qualifiers::describe_qualifier_options;
 
 /// The number of characters of a cell that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 64;
@@ -66,6 +67,49 @@ pub enum FileErrorKind {
     /// A row above the header is data.
     #[error("the row for {0:?} is above the header; move it below the header, or delete it")]
     DataAboveHeader(String),
+    /// A cell of a workbook has no heading, and may belong to the table.
+    #[error(
+        "{0:?} is in a column without a heading, so the row may be shifted or a number split; correct the row, or give the column a heading"
+    )]
+    CellWithoutHeading(String),
+    /// The rows follow the header without a line break.
+    #[error(
+        "the header runs into the rows, so the file has lost its line breaks; with curl, use --data-binary instead of --data"
+    )]
+    JoinedLines,
+    /// The file ends within a row.
+    #[error(
+        "the file may be truncated: its last line has no line break, and fewer cells or decimal places than all other rows; if the line is complete, end it with a line break"
+    )]
+    TruncatedLine,
+    /// A row of a list is not a counterparty.
+    #[error(
+        "{0:?} looks like a footer or a repeated header; delete the row or, if it is a counterparty, give it a name and move it above the last one"
+    )]
+    ListFooter(String),
+    /// A row with a listed ID such as `Total` may be a footer.
+    #[error(
+        "{0:?} is a listed counterparty, but its amount is the sum of all other rows; delete the row if it is a footer, or else split its amount over two rows"
+    )]
+    AmbiguousFooter(String),
+    /// An ID or a group stands for a missing value.
+    #[error(
+        "{column} {text:?} stands for a missing value or an error; write the real ID, or leave the cell empty if the counterparty has no group"
+    )]
+    MissingValueId {
+        /// The name of the column.
+        column: &'static str,
+        /// The cell.
+        text: String,
+    },
+    /// A cell of a data frame is an arbitrary object.
+    #[error("{column} has the type {type_name}, expected a string, a number or a date")]
+    UnsupportedType {
+        /// The name of the column.
+        column: &'static str,
+        /// The type of the cell.
+        type_name: String,
+    },
     /// The saved value of a formula is missing, outdated or a placeholder.
     #[error(
         "{0} is a formula that may not have been calculated; write its value instead, or recalculate and save the workbook in a spreadsheet"
@@ -93,7 +137,7 @@ pub enum FileErrorKind {
     },
     /// Two rows state different currencies or as-of times.
     #[error(
-        "{column} {text:?} differs from {first_text:?} on line {first_line}; if the column does not describe the amounts, ignore it with --column {column}="
+        "{column} {text:?} differs from {first_text:?} on line {first_line}; {}", describe_qualifier_options(.column)
     )]
     MixedValues {
         /// The name of the column.
@@ -107,7 +151,7 @@ pub enum FileErrorKind {
     },
     /// The file states another currency or as-of time than its job.
     #[error(
-        "{column} {text:?} does not match the job, expected {expected}; if the column does not describe the amounts, ignore it with --column {column}="
+        "{column} {text:?} does not match the job, expected {expected}; {}", describe_qualifier_options(.column)
     )]
     ContradictsJob {
         /// The name of the column.

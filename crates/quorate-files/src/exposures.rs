@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use foldhash::{HashMap, HashSet};
 use zeroize::Zeroizing;
 
-use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding, is_numeric};
+use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding};
 use crate::counterparties::{
     CounterpartyList, ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id, normalize_id,
 };
@@ -14,6 +14,8 @@ use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_ce
 use crate::net_table::{BATCH_SIZE, NetTable};
 use crate::options::InputOptions;
 use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
+use crate::subtotals::{SubtotalCheck, has_total_cell};
+use crate::table::cell::has_total_word;
 use crate::table::{
     Cell, Column, ColumnType, MAX_ROW_COUNT, OutsideRow, Row, TableLayout, TableSource, parse_file,
     read_table,
@@ -38,6 +40,8 @@ pub struct Exposures {
     qualifiers: Qualifiers,
     layout: TableLayout,
     outside_rows: Vec<OutsideRow>,
+    /// The line and the ID of a row that totals all others. It is an unknown ID unless it is listed.
+    footer: Option<(usize, String)>,
     is_empty_allowed: bool,
     is_skip_allowed: bool,
 }
@@ -69,10 +73,21 @@ impl Exposures {
         };
         let mut builder = ExposuresBuilder::new(options, line_count.min(MAX_COUNTERPARTY_COUNT));
         read_table(source, &COLUMNS, options, |row| builder.add_row(row))
-            .and_then(|summary| {
+            .and_then(|mut summary| {
+                builder.add_ambiguous_rows()?;
+                let footer = builder.check_total_rows(source)?;
+                let ignored_columns = &mut summary.layout.ignored_columns;
+                (builder.qualifiers).read_further_columns(
+                    source,
+                    &COLUMNS,
+                    options,
+                    ignored_columns,
+                )?;
+                builder.qualifiers.set_as_of_heading(&summary.headings[3]);
                 let exposures = Self {
                     layout: summary.layout,
                     outside_rows: summary.outside_rows,
+                    footer,
                     ..builder.finish_rows(file_name)?
                 };
                 let table = &exposures.net_exposures;
@@ -121,12 +136,13 @@ impl Exposures {
                     .add_row(&Row {
                         line,
                         cells,
-                        has_total_label: false,
+                        visit_ignored_cells: &|_| {},
                     })
                     .map_err(|kind| kind.attach_line(line))
             })
         };
         add_rows()
+            .and_then(|()| builder.add_ambiguous_rows())
             .and_then(|()| builder.finish_rows(file_name))
             .map_err(|error| error.attach_file(file_name))
     }
@@ -199,6 +215,12 @@ impl Exposures {
         let ids = list
             .iter_counterparties()
             .map(|counterparty| normalize_id(counterparty.id));
+        if let Some((line, id)) = &self.footer
+            && ids.clone().any(|listed_id| listed_id == normalize_id(id))
+        {
+            let error = FileErrorKind::AmbiguousFooter(id.clone()).attach_line(*line);
+            return Err(error.attach_file(&self.file_name));
+        }
         let table = &self.net_exposures;
         let mut known_count = 0;
         let mut amounts = Vec::with_capacity(list.len());
@@ -241,16 +263,7 @@ impl Exposures {
     ) -> Result<(), LineError> {
         let mut candidates = HashMap::default();
         for (row_index, row) in self.outside_rows.iter().enumerate() {
-            let number_count = row
-                .cells
-                .iter()
-                .filter(|(_, text)| is_numeric(text))
-                .count();
-            for (_, text) in row
-                .cells
-                .iter()
-                .filter(|(_, text)| number_count > usize::from(is_numeric(text)))
-            {
+            for text in row.iter_possible_ids() {
                 candidates
                     .entry(normalize_id(text))
                     .or_insert((row_index, text));
@@ -269,7 +282,7 @@ impl Exposures {
     }
 }
 
-/// A row that depends on later rows: its amount is like `1,234`, or it is labelled as a total.
+/// A row that depends on later rows: its amount is like `1,234`.
 struct DeferredRow {
     line: usize,
     id: String,
@@ -284,7 +297,8 @@ struct ExposuresBuilder<'a> {
     qualifiers: Qualifiers,
     parser: DecimalParser,
     ambiguous_rows: Vec<DeferredRow>,
-    labelled_rows: Vec<DeferredRow>,
+    /// The normalized IDs of the rows with a word like `Total`.
+    labelled_ids: HashSet<String>,
 }
 
 impl<'a> ExposuresBuilder<'a> {
@@ -300,7 +314,7 @@ impl<'a> ExposuresBuilder<'a> {
                 Rounding::NoiseOnly
             }),
             ambiguous_rows: Vec::new(),
-            labelled_rows: Vec::new(),
+            labelled_ids: HashSet::default(),
         }
     }
 
@@ -310,18 +324,17 @@ impl<'a> ExposuresBuilder<'a> {
         check_limit("the number of rows", self.row_count, MAX_ROW_COUNT)?;
         check_id(ID_COLUMN.name, id.text)?;
         self.qualifiers.add_row(line, currency.text, as_of.text)?;
-        let deferred_rows = if row.has_total_label {
-            &mut self.labelled_rows
-        } else {
-            match self.add_amount(line, id.text, amount) {
-                Err(FileErrorKind::Amount {
-                    cause: AmountError::Ambiguous,
-                    ..
-                }) => &mut self.ambiguous_rows,
-                outcome => return outcome,
-            }
-        };
-        deferred_rows.push(DeferredRow {
+        if has_total_cell(row) {
+            self.labelled_ids.insert(normalize_id(id.text).into());
+        }
+        match self.add_amount(line, id.text, amount) {
+            Err(FileErrorKind::Amount {
+                cause: AmountError::Ambiguous,
+                ..
+            }) => {}
+            outcome => return outcome,
+        }
+        self.ambiguous_rows.push(DeferredRow {
             line,
             id: id.text.to_owned(),
             amount: amount.text.to_owned().into(),
@@ -331,20 +344,21 @@ impl<'a> ExposuresBuilder<'a> {
     }
 
     #[inline]
+    fn parse_amount(&mut self, line: usize, amount: Cell<'_>) -> Result<i64, FileErrorKind> {
+        match self.parser.parse_cell(line, amount, 2) {
+            Ok(hundredths) => Ok(hundredths),
+            Err(_) if ZERO_DASHES.contains(&amount.text) => Ok(0),
+            Err(_) if amount.text.is_empty() => Err(FileErrorKind::EmptyCell(AMOUNT_COLUMN.name)),
+            Err(cause) => Err(FileErrorKind::Amount {
+                text: truncate_cell(amount.text),
+                cause,
+            }),
+        }
+    }
+
+    #[inline]
     fn add_amount(&mut self, line: usize, id: &str, amount: Cell<'_>) -> Result<(), FileErrorKind> {
-        let hundredths = match self.parser.parse_cell(line, amount, 2) {
-            Ok(hundredths) => hundredths,
-            Err(_) if ZERO_DASHES.contains(&amount.text) => 0,
-            Err(_) if amount.text.is_empty() => {
-                return Err(FileErrorKind::EmptyCell(AMOUNT_COLUMN.name));
-            }
-            Err(cause) => {
-                return Err(FileErrorKind::Amount {
-                    text: truncate_cell(amount.text),
-                    cause,
-                });
-            }
-        };
+        let hundredths = self.parse_amount(line, amount)?;
         self.net_exposures.push_row(line, id, hundredths);
         check_limit(
             "the number of counterparties",
@@ -353,8 +367,8 @@ impl<'a> ExposuresBuilder<'a> {
         )
     }
 
-    fn add_deferred_rows(&mut self, rows: Vec<DeferredRow>) -> Result<(), LineError> {
-        for row in rows {
+    fn add_ambiguous_rows(&mut self) -> Result<(), LineError> {
+        for row in std::mem::take(&mut self.ambiguous_rows) {
             self.add_amount(row.line, &row.id, Cell::new(&row.amount, row.is_number))
                 .map_err(|kind| kind.attach_line(row.line))?;
         }
@@ -362,21 +376,41 @@ impl<'a> ExposuresBuilder<'a> {
         Ok(())
     }
 
-    fn finish_rows(mut self, file_name: &str) -> Result<Exposures, LineError> {
-        let ambiguous_rows = std::mem::take(&mut self.ambiguous_rows);
-        self.add_deferred_rows(ambiguous_rows)?;
-        // A counterparty may be named `Total`, but then all its rows have the label.
-        let labelled_rows = std::mem::take(&mut self.labelled_rows);
-        for row in &labelled_rows {
-            if self
-                .net_exposures
-                .find_entries(&[normalize_id(&row.id)])
-                .any(|net| net.is_some())
-            {
-                return Err(FileErrorKind::LabelledTotal(row.id.clone()).attach_line(row.line));
-            }
+    /// Reads `source` again if it may have a total. Refuses a subtotal, and returns a footer.
+    fn check_total_rows(
+        &mut self,
+        source: TableSource<'_>,
+    ) -> Result<Option<(usize, String)>, LineError> {
+        let (table, mut check) = (&self.net_exposures, SubtotalCheck::default());
+        let entries = table.get_entries();
+        for id in &self.labelled_ids {
+            let ids = [id.into()];
+            let nets = table.find_entries(&ids).flatten();
+            nets.filter(|net| net.first_line < net.last_line)
+                .for_each(|net| check.select_id(table.get_spelling(net)));
         }
-        self.add_deferred_rows(labelled_rows)?;
+        // A total of all rows precedes or follows them.
+        let outer_entries = [
+            entries.iter().min_by_key(|net| net.first_line),
+            entries.iter().max_by_key(|net| net.last_line),
+        ];
+        (outer_entries.into_iter().flatten())
+            .map(|net| table.get_spelling(net))
+            .filter(|id| has_total_word(id))
+            .for_each(|id| check.select_id(id));
+        if check.is_empty() {
+            return Ok(None);
+        }
+        let total = entries.iter().map(|net| *net.hundredths).sum();
+        read_table(source, &COLUMNS, self.options, |row| {
+            check.add_row(row, || self.parse_amount(row.line, row.cells[1]))
+        })?;
+        check.check_subtotals()?;
+        Ok(check.find_footer(total, self.row_count))
+    }
+
+    /// [`Self::add_ambiguous_rows`] must precede this.
+    fn finish_rows(self, file_name: &str) -> Result<Exposures, LineError> {
         let out_of_range = (self.net_exposures.get_entries().iter())
             .filter(|net| net.hundredths.abs() >= AMOUNT_LIMIT_HUNDREDTHS.into())
             .min_by_key(|net| net.last_line);
@@ -391,6 +425,7 @@ impl<'a> ExposuresBuilder<'a> {
             qualifiers: self.qualifiers,
             layout: TableLayout::default(),
             outside_rows: Vec::new(),
+            footer: None,
             is_empty_allowed: self.options.allow_empty,
             is_skip_allowed: self.options.skip_unknown,
         };

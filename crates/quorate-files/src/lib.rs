@@ -9,8 +9,10 @@ mod counterparties;
 mod csv_columns;
 mod error;
 mod exposures;
+mod group_ids;
 mod input_file;
 mod list_columns;
+mod list_footer;
 mod list_options;
 mod net_table;
 mod options;
@@ -20,6 +22,7 @@ mod program_result;
 mod qualifiers;
 mod report;
 mod report_set;
+mod subtotals;
 mod table;
 
 pub use amount::{
@@ -39,6 +42,6 @@ pub use program_result::ProgramResult;
 pub use report::{OutputFormat, Report, ReportRow, StaleInput, UnknownFormatError};
 pub use report_set::{ListFile, ReportDefinition, ResolvedReport};
 pub use table::{
-    MAX_FILE_BYTES, MAX_ROW_COUNT, MemoryColumn, TableLayout, TableSource, matches_column,
-    parse_file, read_file_bytes,
+    MAX_FILE_BYTES, MAX_ROW_COUNT, MemoryCell, MemoryColumn, TableLayout, TableSource,
+    matches_column, parse_file, read_file_bytes,
 };

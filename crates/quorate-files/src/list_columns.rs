@@ -26,7 +26,7 @@ pub(crate) struct ListColumns<'a> {
     list: &'a CounterpartyList,
     source: TableSource<'a>,
     options: &'a InputOptions,
-    text_columns: BTreeMap<String, Rc<Vec<ListCell>>>,
+    text_columns: BTreeMap<(String, ColumnType), Rc<Vec<ListCell>>>,
 }
 
 impl<'a> ListColumns<'a> {
@@ -45,12 +45,17 @@ impl<'a> ListColumns<'a> {
     }
 
     /// Returns the cells of the column `name`, as they are displayed.
-    pub(crate) fn read_text(&mut self, name: &str) -> Result<Rc<Vec<ListCell>>, LineError> {
-        if !self.text_columns.contains_key(name) {
-            let cells = self.read_cells(name, ColumnType::Id)?;
-            self.text_columns.insert(name.to_owned(), Rc::new(cells));
+    pub(crate) fn read_text(
+        &mut self,
+        name: &str,
+        column_type: ColumnType,
+    ) -> Result<Rc<Vec<ListCell>>, LineError> {
+        let key = (name.to_owned(), column_type);
+        if !self.text_columns.contains_key(&key) {
+            let cells = self.read_cells(name, column_type)?;
+            self.text_columns.insert(key.clone(), Rc::new(cells));
         }
-        Ok(self.text_columns[name].clone())
+        Ok(self.text_columns[&key].clone())
     }
 
     /// Returns the line of each cell of the column `name`, and its hundredths unless it is empty.
@@ -95,7 +100,10 @@ impl<'a> ListColumns<'a> {
             .unwrap_or_else(|| name.to_owned());
         let [id_heading, ..] = headings;
         let is_id = matches_column(&heading, id_heading.as_deref().unwrap_or(ID_COLUMN.name));
-        let columns = [ID_COLUMN, Column::new_required("of a report", column_type)];
+        let columns = [
+            ID_COLUMN,
+            Column::new_required("the column of a report", column_type),
+        ];
         let headings = [
             id_heading,
             Some(if is_id { String::new() } else { heading }),

@@ -5,18 +5,29 @@ use std::borrow::Cow;
 ///  Where a spreadsheet that expects another separator starts a cell, even between quotes.
 const CELL_BOUNDARIES: [char; 5] = [';', '\t', '|', '\r', '\n'];
 
+/// Apostrophes are skipped too, so that [`unescape_formula`] can tell `'-1` from an escaped `-1`.
+fn is_formula(part: &str) -> bool {
+    part.trim_start_matches(|character: char| {
+        character.is_whitespace() || matches!(character, '"' | '\'')
+    })
+    .starts_with(['=', '+', '-', '@'])
+}
+
 /// Prefixes an apostrophe to each part of `text` that a spreadsheet would evaluate as a formula.
 pub(crate) fn escape_formula(text: &str) -> Cow<'_, str> {
-    let is_formula = |part: &str| {
-        part.trim_start_matches(|character: char| character.is_whitespace() || character == '"')
-            .starts_with(['=', '+', '-', '@'])
-    };
     let parts = text.split_inclusive(CELL_BOUNDARIES);
     if !parts.clone().any(is_formula) {
         return Cow::Borrowed(text);
     }
     parts
         .flat_map(|part| [if is_formula(part) { "'" } else { "" }, part])
+        .collect()
+}
+
+/// The inverse of [`escape_formula`].
+pub(crate) fn unescape_formula(text: &str) -> Cow<'_, str> {
+    (text.split_inclusive(CELL_BOUNDARIES))
+        .map(|part| (part.strip_prefix('\'').filter(|rest| is_formula(rest))).unwrap_or(part))
         .collect()
 }
 

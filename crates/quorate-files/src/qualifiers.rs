@@ -5,7 +5,8 @@ use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::Offset;
 
 use crate::error::{FileErrorKind, LineError, truncate_cell};
-use crate::table::{Column, ColumnType};
+use crate::options::InputOptions;
+use crate::table::{Column, ColumnType, TableSource, matches_column, read_table_with_headings};
 
 pub(crate) const CURRENCY_COLUMN: Column = Column {
     aliases: &[
@@ -43,14 +44,35 @@ const DATE_FORMATS: [&str; 13] = [
 ];
 const TIME_FORMATS: [&str; 5] = ["", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"];
 
-/// The first line that has a value, and its text.
-type FirstValue = Option<(usize, String)>;
+const QUALIFIER_COLUMNS: [Column; 2] = [CURRENCY_COLUMN, AS_OF_COLUMN];
 
-/// The one currency and the one as-of time of a file. Empty cells state nothing.
-#[derive(Default)]
-pub(crate) struct Qualifiers {
-    currency: FirstValue,
-    as_of: FirstValue,
+/// The ID, the amount and each alias of a qualifier.
+const ALIAS_COLUMN_COUNT: usize = 2 + CURRENCY_COLUMN.aliases.len() + AS_OF_COLUMN.aliases.len();
+
+const SECONDS_PER_DAY: i64 = 86_400;
+
+/// The one value of a currency or as-of column.
+struct Qualifier {
+    /// The name or an alias of the column.
+    name: &'static str,
+    is_currency: bool,
+    /// Whether the heading is like `report_date`. Databases write a date as its midnight.
+    has_date_heading: bool,
+    /// The first line that has a value, and its text.
+    first_value: Option<(usize, String)>,
+}
+
+/// The currency and the as-of time of a file, in each of their columns. Empty cells state nothing.
+pub(crate) struct Qualifiers(Vec<Qualifier>);
+
+impl Default for Qualifiers {
+    fn default() -> Self {
+        Self(
+            QUALIFIER_COLUMNS
+                .map(|column| Qualifier::new(column.name))
+                .into(),
+        )
+    }
 }
 
 impl Qualifiers {
@@ -62,27 +84,52 @@ impl Qualifiers {
         currency: &str,
         as_of: &str,
     ) -> Result<(), FileErrorKind> {
-        if !currency.is_empty() {
-            merge_value(
-                &mut self.currency,
-                &CURRENCY_COLUMN,
-                line,
-                currency,
-                str::eq_ignore_ascii_case,
-            )?;
+        self.0[0].merge_value(line, currency)?;
+        self.0[1].merge_value(line, as_of)
+    }
+
+    /// Takes the heading of the column whose as-of times [`Self::add_row`] got.
+    pub(crate) fn set_as_of_heading(&mut self, heading: &str) {
+        self.0[1].has_date_heading = is_date_heading(heading);
+    }
+
+    /// Reads the `ignored_columns` of `source` that have a further heading of a qualifier, and
+    /// removes them from there. A qualifier that the option `column` names has no further headings.
+    pub(crate) fn read_further_columns(
+        &mut self,
+        source: TableSource<'_>,
+        columns: &[Column; 4],
+        options: &InputOptions,
+        ignored_columns: &mut Vec<String>,
+    ) -> Result<(), LineError> {
+        let [id_heading, amount_heading, assigned_headings @ ..] =
+            options.parse_headings(columns)?;
+        let aliases = (QUALIFIER_COLUMNS.iter().zip(assigned_headings))
+            .filter(|(_, heading)| heading.is_none())
+            .flat_map(|(column, _)| column.aliases)
+            .filter(|alias| {
+                ignored_columns
+                    .iter()
+                    .any(|heading| matches_column(heading, alias))
+            });
+        let mut qualifiers = Vec::from_iter(aliases.map(|alias| Qualifier::new(alias)));
+        if qualifiers.is_empty() {
+            return Ok(());
         }
-        if !as_of.is_empty() {
-            merge_value(
-                &mut self.as_of,
-                &AS_OF_COLUMN,
-                line,
-                as_of,
-                |first, other| {
-                    first == other
-                        || matches!((&parse_times(first)[..], &parse_times(other)[..]), ([first], [other]) if first == other)
-                },
-            )?;
+        let mut headings = [const { Some(String::new()) }; ALIAS_COLUMN_COUNT];
+        let mut alias_columns =
+            [const { Column::new_optional("", ColumnType::Text) }; ALIAS_COLUMN_COUNT];
+        (headings[0], headings[1]) = (id_heading, amount_heading);
+        (alias_columns[0], alias_columns[1]) = (Column { ..columns[0] }, Column { ..columns[1] });
+        for (qualifier, position) in qualifiers.iter().zip(2..) {
+            (headings[position], alias_columns[position].name) = (None, qualifier.name);
+            ignored_columns.retain(|heading| !matches_column(heading, qualifier.name));
         }
+        read_table_with_headings(source, &alias_columns, headings, options, |row| {
+            (qualifiers.iter_mut().zip(&row.cells[2..]))
+                .try_for_each(|(qualifier, cell)| qualifier.merge_value(row.line, cell.text))
+        })?;
+        self.0.extend(qualifiers);
         Ok(())
     }
 
@@ -92,64 +139,96 @@ impl Qualifiers {
         currency: Option<&str>,
         as_of: Option<Timestamp>,
     ) -> Result<(), LineError> {
-        let build_error = |column: &Column, (line, text): &(usize, String), expected| {
-            FileErrorKind::ContradictsJob {
-                column: column.name,
-                text: truncate_cell(text),
-                expected,
+        for qualifier in &self.0 {
+            let Some((line, text)) = &qualifier.first_value else {
+                continue;
+            };
+            let expected = if qualifier.is_currency {
+                (currency.filter(|currency| !text.eq_ignore_ascii_case(currency)))
+                    .map(str::to_owned)
+            } else {
+                let times = parse_times(text, qualifier.has_date_heading);
+                (as_of.filter(|&as_of| !times.iter().any(|time| time.contains_time(as_of))))
+                    .map(|as_of| format!("{as_of:.0} or its date without a time"))
+            };
+            if let Some(expected) = expected {
+                return Err(FileErrorKind::ContradictsJob {
+                    column: qualifier.name,
+                    text: truncate_cell(text),
+                    expected,
+                }
+                .attach_line(*line));
             }
-            .attach_line(*line)
-        };
-        if let Some((value, expected)) = self.currency.as_ref().zip(currency)
-            && !value.1.eq_ignore_ascii_case(expected)
-        {
-            return Err(build_error(&CURRENCY_COLUMN, value, expected.to_owned()));
-        }
-        if let Some((value, expected)) = self.as_of.as_ref().zip(as_of)
-            && !parse_times(&value.1)
-                .iter()
-                .any(|time| time.contains_time(expected))
-        {
-            return Err(build_error(
-                &AS_OF_COLUMN,
-                value,
-                format!("{expected:.0} or its date"),
-            ));
         }
         Ok(())
     }
 }
 
-fn merge_value(
-    first_value: &mut FirstValue,
-    column: &Column,
-    line: usize,
-    text: &str,
-    are_equal: impl Fn(&str, &str) -> bool,
-) -> Result<(), FileErrorKind> {
-    let (first_line, first_text) = first_value.get_or_insert_with(|| (line, text.to_owned()));
-    if are_equal(first_text, text) {
-        return Ok(());
+impl Qualifier {
+    fn new(name: &'static str) -> Self {
+        Self {
+            name,
+            is_currency: is_currency_name(name),
+            has_date_heading: is_date_heading(name),
+            first_value: None,
+        }
     }
-    Err(FileErrorKind::MixedValues {
-        column: column.name,
-        text: truncate_cell(text).into(),
-        first_text: truncate_cell(first_text).into(),
-        first_line: *first_line,
-    })
+
+    #[inline]
+    fn merge_value(&mut self, line: usize, text: &str) -> Result<(), FileErrorKind> {
+        if text.is_empty() {
+            return Ok(());
+        }
+        let (first_line, first_text) = self
+            .first_value
+            .get_or_insert_with(|| (line, text.to_owned()));
+        let is_same_time = || {
+            let [first, other] = [first_text, text].map(|text| parse_times(text, true));
+            first.len() == 1 && first == other
+        };
+        if first_text.eq_ignore_ascii_case(text) || !self.is_currency && is_same_time() {
+            return Ok(());
+        }
+        Err(FileErrorKind::MixedValues {
+            column: self.name,
+            text: truncate_cell(text).into(),
+            first_text: truncate_cell(first_text).into(),
+            first_line: *first_line,
+        })
+    }
 }
 
-/// A day or a second, in UTC.
+fn is_currency_name(name: &str) -> bool {
+    name == CURRENCY_COLUMN.name || CURRENCY_COLUMN.aliases.contains(&name)
+}
+
+fn is_date_heading(heading: &str) -> bool {
+    let heading = heading.to_lowercase();
+    ["date", "datum", "day"]
+        .iter()
+        .any(|word| heading.contains(word))
+        && !heading.contains("time")
+}
+
+/// Returns the options with which a user excludes the column with this `name` or alias.
+pub(crate) fn describe_qualifier_options(name: &str) -> String {
+    let name = QUALIFIER_COLUMNS[usize::from(!is_currency_name(name))].name;
+    format!(
+        "if the column does not describe the amounts, ignore it with --column {name}= or select another with --column {name}=HEADING"
+    )
+}
+
+/// A day, a second or a time of any day, in UTC.
 #[derive(PartialEq)]
 enum StatedTime {
     Day(Date),
     Second(i64),
+    SecondOfDay(i64),
 }
 
 impl StatedTime {
-    /// Spreadsheets and data frames write a date as its midnight.
-    fn from_civil_time(time: DateTime) -> Option<Self> {
-        if time.time() == Time::midnight() {
+    fn from_civil_time(time: DateTime, is_midnight_a_day: bool) -> Option<Self> {
+        if is_midnight_a_day && time.time() == Time::midnight() {
             return Some(Self::Day(time.date()));
         }
         Some(Self::Second(
@@ -161,29 +240,46 @@ impl StatedTime {
         match *self {
             Self::Day(date) => date == Offset::UTC.to_datetime(time).date(),
             Self::Second(second) => second == time.as_second(),
+            Self::SecondOfDay(second) => second == time.as_second().rem_euclid(SECONDS_PER_DAY),
         }
     }
 }
 
 /// Returns every reading of `text`. A time without an offset is in UTC.
-fn parse_times(text: &str) -> Vec<StatedTime> {
+fn parse_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
+    let times = parse_dated_times(text, is_midnight_a_day);
+    if !times.is_empty() {
+        return times;
+    }
+    // The date can be in a column of its own.
+    let times = parse_dated_times(&format!("1970-01-01 {text}"), false).into_iter();
+    Vec::from_iter(times.filter_map(|time| match time {
+        StatedTime::Second(second) => {
+            Some(StatedTime::SecondOfDay(second.rem_euclid(SECONDS_PER_DAY)))
+        }
+        _ => None,
+    }))
+}
+
+fn parse_dated_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
     if let Ok(time) = text.parse::<Timestamp>() {
         return vec![StatedTime::Second(time.as_second())];
     }
     let text = text.strip_suffix(" UTC").unwrap_or(text);
-    if let Ok(time) = text.parse() {
-        return Vec::from_iter(StatedTime::from_civil_time(time));
+    if let Ok(time) = text.parse::<DateTime>() {
+        let has_time = text.contains([' ', 'T', 't']);
+        return Vec::from_iter(StatedTime::from_civil_time(
+            time,
+            is_midnight_a_day || !has_time,
+        ));
     }
-    let formats = DATE_FORMATS
-        .iter()
-        .flat_map(|date| TIME_FORMATS.map(|time| [date, time].concat()));
-    let times = formats.filter_map(|format| DateTime::strptime(format, text).ok());
-    // `%Y` also matches a year of two digits.
-    let mut times = Vec::from_iter(
-        times
-            .filter(|time| time.year() >= 1000)
-            .filter_map(StatedTime::from_civil_time),
-    );
+    let formats = (DATE_FORMATS.iter()).flat_map(|date| TIME_FORMATS.map(|time| (date, time)));
+    let mut times = Vec::from_iter(formats.filter_map(|(date_format, time_format)| {
+        let time = DateTime::strptime([date_format, time_format].concat(), text).ok();
+        // `%Y` also matches a year of two digits.
+        let time = time.filter(|time| time.year() >= 1000)?;
+        StatedTime::from_civil_time(time, is_midnight_a_day || time_format.is_empty())
+    }));
     times.dedup();
     times
 }

@@ -8,11 +8,12 @@ use serde::Deserialize;
 
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
+use crate::group_ids::check_group_ids;
 use crate::list_columns::ListColumns;
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
 use crate::output::escape_terminal_text;
-use crate::table::TableSource;
+use crate::table::{ColumnType, TableSource};
 
 const MAX_DEFINITION_BYTES: usize = 64 << 10;
 
@@ -141,7 +142,10 @@ impl ReportDefinition {
         }
         let mut sources = Vec::from_iter(0..list.len());
         for (column, value) in &self.filter {
-            let (cells, value) = (columns.read_text(column)?, normalize_id(value));
+            let (cells, value) = (
+                columns.read_text(column, ColumnType::Category)?,
+                normalize_id(value),
+            );
             sources.retain(|&source| normalize_id(&cells[source].text) == value);
         }
         if sources.is_empty() {
@@ -152,8 +156,13 @@ impl ReportDefinition {
         let mut targets = vec![None; list.len()];
         let (mut group_labels, mut row_count) = (Vec::new(), sources.len());
         if let Some(column) = &self.group_by {
-            let cells = columns.read_text(column)?;
-            let mut groups = HashMap::new();
+            let cells = columns.read_text(column, ColumnType::Id)?;
+            let texts = sources
+                .iter()
+                .map(|&source| (source, cells[source].text.as_str()));
+            check_group_ids("group_by", list, texts)
+                .map_err(|(source, kind)| kind.attach_line(cells[source].line))?;
+            let (mut groups, mut group_ids) = (HashMap::new(), Vec::new());
             for source in sources {
                 let id = match cells[source].text.as_str() {
                     "" => list.get_counterparty(source).id,
@@ -161,15 +170,11 @@ impl ReportDefinition {
                 };
                 check_id("group_by", id).map_err(|kind| kind.attach_line(cells[source].line))?;
                 targets[source] = Some(*groups.entry(normalize_id(id)).or_insert_with(|| {
-                    group_labels.push((id.to_owned(), String::new()));
-                    group_labels.len() - 1
+                    group_ids.push(id.to_owned());
+                    group_ids.len() - 1
                 }));
             }
-            for counterparty in list.iter_counterparties() {
-                if let Some(&group) = groups.get(&normalize_id(counterparty.id)) {
-                    group_labels[group].1 = counterparty.name.to_owned();
-                }
-            }
+            group_labels = list.label_groups(group_ids);
             row_count = group_labels.len();
         } else {
             for (target, source) in sources.into_iter().enumerate() {

@@ -59,12 +59,8 @@ impl AlignmentCheck {
         let number_index = (schema.find_number_column())
             .and_then(|position| header.indices[position])
             .filter(|index| index + 1 < header.named_count);
-        let is_next_column_text = header.ignored_columns.iter().any(|(index, heading)| {
-            number_index.is_some_and(|number_index| number_index + 1 == *index)
-                && TEXT_HEADINGS
-                    .iter()
-                    .any(|name| matches_column(heading, name))
-        });
+        let is_next_column_text =
+            number_index.is_some_and(|index| has_text_heading(header, index + 1));
         Self {
             separator,
             header_cell_count,
@@ -157,11 +153,7 @@ impl AlignmentCheck {
         number_index: usize,
     ) -> Result<(), LineError> {
         let next_text = record.get_text(number_index + 1);
-        self.is_next_column_text |= !self.is_next_column_text
-            && next_text.starts_with(char::is_alphabetic)
-            && !MISSING_VALUES
-                .iter()
-                .any(|text| text.eq_ignore_ascii_case(next_text));
+        self.is_next_column_text = self.is_next_column_text || is_text(next_text);
         self.has_later_number =
             self.has_later_number || record.iter_texts(number_index + 1).any(is_numeric);
         // No export writes a number of its own as `000.50`.
@@ -178,6 +170,24 @@ impl AlignmentCheck {
         }
         Ok(())
     }
+}
+
+/// Returns whether the column at `index` is named like `comment`.
+pub(super) fn has_text_heading<const N: usize>(header: &Header<N>, index: usize) -> bool {
+    header.ignored_columns.iter().any(|(other_index, heading)| {
+        *other_index == index
+            && TEXT_HEADINGS
+                .iter()
+                .any(|name| matches_column(heading, name))
+    })
+}
+
+/// Returns whether `text` shows that its column does not hold numbers.
+pub(super) fn is_text(text: &str) -> bool {
+    text.starts_with(char::is_alphabetic)
+        && !MISSING_VALUES
+            .iter()
+            .any(|value| value.eq_ignore_ascii_case(text))
 }
 
 /// Returns whether the cell at `index`, a comma and the next cell spell one number.

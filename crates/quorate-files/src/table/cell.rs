@@ -4,23 +4,58 @@
 /// one long string, so the work per cell must not depend on its length.
 pub(super) const MAX_EXAMINED_BYTES: usize = 256;
 
-/// What spreadsheets and report writers call a row that totals other rows.
-const TOTAL_LABELS: [&str; 15] = [
+/// What spreadsheets and report writers call a row that totals other rows. Each can also be a word
+/// of a name or a comment.
+const TOTAL_LABELS: &[&str] = &[
     "total",
     "totals",
+    "sum",
+    "summe",
+    "gesamt",
+    "ergebnis",
+    "totale",
+    "totaal",
+    "totales",
+    "totaux",
+    "totalt",
+    "somme",
+    "somma",
+    "suma",
+    "summa",
+    "soma",
+    "razem",
+    "celkem",
+    "toplam",
+    "összesen",
+    "yhteensä",
+    "итого",
+    "итог",
+    "всего",
+    "合計",
+    "合计",
+    "集計",
+    "汇总",
+    "총계",
+    "합계",
+];
+
+/// The labels that keep their meaning at the start or the end of a longer text.
+const SUBTOTAL_LABELS: &[&str] = &[
     "subtotal",
+    "subtotals",
     "sub-total",
     "sub total",
     "grand total",
-    "sum",
-    "summe",
     "zwischensumme",
-    "gesamt",
-    "ergebnis",
+    "gesamtsumme",
     "gesamtergebnis",
+    "teilergebnis",
     "sous-total",
-    "totale",
-    "totaal",
+    "subtotale",
+    "subtotaal",
+    "小計",
+    "小计",
+    "소계",
 ];
 
 /// The trimmed text of a cell.
@@ -53,23 +88,68 @@ pub(super) fn trim_padding(text: &str) -> &str {
     })
 }
 
-/// Returns whether `text` is like `Subtotal`, or like `A Total` in a row whose ID is `A`.
-pub(super) fn is_total_label(text: &str, row_id: &str) -> bool {
-    if text.len() > MAX_EXAMINED_BYTES {
-        return false;
-    }
-    let is_label = |text: &str| {
-        let text = text.strip_suffix(':').unwrap_or(text).trim_ascii();
-        TOTAL_LABELS
-            .iter()
-            .any(|label| label.eq_ignore_ascii_case(text))
-    };
+/// Returns whether `text` is like `Total`, `Subtotal EUR`, or `A Total` in a row whose ID is `A`.
+pub(crate) fn is_total_label(text: &str, row_id: &str) -> bool {
+    let is_label = |text: &str| is_any_of(TOTAL_LABELS, trim_punctuation(text));
+    text.len() <= MAX_EXAMINED_BYTES
+        && (is_label(text)
+            || is_subtotal_label(text)
+            || text.strip_prefix(row_id).is_some_and(is_label)
+            || text.strip_suffix(row_id).is_some_and(is_label))
+}
+
+/// Returns whether `text` starts or ends with words that no name has, such as `Grand total`.
+pub(crate) fn is_subtotal_label(text: &str) -> bool {
+    let text = trim_punctuation(text);
+    let is_label = |part| is_any_of(SUBTOTAL_LABELS, part);
     is_label(text)
-        || text.strip_prefix(row_id).is_some_and(is_label)
-        || text.strip_suffix(row_id).is_some_and(is_label)
+        || (text.match_indices(is_word_boundary)).any(|(index, boundary)| {
+            is_label(&text[..index]) || is_label(&text[index + boundary.len()..])
+        })
+}
+
+/// Returns the number of words in `text` that are like `Total`.
+pub(crate) fn count_total_words(text: &str) -> usize {
+    if text.len() > MAX_EXAMINED_BYTES {
+        return 0;
+    }
+    let (mut words, mut word_count) = (iter_words(text).peekable(), 0);
+    while let Some(word) = words.next() {
+        // A total return swap is a product.
+        word_count += usize::from(
+            (is_any_of(TOTAL_LABELS, word) || is_any_of(SUBTOTAL_LABELS, word))
+                && !words
+                    .peek()
+                    .is_some_and(|next| is_any_of(&["return"], next)),
+        );
+    }
+    word_count
 }
 
 /// Returns whether any word of `text` is like `Total`.
-pub(super) fn has_total_word(text: &str) -> bool {
-    text.len() <= MAX_EXAMINED_BYTES && text.split_whitespace().any(|word| is_total_label(word, ""))
+pub(crate) fn has_total_word(text: &str) -> bool {
+    count_total_words(text) > 0
+}
+
+/// Returns the runs of letters and digits in `text`.
+pub(crate) fn iter_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(is_word_boundary).filter(|word| !word.is_empty())
+}
+
+/// Returns whether `text` is one of the lower-case `words`, ignoring its letter case.
+pub(crate) fn is_any_of(words: &[&str], text: &str) -> bool {
+    let lower_case = text.chars().flat_map(char::to_lowercase);
+    let is_ascii = text.is_ascii();
+    words.iter().any(|word| match is_ascii {
+        true => word.eq_ignore_ascii_case(text),
+        false => word.len() == text.len() && word.chars().eq(lower_case.clone()),
+    })
+}
+
+fn is_word_boundary(character: char) -> bool {
+    !character.is_alphanumeric()
+}
+
+fn trim_punctuation(text: &str) -> &str {
+    text.trim_matches(is_word_boundary)
 }

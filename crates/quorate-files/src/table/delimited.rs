@@ -1,11 +1,15 @@
 //! Rows of CSV text. The separator is the one under which the header is found.
 
 use super::alignment::AlignmentCheck;
-use super::cell::is_total_label;
-use super::header::{Header, HeaderSearch, Schema};
+use super::header::{Header, HeaderSearch, OutsideRow, RowLocation, Schema, matches_column};
 use super::records::RecordReader;
+use super::truncation::TruncationCheck;
 use super::{Cell, Row, TableSummary};
+use crate::amount::is_numeric;
 use crate::error::{FileErrorKind, LineError};
+
+/// The line terminators of Unicode other than CR and LF. They end lines only in a file without those.
+const OTHER_LINE_ENDINGS: [char; 5] = ['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'];
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
@@ -24,23 +28,31 @@ pub(super) fn read_text<const N: usize>(
     mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), LineError>,
 ) -> Result<TableSummary<N>, LineError> {
     // A byte-order mark selects UTF-16.
-    let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
-    let has_invalid_bytes = memchr::memmem::find(text.as_bytes(), "\u{fffd}".as_bytes()).is_some();
+    let (mut text, _, has_invalid_bytes) = encoding_rs::UTF_8.decode(bytes);
+    if is_one_line(&text) {
+        text = text.replace(OTHER_LINE_ENDINGS, "\n").into();
+    }
     let Candidate {
         separator,
         mut records,
-        search,
+        mut search,
         header,
         header_cell_count,
     } = select_separator(&text, schema)?;
     let mut alignment = AlignmentCheck::new(schema, &header, header_cell_count, separator);
     let is_ignored = |index: &usize| !header.indices.contains(&Some(*index));
     let ignored_indices = Vec::from_iter((0..header.named_count).filter(is_ignored));
+    let mut truncation = TruncationCheck::new(schema, &header);
+    let mut max_cell_count = 0;
     while let Some(record) = records.read_record()? {
         let mut row = Row {
             line: record.line,
             cells: [Cell::default(); N],
-            has_total_label: false,
+            visit_ignored_cells: &|visit_cell| {
+                (ignored_indices.iter())
+                    .take_while(|&&index| index < record.get_cell_count())
+                    .for_each(|&index| visit_cell(index, record.get_text(index)));
+            },
         };
         for (cell, index) in row.cells.iter_mut().zip(&header.indices) {
             if let Some(index) = *index {
@@ -51,7 +63,9 @@ pub(super) fn read_text<const N: usize>(
         if row_id.is_empty() && record.iter_texts(0).all(str::is_empty) {
             continue;
         }
+        truncation.check_record(&record)?;
         alignment.check_record(&record)?;
+        max_cell_count = max_cell_count.max(record.get_cell_count());
         // Invalid bytes in the other columns are harmless.
         let is_invalid = |cell: &Cell| cell.text.contains(char::REPLACEMENT_CHARACTER);
         if has_invalid_bytes && let Some(position) = row.cells.iter().position(is_invalid) {
@@ -59,13 +73,31 @@ pub(super) fn read_text<const N: usize>(
                 FileErrorKind::InvalidEncoding(schema.columns[position].name).attach_line(row.line),
             );
         }
-        row.has_total_label = (ignored_indices.iter())
-            .take_while(|&&index| index < record.get_cell_count())
-            .any(|&index| is_total_label(record.get_text(index), row_id));
         visit_row(&row)?;
     }
+    let mut outside_rows = search.take_rows();
+    outside_rows.push(check_unused_headings(&header, max_cell_count)?);
     alignment.finish_records()?;
-    Ok(header.into_summary(search.into_rows()))
+    Ok(header.into_summary(outside_rows))
+}
+
+fn is_one_line(text: &str) -> bool {
+    !text.trim().contains(['\r', '\n'])
+}
+
+/// Rows that have lost their line breaks extend the header past the `max_cell_count` of the other
+/// rows. Refuses a number among those headings, and returns them as a row that must have no ID.
+fn check_unused_headings<const N: usize>(
+    header: &Header<N>,
+    max_cell_count: usize,
+) -> Result<OutsideRow, LineError> {
+    let cells = (header.ignored_columns.iter())
+        .filter(|(index, _)| index + 1 >= max_cell_count && max_cell_count < header.named_count)
+        .map(|(index, text)| (*index, text.as_str()));
+    if (cells.clone()).any(|(index, text)| index >= max_cell_count && is_numeric(text)) {
+        return Err(FileErrorKind::JoinedLines.attach_line(header.line));
+    }
+    Ok(OutsideRow::new(RowLocation::InHeader, header.line, cells))
 }
 
 /// With the required column alone in a row, any separator matches, so the widest header decides.
@@ -81,7 +113,17 @@ fn select_separator<'a, const N: usize>(
         })
     });
     let widest = candidates.min_by_key(|candidate| std::cmp::Reverse(candidate.header_cell_count));
-    widest.ok_or_else(|| first_error.unwrap_or_else(|| schema.build_missing_header_error()))
+    let build_error = || {
+        let has_joined_lines = is_one_line(text)
+            && text.contains(|character: char| character.is_ascii_digit())
+            && (text.split(SEPARATORS.map(char::from)))
+                .any(|cell| matches_column(cell.trim_matches('"'), schema.get_heading(0)));
+        match has_joined_lines {
+            true => FileErrorKind::JoinedLines.attach_line(1),
+            false => schema.build_missing_header_error(),
+        }
+    };
+    widest.ok_or_else(|| first_error.unwrap_or_else(build_error))
 }
 
 fn find_header<'a, const N: usize>(

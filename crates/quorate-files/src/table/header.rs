@@ -2,19 +2,22 @@
 
 use super::cell::MAX_EXAMINED_BYTES;
 use super::{TableLayout, TableSummary};
-use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::amount::is_numeric;
+use crate::error::{FileErrorKind, LineError, check_limit, truncate_cell};
 
 /// The header must be among this many first rows with content.
-const MAX_HEADER_ROW: usize = 100;
+pub(super) const MAX_HEADER_ROW: usize = 100;
 
-/// The number of cells that an [`OutsideRow`] keeps.
-const MAX_OUTSIDE_CELL_COUNT: usize = 32;
+/// The memory for all [`OutsideRow`]s of a file. The cells of a workbook can share their text.
+const MAX_OUTSIDE_BYTES: usize = 128 << 20;
 
 /// How the cells of a column are read.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ColumnType {
     /// A workbook's number is read as it is displayed.
     Id,
+    /// Like `Id`, but it is only compared with a value, so a data frame's may be any number.
+    Category,
     Text,
     Number,
     /// A number that is summed over the rows, so no row may total other rows.
@@ -48,24 +51,74 @@ impl Column {
     }
 }
 
+/// Where an [`OutsideRow`] is.
+pub(super) enum RowLocation {
+    AboveHeader,
+    /// In the columns after the last heading.
+    BesideTable,
+    /// In the header of a CSV file, after the last column that any row has.
+    InHeader,
+    OtherSheet(String),
+}
+
 /// A row with content that is not part of the table.
 pub(crate) struct OutsideRow {
-    /// The name of its sheet, unless the row is above the header.
-    pub(super) other_sheet: Option<String>,
+    pub(super) location: RowLocation,
     line: usize,
-    /// The column index and the text of its first cells with content.
+    /// The column index and the text of its cells with content.
     pub(crate) cells: Vec<(usize, String)>,
 }
 
 impl OutsideRow {
+    pub(super) fn new<'a>(
+        location: RowLocation,
+        line: usize,
+        cells: impl IntoIterator<Item = (usize, &'a str)>,
+    ) -> Self {
+        let cells = (cells.into_iter())
+            .filter(|(_, text)| text.len() <= MAX_EXAMINED_BYTES)
+            .map(|(index, text)| (index, text.to_owned()));
+        Self {
+            location,
+            line,
+            cells: cells.collect(),
+        }
+    }
+
+    /// Returns the cells that may be the ID of an amount in another cell.
+    pub(crate) fn iter_possible_ids(&self) -> impl Iterator<Item = &String> {
+        // Without its line break, an amount in the first column is part of the last heading.
+        let is_amount = |text: &str| match self.location {
+            RowLocation::InHeader => text.contains(|character: char| character.is_ascii_digit()),
+            _ => is_numeric(text),
+        };
+        let texts = self.cells.iter().map(|(_, text)| text);
+        let amount_count = texts.clone().filter(|text| is_amount(text)).count();
+        texts.filter(move |text| amount_count > usize::from(is_amount(text)))
+    }
+
     /// Returns the refusal of this row as data of the counterparty `id`.
     pub(crate) fn build_error(&self, id: &str) -> LineError {
         let id = truncate_cell(id);
-        match self.other_sheet.clone() {
-            Some(sheet) => FileErrorKind::DataInOtherSheet { sheet, id },
-            None => FileErrorKind::DataAboveHeader(id),
+        match &self.location {
+            RowLocation::AboveHeader => FileErrorKind::DataAboveHeader(id),
+            RowLocation::BesideTable => FileErrorKind::CellWithoutHeading(id),
+            RowLocation::InHeader => FileErrorKind::JoinedLines,
+            RowLocation::OtherSheet(sheet) => FileErrorKind::DataInOtherSheet {
+                sheet: sheet.clone(),
+                id,
+            },
         }
         .attach_line(self.line)
+    }
+
+    /// Adds the memory of this row to `total_bytes`, and refuses a total above the limit.
+    pub(super) fn reserve_memory(&self, total_bytes: &mut usize) -> Result<(), LineError> {
+        let get_size = |cell: &(usize, String)| size_of_val(cell) + cell.1.len();
+        *total_bytes += self.cells.iter().map(get_size).sum::<usize>();
+        let quantity = "the size in bytes of the cells outside the table";
+        check_limit(quantity, *total_bytes, MAX_OUTSIDE_BYTES)
+            .map_err(|kind| kind.attach_line(self.line))
     }
 }
 
@@ -79,6 +132,7 @@ pub(super) struct Header<const N: usize> {
     pub(super) line: usize,
     /// The index in a row of each of the columns.
     pub(super) indices: [Option<usize>; N],
+    headings: [String; N],
     /// The number of cells up to the last one with a name.
     pub(super) named_count: usize,
     /// The index and the heading of each other column.
@@ -143,6 +197,10 @@ impl<'a, const N: usize> Schema<'a, N> {
         Ok(Some(Header {
             line,
             indices,
+            headings: indices.map(|index| {
+                let cell = cells.iter().find(|cell| Some(cell.0) == index);
+                cell.map_or_else(String::new, |(_, text)| truncate_cell(text))
+            }),
             named_count: cells.last().map_or(0, |(index, _)| index + 1),
             ignored_columns: ignored_cells
                 .map(|&(index, text)| (index, truncate_cell(text)))
@@ -172,7 +230,7 @@ impl<'a, const N: usize> Schema<'a, N> {
             && !texts.any(resembles_number_column)
     }
 
-    fn get_heading(&self, position: usize) -> &str {
+    pub(super) fn get_heading(&self, position: usize) -> &str {
         self.headings[position]
             .as_deref()
             .unwrap_or(self.columns[position].name)
@@ -198,6 +256,7 @@ impl<const N: usize> Header<N> {
                 ..TableLayout::default()
             },
             column_indices: self.indices,
+            headings: self.headings,
             outside_rows,
         }
     }
@@ -207,6 +266,8 @@ impl<const N: usize> Header<N> {
 #[derive(Default)]
 pub(super) struct HeaderSearch {
     outside_rows: Vec<OutsideRow>,
+    /// The memory of `outside_rows` and of the rows that were taken.
+    pub(super) size_bytes: usize,
 }
 
 impl HeaderSearch {
@@ -223,15 +284,9 @@ impl HeaderSearch {
         }
         let header = schema.match_header(line, &cells)?;
         if header.is_none() {
-            let cells = (cells.into_iter())
-                .filter(|(_, text)| text.len() <= MAX_EXAMINED_BYTES)
-                .take(MAX_OUTSIDE_CELL_COUNT)
-                .map(|(index, text)| (index, text.to_owned()));
-            self.outside_rows.push(OutsideRow {
-                other_sheet: None,
-                line,
-                cells: cells.collect(),
-            });
+            let row = OutsideRow::new(RowLocation::AboveHeader, line, cells);
+            row.reserve_memory(&mut self.size_bytes)?;
+            self.outside_rows.push(row);
         }
         Ok(header)
     }
@@ -240,8 +295,9 @@ impl HeaderSearch {
         self.outside_rows.len() >= MAX_HEADER_ROW
     }
 
-    pub(super) fn into_rows(self) -> Vec<OutsideRow> {
-        self.outside_rows
+    /// Returns the rows that were not the header, and restarts the search.
+    pub(super) fn take_rows(&mut self) -> Vec<OutsideRow> {
+        std::mem::take(&mut self.outside_rows)
     }
 }
 

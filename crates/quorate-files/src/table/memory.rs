@@ -1,12 +1,51 @@
 //! Rows of a data frame.
 
-use super::cell::{is_total_label, trim_padding};
+use super::cell::trim_padding;
 use super::header::Schema;
-use super::{Cell, Row, TableSummary};
+use super::{Cell, Column, ColumnType, Row, TableSummary};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 
-/// A heading, and for each row the text of the cell and whether it is the digits of a number.
-pub type MemoryColumn = (String, Vec<(String, bool)>);
+/// A heading, and the cell of each row.
+pub type MemoryColumn = (String, Vec<MemoryCell>);
+
+/// A cell of a data frame.
+#[derive(Clone)]
+pub enum MemoryCell {
+    /// Text, which is read as in a CSV file. It is empty for a missing value.
+    Text(String),
+    /// The digits of a number, with a decimal point and no grouping.
+    Number(String),
+    /// The name of any other type. Only a column that is ignored may have such a cell.
+    Unsupported(String),
+}
+
+impl MemoryCell {
+    /// Returns the text, the digits or the name of the type.
+    pub fn get_text(&self) -> &str {
+        let (Self::Text(text) | Self::Number(text) | Self::Unsupported(text)) = self;
+        text
+    }
+
+    fn to_cell(&self, column: &Column) -> Result<Cell<'_>, FileErrorKind> {
+        match self {
+            Self::Text(text) => Ok(Cell::new(text, false)),
+            Self::Number(text)
+                if column.column_type == ColumnType::Id && text.parse::<i128>().is_err() =>
+            {
+                Err(FileErrorKind::InexactId {
+                    column: column.name,
+                    text: truncate_cell(text),
+                    cause: "neither a string nor an integer",
+                })
+            }
+            Self::Number(text) => Ok(Cell::new(text, true)),
+            Self::Unsupported(type_name) => Err(FileErrorKind::UnsupportedType {
+                column: column.name,
+                type_name: truncate_cell(type_name),
+            }),
+        }
+    }
+}
 
 pub(super) fn read_columns<const N: usize>(
     columns: &[MemoryColumn],
@@ -24,31 +63,27 @@ pub(super) fn read_columns<const N: usize>(
         .ok_or_else(|| schema.build_missing_header_error())?;
     let row_count = columns.iter().map(|(_, cells)| cells.len()).max();
     for row_index in 0..row_count.unwrap_or(0) {
-        let get_cell = |index: usize| {
-            let cell = columns[index].1.get(row_index);
-            cell.map_or_else(Cell::default, |(text, is_number)| {
-                Cell::new(text, *is_number)
-            })
-        };
-        let cells = header
-            .indices
-            .map(|index| index.map(get_cell).unwrap_or_default());
-        if cells[0].is_number && cells[0].text.parse::<i128>().is_err() {
-            let (column, text) = (schema.columns[0].name, truncate_cell(cells[0].text));
-            let cause = "neither a string nor an integer";
-            return Err(FileErrorKind::InexactId {
-                column,
-                text,
-                cause,
+        let line = row_index + 1;
+        let get_cell = |index: usize| columns[index].1.get(row_index);
+        let mut cells = [Cell::default(); N];
+        for (position, column) in schema.columns.iter().enumerate() {
+            if let Some(cell) = header.indices[position].and_then(get_cell) {
+                cells[position] = cell
+                    .to_cell(column)
+                    .map_err(|kind| kind.attach_line(line))?;
             }
-            .attach_line(row_index + 1));
         }
-        let has_total_label = (header.ignored_columns.iter())
-            .any(|&(index, _)| is_total_label(get_cell(index).text, cells[0].text));
         visit_row(&Row {
-            line: row_index + 1,
+            line,
             cells,
-            has_total_label,
+            visit_ignored_cells: &|visit_cell| {
+                for &(index, _) in &header.ignored_columns {
+                    if let Some(MemoryCell::Text(text) | MemoryCell::Number(text)) = get_cell(index)
+                    {
+                        visit_cell(index, trim_padding(text));
+                    }
+                }
+            },
         })?;
     }
     Ok(header.into_summary(Vec::new()))

@@ -1,13 +1,15 @@
 //! Finds the header of a CSV file or a workbook, and yields the named columns of each row.
 
 mod alignment;
-mod cell;
+pub(crate) mod cell;
 mod delimited;
 mod header;
 mod memory;
 mod records;
+mod truncation;
 mod workbook;
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -19,9 +21,10 @@ pub(crate) use self::cell::Cell;
 use self::header::Schema;
 pub use self::header::matches_column;
 pub(crate) use self::header::{Column, ColumnType, OutsideRow};
-pub use self::memory::MemoryColumn;
+pub use self::memory::{MemoryCell, MemoryColumn};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit};
 use crate::options::InputOptions;
+use crate::output::unescape_formula;
 
 /// The largest input file.
 pub const MAX_FILE_BYTES: usize = 256 << 20;
@@ -67,6 +70,8 @@ pub(crate) struct TableSummary<const N: usize> {
     pub(crate) layout: TableLayout,
     /// The index in a row of each column.
     pub(crate) column_indices: [Option<usize>; N],
+    /// The heading of each column as the file spells it.
+    pub(crate) headings: [String; N],
     /// The rows above the header and the first rows of other sheets, which must not be data.
     pub(crate) outside_rows: Vec<OutsideRow>,
 }
@@ -75,9 +80,11 @@ pub(crate) struct TableSummary<const N: usize> {
 pub(crate) struct Row<'a, const N: usize> {
     pub(crate) line: usize,
     pub(crate) cells: [Cell<'a>; N],
-    /// Whether an ignored column has a label such as `Subtotal`.
-    pub(crate) has_total_label: bool,
+    pub(crate) visit_ignored_cells: &'a dyn Fn(CellVisitor<'_>),
 }
+
+/// Takes the column index and the text of each cell that belongs to none of the columns.
+pub(crate) type CellVisitor<'a> = &'a mut dyn FnMut(usize, &str);
 
 /// Reads `path`, up to [`MAX_FILE_BYTES`], and passes its name and content to `parse`.
 pub fn parse_file<T>(
@@ -142,7 +149,12 @@ pub(crate) fn read_table_with_headings<const N: usize>(
             longest_bytes,
             MAX_CELL_BYTES,
         )
-        .and_then(|()| visit_row(row))
+        .and_then(
+            |()| match row.cells.iter().any(|cell| cell.text.contains('\'')) {
+                true => visit_unescaped_row(row, columns, &mut visit_row),
+                false => visit_row(row),
+            },
+        )
         .map_err(|kind| kind.attach_line(row.line))
     };
     match source {
@@ -159,4 +171,22 @@ pub(crate) fn read_table_with_headings<const N: usize>(
             memory::read_columns(columns, &schema, visit_row)
         }
     }
+}
+
+/// Removes the apostrophes with which this crate writes an ID such as `-1` into a CSV file.
+fn visit_unescaped_row<const N: usize>(
+    row: &Row<'_, N>,
+    columns: &[Column; N],
+    visit_row: impl FnOnce(&Row<'_, N>) -> Result<(), FileErrorKind>,
+) -> Result<(), FileErrorKind> {
+    let texts: [_; N] = std::array::from_fn(|position| match columns[position].column_type {
+        ColumnType::Number | ColumnType::Summand => Cow::Borrowed(row.cells[position].text),
+        _ => unescape_formula(row.cells[position].text),
+    });
+    visit_row(&Row {
+        cells: std::array::from_fn(|position| {
+            Cell::new(&texts[position], row.cells[position].is_number)
+        }),
+        ..*row
+    })
 }

@@ -14,6 +14,8 @@ const MAX_LINE_BYTES: usize = 1 << 20;
 pub(super) struct Record<'a> {
     /// The first line, counted as an editor does.
     pub(super) line: usize,
+    /// Whether a line break or a closing quote shows that the last cell is complete.
+    pub(super) is_terminated: bool,
     text: &'a str,
     cell_ranges: &'a [Range<usize>],
 }
@@ -96,6 +98,7 @@ impl<'a> RecordReader<'a> {
         self.remaining_text = &text[end..];
         Ok(Some(Record {
             line,
+            is_terminated: end < bytes.len(),
             text,
             cell_ranges: &self.cell_ranges,
         }))
@@ -103,7 +106,7 @@ impl<'a> RecordReader<'a> {
 
     fn read_quoted_record(&mut self) -> Result<Record<'_>, FileErrorKind> {
         let (source, line) = (self.remaining_text, self.line);
-        let (mut read_bytes, mut start, mut end) = (0, 0, 0);
+        let (mut read_bytes, mut source_start, mut start, mut end) = (0, 0, 0, 0);
         loop {
             if end == self.unquoted_bytes.len() {
                 self.unquoted_bytes.resize(2 * end + 256, 0);
@@ -125,13 +128,24 @@ impl<'a> RecordReader<'a> {
                     error
                 });
             }
-            match result {
-                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => continue,
-                ReadFieldResult::Field { .. } | ReadFieldResult::End => {
-                    self.cell_ranges.push(start..end)
-                }
+            if matches!(
+                result,
+                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull
+            ) {
+                continue;
             }
-            start = end;
+            // The parser would join the text before and after a closing quote, as in `"100"5`.
+            let cell_source =
+                source[source_start..read_bytes].trim_end_matches(|character: char| {
+                    character.is_whitespace() || character == self.separator.into()
+                });
+            if has_text_after_quote(cell_source)? {
+                self.unquoted_bytes.truncate(start);
+                self.unquoted_bytes.extend(cell_source.bytes());
+                end = self.unquoted_bytes.len();
+            }
+            self.cell_ranges.push(start..end);
+            (source_start, start) = (read_bytes, end);
             if result != (ReadFieldResult::Field { record_end: false }) {
                 break;
             }
@@ -139,12 +153,9 @@ impl<'a> RecordReader<'a> {
         self.skip_bytes(read_bytes);
         let text = str::from_utf8(&self.unquoted_bytes[..end])
             .expect("the parser removes whole characters");
-        let cells = self.cell_ranges.iter().map(|range| &text[range.clone()]);
-        if has_line_break(text) && has_unclosed_quote(cells, &source[..read_bytes]) {
-            return Err(FileErrorKind::UnclosedQuote);
-        }
         Ok(Record {
             line,
+            is_terminated: source[..read_bytes].ends_with(['\r', '\n', '"']),
             text,
             cell_ranges: &self.cell_ranges,
         })
@@ -166,15 +177,21 @@ fn check_line_length(size_bytes: usize) -> Result<(), FileErrorKind> {
     check_limit("the line length in bytes", size_bytes, MAX_LINE_BYTES)
 }
 
-/// The parser lets a stray quote consume the following rows. A real multi-line cell appears in the
-/// `source` of its record between two quotes.
-fn has_unclosed_quote<'a>(cells: impl Iterator<Item = &'a str>, source: &str) -> bool {
-    (cells.filter(|cell| has_line_break(cell)))
-        .try_fold(source, |source, cell| {
-            let quoted_cell = format!("\"{}\"", cell.replace('"', "\"\""));
-            Some(source.split_once(&quoted_cell)?.1)
-        })
-        .is_none()
+/// Returns whether the source of a cell continues after its closing quote. Refuses a quote that the
+/// file does not close, or that only a later row seems to close.
+fn has_text_after_quote(cell_source: &str) -> Result<bool, FileErrorKind> {
+    let Some(mut rest) = cell_source.strip_prefix('"') else {
+        return Ok(false);
+    };
+    loop {
+        (_, rest) = rest.split_once('"').ok_or(FileErrorKind::UnclosedQuote)?;
+        match rest.strip_prefix('"') {
+            Some(after_escaped_quote) => rest = after_escaped_quote,
+            None if trim_padding(rest).is_empty() => return Ok(false),
+            None if has_line_break(cell_source) => return Err(FileErrorKind::UnclosedQuote),
+            None => return Ok(true),
+        }
+    }
 }
 
 fn has_line_break(text: &str) -> bool {

@@ -72,7 +72,10 @@ impl ResultCommand {
                 .get_named_result(&id, self.report.as_deref(), self.wait, deadline)
                 .await?;
             save_certificate(client, &result, certificate_file)?;
-            let (text, notes) = self.render_result(client, result, deadline).await?;
+            let columns = self.select_columns(&result);
+            let (text, notes) = self
+                .render_result(client, result, &columns, deadline)
+                .await?;
             print_result(&text)?;
             self.print_notes(&notes);
             Ok(())
@@ -90,7 +93,7 @@ impl ResultCommand {
     async fn follow_results(&self, client: &NetworkClient, id: JobId) -> anyhow::Result<()> {
         let timeout = self.connection.timeout;
         let mut cursor = ResultCursor::new(id, self.report.clone());
-        let mut has_header = false;
+        let mut header_columns = None;
         while let Some(outcome) = client.wait_for_next_result(&mut cursor, timeout).await? {
             let result = match outcome {
                 Ok(result) => result,
@@ -105,8 +108,10 @@ impl ResultCommand {
                 }
             };
             save_certificate(client, &result, self.create_certificate_file()?)?;
+            let has_header = header_columns.is_some();
+            let columns = header_columns.get_or_insert_with(|| self.select_columns(&result));
             let (text, notes) = self
-                .render_result(client, result, client.compute_deadline(timeout))
+                .render_result(client, result, columns, client.compute_deadline(timeout))
                 .await?;
             let text = match self.format {
                 // JSON strings have no raw line breaks, so this only removes the indentation.
@@ -114,7 +119,6 @@ impl ResultCommand {
                 OutputFormat::Csv if has_header => text.split_inclusive('\n').skip(1).collect(),
                 _ => text,
             };
-            has_header = true;
             match io::stdout().write_all(text.as_bytes()) {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
                 outcome => outcome?,
@@ -129,13 +133,13 @@ impl ResultCommand {
         &self,
         client: &NetworkClient,
         result: JobResult,
+        columns: &CsvColumns,
         deadline: Timestamp,
     ) -> Result<(String, Vec<String>), ClientError> {
-        let columns = self.select_columns(&result);
         if self.changes {
             let comparison = client.compare_with_previous(result, deadline).await?;
             let text = match self.format {
-                OutputFormat::Csv => comparison.render_csv(&columns),
+                OutputFormat::Csv => comparison.render_csv(columns),
                 format => comparison.render_text(format),
             };
             return Ok((text, comparison.list_notes()));
@@ -150,13 +154,14 @@ impl ResultCommand {
         }
         let report = result.to_report()?;
         let text = match self.format {
-            OutputFormat::Csv => report.render_csv(&columns),
+            OutputFormat::Csv => report.render_csv(columns),
             format => report.render_text(format),
         };
         Ok((text, report.list_notes()))
     }
 
-    /// With `--follow`, all reports share one header, and each row names its report.
+    /// With `--follow`, all reports share one header, and each row names its report. An amendment
+    /// can turn a single report into a set, so its header has the columns of a set too.
     fn select_columns(&self, result: &JobResult) -> CsvColumns {
         let mut columns = self.columns.clone().unwrap_or_default();
         if self.follow {
@@ -165,7 +170,9 @@ impl ResultCommand {
                 columns.add_column(CsvColumn::Report);
                 columns.add_column(CsvColumn::Limit);
             }
-            columns.add_column(CsvColumn::MissingBanks);
+            for column in [CsvColumn::MissingBanks, CsvColumn::Report, CsvColumn::Limit] {
+                columns.add_column(column);
+            }
         }
         columns
     }

@@ -174,6 +174,41 @@ fn following_yields_each_report_once_and_ends_with_the_series() {
 }
 
 #[test]
+fn followed_rows_match_their_header_after_a_report_becomes_a_set() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.write_file("list.csv", "counterparty_id,limit\nA,5\n");
+    cluster.write_file(
+        "reports.toml",
+        "report = [{ name = 'breaches', above = 'limit' }]",
+    );
+    let run_job_command = |arguments: &str| cluster.run_as(RISK_DESK, &format!("job {arguments}"));
+    run_job_command("create hourly --counterparties list.csv --every 3s").expect_success();
+    let first_id = run_occurrence(&cluster, 1..=4, "A,3\n");
+    run_job_command("amend hourly --counterparties list.csv --reports reports.toml")
+        .expect_success();
+    wait_until("an occurrence is a set", || {
+        let status = run_job_command("status hourly --json").parse_json();
+        let outcome = run_job_command(&format!("show {}", status["id"].as_str().unwrap()));
+        outcome.stdout.contains("breaches")
+    });
+    let id = run_occurrence(&cluster, 1..=4, "A,2\n");
+    wait_until("the series has ended", || {
+        run_job_command("cancel hourly").exit_status == Some(0)
+    });
+    let text = run_job_command(&format!("result {first_id} --follow --format csv"))
+        .expect_success()
+        .stdout;
+    let expected = format!(
+        "rank,counterparty_id,total_exposure,job_id,missing_banks,report,limit\n1,A,12.00,{first_id},,,\n"
+    );
+    assert!(text.starts_with(&expected), "{text}");
+    assert!(
+        text.contains(&format!("\n1,A,8.00,{id},,breaches,5.00\n")),
+        "{text}"
+    );
+}
+
+#[test]
 fn pages_and_metrics_describe_the_series() {
     let series = EndedSeries::run_series();
     let [first_id, id] = &series.ids;

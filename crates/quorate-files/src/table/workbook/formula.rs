@@ -5,7 +5,7 @@
 pub(super) enum Aggregation {
     /// One call of `SUBTOTAL` or `AGGREGATE`, which spreadsheets omit from their own totals.
     Subtotal,
-    /// One call of `SUM`, or a total over a named table, which may be another table.
+    /// One call of `SUM`, or a total over a table that the workbook does not define.
     Sum,
     Other,
 }
@@ -88,7 +88,7 @@ fn classify_call(function: &str, arguments: &str, column_index: usize) -> Option
         } else {
             Aggregation::Sum
         };
-        let is_whole_column = !column.contains(['[', '@']) && !table.contains(['(', ',']);
+        let is_whole_column = !column.contains(['[', '@']) && !table.contains(['(', ',', '!']);
         return is_whole_column.then_some(ColumnDependency {
             aggregation,
             last_line: usize::MAX,

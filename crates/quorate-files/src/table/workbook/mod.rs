@@ -3,14 +3,17 @@
 mod formula;
 mod number_format;
 mod package;
+mod references;
 mod rows;
 mod sheet;
+mod surplus;
 mod xml;
 
 use self::package::{Package, SheetEntry, Workbook};
 use self::rows::SheetTable;
 use self::sheet::{Origin, SheetReader};
-use super::header::{Header, HeaderSearch, Schema};
+use self::surplus::SurplusCheck;
+use super::header::{Header, HeaderSearch, RowLocation, Schema};
 use super::{Row, TableSummary};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 
@@ -34,17 +37,17 @@ pub(super) fn read_sheets<const N: usize>(
     let (mut found, mut outside_rows, mut skipped_total_count) =
         (None::<(&SheetEntry, _)>, Vec::new(), 0);
     let is_readable = |sheet: &SheetEntry| !sheet.is_hidden || sheet_name.is_some();
+    let mut search = HeaderSearch::default();
     for sheet in select_sheets(workbook, sheet_name)? {
         let sheet_text = &package.read_part(&sheet.path)?;
-        let mut reader = SheetReader::new(sheet_text, workbook)?;
-        let mut search = HeaderSearch::default();
+        let mut reader = SheetReader::new(sheet_text, sheet, workbook)?;
         let Some(header) = find_header(&mut reader, &mut search, workbook, schema)? else {
             for mut row in search
-                .into_rows()
+                .take_rows()
                 .into_iter()
                 .take_while(|row| !schema.is_unrelated_header(row))
             {
-                row.other_sheet = Some(sheet.name.clone());
+                row.location = RowLocation::OtherSheet(sheet.name.clone());
                 outside_rows.push(row);
             }
             continue;
@@ -63,9 +66,14 @@ pub(super) fn read_sheets<const N: usize>(
                 schema,
                 header: &header,
             };
-            skipped_total_count = table.read_rows(reader, &mut visit_row)?;
+            let mut surplus = SurplusCheck::new(schema, &header);
+            skipped_total_count = table.read_rows(reader, &mut surplus, &mut visit_row)?;
+            for row in surplus.finish_rows()? {
+                row.reserve_memory(&mut search.size_bytes)?;
+                outside_rows.push(row);
+            }
         }
-        outside_rows.extend(search.into_rows());
+        outside_rows.extend(search.take_rows());
         found = Some((sheet, header));
     }
     let (sheet, header) = found.ok_or_else(|| schema.build_missing_header_error())?;
@@ -116,6 +124,7 @@ fn find_header<const N: usize>(
             match cell.format_value(&schema.columns[0], workbook) {
                 Ok((text, _)) => text,
                 Err(_) if cell.origin == Origin::UncalculatedFormula => "0".into(),
+                Err(_) if cell.is_number() => cell.text.clone(),
                 Err(_) => "".into(),
             }
         }));

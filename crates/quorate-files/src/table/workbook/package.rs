@@ -8,6 +8,7 @@ use zip::ZipArchive;
 
 use super::build_workbook_error;
 use super::number_format::Styles;
+use super::references::NamedTable;
 use super::xml::XmlReader;
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
 use crate::table::cell::trim_padding;
@@ -49,6 +50,8 @@ pub(super) enum Calculation {
 #[derive(Default)]
 pub(super) struct Workbook {
     pub(super) sheets: Vec<SheetEntry>,
+    /// The tables of all sheets, by lower-case name.
+    pub(super) tables: HashMap<String, NamedTable>,
     pub(super) strings: SharedStrings,
     pub(super) styles: Styles,
     pub(super) calculation: Calculation,
@@ -165,7 +168,30 @@ impl<'a> Package<'a> {
                 _ => {}
             }
         }
+        for sheet in &workbook.sheets {
+            self.read_tables(sheet, &mut workbook.tables)?;
+        }
         Ok(workbook)
+    }
+
+    fn read_tables(
+        &mut self,
+        sheet: &SheetEntry,
+        tables: &mut HashMap<String, NamedTable>,
+    ) -> Result<(), FileErrorKind> {
+        if !self
+            .part_indices
+            .contains_key(&get_relationships_path(&sheet.path))
+        {
+            return Ok(());
+        }
+        for part in self.read_relationships(&sheet.path)? {
+            if part.kind == "table" {
+                let text = self.read_optional_part(&part.path)?;
+                tables.extend(NamedTable::parse_part(&text, sheet)?);
+            }
+        }
+        Ok(())
     }
 
     /// Some writers declare a part that they omit when it is empty.
@@ -179,8 +205,8 @@ impl<'a> Package<'a> {
 
     fn read_relationships(&mut self, path: &str) -> Result<Vec<Relationship>, FileErrorKind> {
         check_limit("the length of a part's path in bytes", path.len(), 256)?;
-        let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
-        let text = self.read_part(&resolve_path(directory, &format!("_rels/{name}.rels")))?;
+        let (directory, _) = path.rsplit_once('/').unwrap_or_default();
+        let text = self.read_part(&get_relationships_path(path))?;
         let mut reader = XmlReader::new(&text);
         let mut relationships = Vec::new();
         while let Some(element) = reader.find_element("Relationship")? {
@@ -194,6 +220,11 @@ impl<'a> Package<'a> {
         }
         Ok(relationships)
     }
+}
+
+fn get_relationships_path(path: &str) -> String {
+    let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
+    resolve_path(directory, &format!("_rels/{name}.rels"))
 }
 
 /// Returns the lower-case path from the root of the archive to `target`.

@@ -6,7 +6,9 @@ use std::cmp::Reverse;
 use super::formula::{Aggregation, parse_reference};
 use super::package::Workbook;
 use super::sheet::{Origin, SheetCell, SheetReader};
+use super::surplus::SurplusCheck;
 use super::xml::XmlReader;
+use crate::counterparties::normalize_id;
 use crate::error::{FileErrorKind, LineError};
 use crate::table::cell::{has_total_word, is_total_label};
 use crate::table::header::{Header, Schema};
@@ -44,7 +46,7 @@ impl<'a> MergedRanges<'a> {
             Some(&(first_line, _)) if first_line < line => return self.first_value.clone(),
             Some(&(first_line, _))
                 if first_line == line
-                    && matches!(column_type, ColumnType::Id | ColumnType::Text) =>
+                    && !matches!(column_type, ColumnType::Number | ColumnType::Summand) =>
             {
                 self.first_value = value.clone();
             }
@@ -97,22 +99,35 @@ impl<const N: usize> SheetTable<'_, N> {
     pub(super) fn read_rows(
         &self,
         mut reader: SheetReader<'_>,
+        surplus: &mut SurplusCheck,
         mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), LineError>,
     ) -> Result<usize, LineError> {
         let mut merged_ranges = read_merged_ranges(self.sheet_text, self.header)?;
         let (mut cells, mut skipped_total_count) = (Vec::new(), 0);
         let (mut has_nonzero_formula, mut zero_formula_error) = (false, None);
+        // The ID of the last data row, and a skipped total that a later data row must belong to.
+        let (mut previous_id, mut leading_total) = (Cow::Borrowed(""), None);
         while let Some(line) = reader.read_row(&mut cells)? {
             has_nonzero_formula |= cells.iter().any(|cell| cell.origin == Origin::Formula);
             let selected = (self.header.indices)
                 .map(|index| cells.iter().find(|cell| Some(cell.column_index) == index));
+            // Uncalculated formulas in the other columns are not content.
+            if selected.iter().all(Option::is_none) && cells.iter().all(|cell| cell.text.is_empty())
+            {
+                continue;
+            }
             if self
                 .is_total_row(&cells, &selected)
                 .map_err(|kind| kind.attach_line(line))?
             {
+                let id = self.find_unlabelled_id(&cells, &selected);
+                if let Some(id) = id.filter(|id| normalize_id(id) != normalize_id(&previous_id)) {
+                    leading_total.get_or_insert((line, id));
+                }
                 skipped_total_count += 1;
                 continue;
             }
+            surplus.check_row(line, &cells)?;
             let mut values: [Value; N] = std::array::from_fn(|_| Value::default());
             for (position, column) in self.schema.columns.iter().enumerate() {
                 let cell = selected[position];
@@ -130,25 +145,48 @@ impl<const N: usize> SheetTable<'_, N> {
                 values[position] =
                     merged_ranges[position].resolve_value(line, value, column.column_type);
             }
-            let has_total_label = cells.iter().any(|cell| {
-                !self.header.indices.contains(&Some(cell.column_index))
-                    && is_total_label(&cell.text, &values[0].0)
-            });
-            let cells = values.each_ref().map(|(text, is_number)| Cell {
-                text,
-                is_number: *is_number,
-            });
             visit_row(&Row {
                 line,
-                cells,
-                has_total_label,
+                cells: values.each_ref().map(|(text, is_number)| Cell {
+                    text,
+                    is_number: *is_number,
+                }),
+                visit_ignored_cells: &|visit_cell| {
+                    (cells.iter())
+                        .filter(|cell| !self.header.indices.contains(&Some(cell.column_index)))
+                        .for_each(|cell| visit_cell(cell.column_index, &cell.text));
+                },
             })?;
+            previous_id = std::mem::take(&mut values[0].0);
+            leading_total.take_if(|(_, id)| normalize_id(id) == normalize_id(&previous_id));
+        }
+        if let Some(((line, _), position)) = leading_total.zip(self.schema.find_number_column()) {
+            return Err(
+                FileErrorKind::DependentFormula(self.schema.columns[position].name)
+                    .attach_line(line),
+            );
         }
         // A converter can save a library's zeros again as if it had calculated them.
         match zero_formula_error {
             Some(error) if !has_nonzero_formula => Err(error),
             _ => Ok(skipped_total_count),
         }
+    }
+
+    /// Returns the ID of a `SUM` whose only label may be a name, such as `Total Capital SA`. Such a
+    /// row is a total only if its counterparty has other rows.
+    fn find_unlabelled_id<'a>(
+        &self,
+        cells: &[SheetCell<'a>],
+        selected: &[Option<&SheetCell<'a>>; N],
+    ) -> Option<Cow<'a, str>> {
+        let dependency = selected[self.schema.find_number_column()?]?.dependency?;
+        let (id, _) = selected[0]?
+            .format_value(&self.schema.columns[0], self.workbook)
+            .ok()?;
+        let has_label =
+            has_total_word(&id) || cells.iter().any(|cell| is_total_label(&cell.text, &id));
+        (dependency.aggregation == Aggregation::Sum && !has_label).then_some(id)
     }
 
     /// Returns whether the row totals other rows, or an error if it may or may not.

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 
 use foldhash::HashMap;
 use jiff::SignedDuration;
-use jiff::civil::date;
+use jiff::civil::{Time, date};
 
 use super::build_workbook_error;
 use super::formula::{ColumnDependency, find_column_dependency, parse_reference};
-use super::number_format::{NumberFormat, apply_pattern};
-use super::package::{Calculation, Workbook};
+use super::number_format::NumberFormat;
+use super::package::{Calculation, SheetEntry, Workbook};
 use super::xml::{Element, XmlReader};
+use crate::amount::is_numeric;
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
 use crate::table::cell::trim_padding;
 use crate::table::{Column, ColumnType};
@@ -48,6 +49,18 @@ pub(super) struct SheetCell<'a> {
 }
 
 impl<'a> SheetCell<'a> {
+    /// Returns whether the cell is a number, or the text of one, and not a date.
+    pub(super) fn is_number(&self) -> bool {
+        match self.value_type {
+            ValueType::Number(format) => {
+                !self.text.is_empty()
+                    && !matches!(format, NumberFormat::Date | NumberFormat::DateTime)
+            }
+            ValueType::Text => is_numeric(&self.text),
+            ValueType::Error => false,
+        }
+    }
+
     /// Returns the text of the cell as a value of `column`, and whether it is a number.
     pub(super) fn format_value(
         &self,
@@ -57,7 +70,7 @@ impl<'a> SheetCell<'a> {
         if self.origin == Origin::UncalculatedFormula {
             return Err(FileErrorKind::UncalculatedFormula(column.name));
         }
-        let is_id = column.column_type == ColumnType::Id;
+        let is_id = matches!(column.column_type, ColumnType::Id | ColumnType::Category);
         let build_id_error = |cause| FileErrorKind::InexactId {
             column: column.name,
             text: truncate_cell(&self.text),
@@ -65,7 +78,9 @@ impl<'a> SheetCell<'a> {
         };
         let format = match self.value_type {
             ValueType::Error if is_id => return Err(build_id_error("an error value")),
-            ValueType::Number(NumberFormat::Date) if is_id => return Err(build_id_error("a date")),
+            ValueType::Number(NumberFormat::Date | NumberFormat::DateTime) if is_id => {
+                return Err(build_id_error("a date"));
+            }
             ValueType::Text | ValueType::Error => return Ok((self.text.clone(), false)),
             ValueType::Number(format) => format,
         };
@@ -77,8 +92,11 @@ impl<'a> SheetCell<'a> {
         else {
             return Ok((self.text.clone(), false));
         };
-        if *format == NumberFormat::Date {
-            return Ok((format_date(number, workbook.has_1904_epoch).into(), false));
+        if matches!(format, NumberFormat::Date | NumberFormat::DateTime) {
+            return Ok((
+                format_date(number, format, workbook.has_1904_epoch).into(),
+                false,
+            ));
         }
         let rounded = if self.text.len() <= SIGNIFICANT_DIGIT_COUNT {
             number
@@ -93,30 +111,41 @@ impl<'a> SheetCell<'a> {
             ));
         }
         let digits = rounded.to_string();
-        Ok(match format {
-            NumberFormat::Pattern(pattern)
-                if is_id && digits.bytes().all(|byte| byte.is_ascii_digit()) =>
-            {
-                (apply_pattern(pattern, &digits).into(), false)
-            }
-            _ => (digits.into(), true),
-        })
+        if !is_id || *format == NumberFormat::Plain {
+            return Ok((digits.into(), true));
+        }
+        match format.format_id(&digits) {
+            Some(id) => Ok((id.into(), false)),
+            // A filter on a percentage compares its number.
+            None if column.column_type == ColumnType::Category => Ok((digits.into(), true)),
+            None => Err(build_id_error(
+                "a number whose format displays other digits",
+            )),
+        }
     }
 }
 
-fn format_date(day_count: f64, has_1904_epoch: bool) -> String {
+/// Omits a midnight that `format` does not display, and the day of a mere time.
+fn format_date(day_count: f64, format: &NumberFormat, has_1904_epoch: bool) -> String {
     let epoch = if has_1904_epoch {
         date(1904, 1, 1)
     } else {
         date(1899, 12, 30)
     };
     let elapsed = SignedDuration::from_secs((day_count * 86_400.0).round() as i64);
-    (epoch.at(0, 0, 0, 0).checked_add(elapsed))
-        .map_or_else(|_| "(a date)".to_owned(), |time| time.to_string())
+    match epoch.at(0, 0, 0, 0).checked_add(elapsed) {
+        Ok(time) if *format == NumberFormat::Date && time.time() == Time::midnight() => {
+            time.date().to_string()
+        }
+        Ok(time) if time.date() == epoch => time.time().to_string(),
+        Ok(time) => time.to_string(),
+        Err(_) => "(a date)".to_owned(),
+    }
 }
 
 pub(super) struct SheetReader<'a> {
     reader: XmlReader<'a>,
+    sheet: &'a SheetEntry,
     workbook: &'a Workbook,
     has_more_rows: bool,
     line: usize,
@@ -125,11 +154,16 @@ pub(super) struct SheetReader<'a> {
 }
 
 impl<'a> SheetReader<'a> {
-    pub(super) fn new(text: &'a str, workbook: &'a Workbook) -> Result<Self, FileErrorKind> {
+    pub(super) fn new(
+        text: &'a str,
+        sheet: &'a SheetEntry,
+        workbook: &'a Workbook,
+    ) -> Result<Self, FileErrorKind> {
         let mut reader = XmlReader::new(text);
         let has_more_rows = reader.find_element("sheetData")?.is_some();
         Ok(Self {
             reader,
+            sheet,
             workbook,
             has_more_rows,
             line: 0,
@@ -185,7 +219,9 @@ impl<'a> SheetReader<'a> {
         column_index: usize,
     ) -> Result<SheetCell<'a>, FileErrorKind> {
         let (mut text, mut has_formula, mut dependency) = (Cow::Borrowed(""), false, None);
+        let mut has_value = false;
         while let Some(child) = self.reader.find_child(&["v", "is", "f"])? {
+            has_value |= child.get_name() != "f";
             match child.get_name() {
                 "v" if text.is_empty() => text = self.reader.read_text()?,
                 "v" => self.reader.leave_element()?,
@@ -196,7 +232,10 @@ impl<'a> SheetReader<'a> {
         if trim_padding(&text).len() < text.len() {
             text = trim_padding(&text).to_owned().into();
         }
-        let value_type = match element.get_attribute("t")?.as_deref() {
+        let type_name = element.get_attribute("t")?;
+        // Only text can be empty, and then its element is present.
+        has_value &= !text.is_empty() || matches!(type_name.as_deref(), Some("str" | "inlineStr"));
+        let value_type = match type_name.as_deref() {
             None | Some("n") => ValueType::Number(
                 self.workbook
                     .styles
@@ -225,7 +264,7 @@ impl<'a> SheetReader<'a> {
             _ if !has_formula => Origin::Constant,
             Calculation::Outdated => Origin::UncalculatedFormula,
             Calculation::Deferred if is_zero || text.is_empty() => Origin::UncalculatedFormula,
-            _ if is_number && text.is_empty() => Origin::UncalculatedFormula,
+            _ if !has_value => Origin::UncalculatedFormula,
             _ if is_zero => Origin::ZeroFormula,
             _ => Origin::Formula,
         };
@@ -248,6 +287,7 @@ impl<'a> SheetReader<'a> {
         if formula.is_empty() {
             return Ok(shared_index.and_then(|index| self.shared_dependencies.get(&index).copied()));
         }
+        let formula = self.workbook.localize_references(&formula, self.sheet);
         let dependency = find_column_dependency(&formula, column_index);
         self.shared_dependencies
             .extend(shared_index.zip(dependency));

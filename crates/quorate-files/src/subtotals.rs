@@ -1,0 +1,134 @@
+//! Refuses the rows of a bank's file that total other rows without a formula.
+//!
+//! `Total` is also a company and a word of comments. So a row is suspect only if it has more such
+//! words than another row of its counterparty. Unless its label is unmistakable, its amount must
+//! also be the sum of such rows.
+
+use std::collections::BTreeMap;
+
+use zeroize::Zeroizing;
+
+use crate::counterparties::normalize_id;
+use crate::error::{FileErrorKind, LineError};
+use crate::table::Row;
+use crate::table::cell::{count_total_words, has_total_word, is_total_label};
+
+/// A total may differ from the sum of its rounded rows by one part in this many.
+const ROUNDING_TOLERANCE_DIVISOR: i128 = 10_000;
+
+struct ExaminedRow {
+    line: usize,
+    hundredths: Zeroizing<i128>,
+    /// The number of words like `Total` in the ignored cells.
+    word_count: usize,
+    /// The number of ignored cells that are nothing but a label.
+    label_count: usize,
+    /// Whether an ignored cell has other words, such as a name.
+    has_description: bool,
+}
+
+/// The rows of each counterparty that may have a total, by normalized ID.
+#[derive(Default)]
+pub(crate) struct SubtotalCheck(BTreeMap<String, (String, Vec<ExaminedRow>)>);
+
+/// Returns whether an ignored cell of `row` has a word like `Total`.
+pub(crate) fn has_total_cell<const N: usize>(row: &Row<'_, N>) -> bool {
+    let mut is_found = false;
+    (row.visit_ignored_cells)(&mut |_, text| is_found = is_found || has_total_word(text));
+    is_found
+}
+
+/// Returns whether the nonzero `total` is the `sum` of `row_count` rows, apart from their rounding.
+pub(crate) fn is_sum(total: i128, sum: i128, row_count: usize) -> bool {
+    let tolerance = (total.abs() / ROUNDING_TOLERANCE_DIVISOR).max(row_count as i128 / 2);
+    total != 0 && row_count > 0 && (total - sum).abs() <= tolerance
+}
+
+impl SubtotalCheck {
+    /// Selects the counterparty `id`, whose rows [`Self::add_row`] then keeps.
+    pub(crate) fn select_id(&mut self, id: &str) {
+        (self.0.entry(normalize_id(id).into())).or_insert_with(|| (id.to_owned(), Vec::new()));
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn add_row<const N: usize>(
+        &mut self,
+        row: &Row<'_, N>,
+        parse_amount: impl FnOnce() -> Result<i64, FileErrorKind>,
+    ) -> Result<(), FileErrorKind> {
+        let id = row.cells[0].text;
+        let Some((_, rows)) = self.0.get_mut(&*normalize_id(id)) else {
+            return Ok(());
+        };
+        let mut examined_row = ExaminedRow {
+            line: row.line,
+            hundredths: Zeroizing::new(parse_amount()?.into()),
+            word_count: 0,
+            label_count: 0,
+            has_description: false,
+        };
+        (row.visit_ignored_cells)(&mut |_, text| {
+            let is_label = is_total_label(text, id);
+            examined_row.word_count += count_total_words(text);
+            examined_row.label_count += usize::from(is_label);
+            examined_row.has_description |= !is_label && text.starts_with(char::is_alphabetic);
+        });
+        rows.push(examined_row);
+        Ok(())
+    }
+
+    /// Refuses the first subtotal.
+    pub(crate) fn check_subtotals(&self) -> Result<(), LineError> {
+        let subtotals = (self.0.values()).filter_map(|(id, rows)| Some((find_subtotal(rows)?, id)));
+        subtotals.min().map_or(Ok(()), |(line, id)| {
+            Err(FileErrorKind::LabelledTotal(id.clone()).attach_line(line))
+        })
+    }
+
+    /// Returns the line and the ID of a row like `Total,300` that is the sum of all other rows.
+    /// `total` and `row_count` are those of the whole file.
+    pub(crate) fn find_footer(&self, total: i128, row_count: usize) -> Option<(usize, String)> {
+        let is_footer = |row: &&ExaminedRow| {
+            !row.has_description && is_sum(*row.hundredths, total - *row.hundredths, row_count - 1)
+        };
+        (self.0.values().filter(|(id, _)| has_total_word(id)))
+            .find_map(|(id, rows)| Some((rows.iter().find(is_footer)?.line, id.clone())))
+    }
+}
+
+/// Returns the line of a row that totals others of `rows`, which are those of one counterparty.
+fn find_subtotal(rows: &[ExaminedRow]) -> Option<usize> {
+    let min_label_count = rows.iter().map(|row| row.label_count).min()?;
+    if let Some(row) = rows.iter().find(|row| row.label_count > min_label_count) {
+        return Some(row.line);
+    }
+    let min_word_count = rows.iter().map(|row| row.word_count).min()?;
+    let is_detail = |row: &&ExaminedRow| row.word_count == min_word_count;
+    let detail_count = rows.iter().filter(is_detail).count();
+    let detail_sum: i128 = rows
+        .iter()
+        .filter(is_detail)
+        .map(|row| *row.hundredths)
+        .sum();
+    let suspect_sum = rows.iter().map(|row| *row.hundredths).sum::<i128>() - detail_sum;
+    let mut suspects = rows.iter().enumerate().filter(|(_, row)| !is_detail(row));
+    let subtotal = suspects.find(|&(index, row)| {
+        is_sum(suspect_sum, detail_sum, detail_count)
+            || is_sum(*row.hundredths, detail_sum, detail_count)
+            || is_sum_of_prefix(row, rows[..index].iter().rev().take_while(is_detail))
+            || is_sum_of_prefix(row, rows[index + 1..].iter().take_while(is_detail))
+    });
+    subtotal.map(|(_, row)| row.line)
+}
+
+/// Returns whether `total` is the sum of the first few of `rows`.
+fn is_sum_of_prefix<'a>(total: &ExaminedRow, rows: impl Iterator<Item = &'a ExaminedRow>) -> bool {
+    let mut sum = 0;
+    rows.zip(1..).any(|(row, row_count)| {
+        sum += *row.hundredths;
+        is_sum(*total.hundredths, sum, row_count)
+    })
+}

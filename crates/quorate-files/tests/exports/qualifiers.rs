@@ -1,0 +1,85 @@
+//! The currency and as-of columns.
+
+use super::*;
+
+#[test]
+fn every_currency_and_time_column_is_checked() {
+    let currencies =
+        "reporting_currency,exposure_currency,exposure\nA,EUR,JPY,16000\nB,EUR,EUR,2\n";
+    assert_csv_cases(&[
+        (
+            currencies,
+            "line 3: exposure_currency \"EUR\" differs from \"JPY\"",
+        ),
+        (
+            "currency,CCY,exposure\nA,EUR,JPY,1\n",
+            "ccy \"JPY\" does not match the job",
+        ),
+        (
+            "report_date,position_date,exposure\nA,2027-01-06,2027-01-05,1\n",
+            "position_date \"2027-01-05\"",
+        ),
+        (
+            "cob_date,as_of_time,exposure\nA,2027-01-06,2027-01-06T09:00:00Z,1\n",
+            "as_of_time",
+        ),
+        (
+            "as_of_date,as_of_time,exposure\nA,2027-01-06,09:00,1\n",
+            "as_of_time \"09:00\"",
+        ),
+        (
+            "as_of_date,as_of_time,exposure\nA,2027-01-06,17:00:00,1\n",
+            "[A 1.00]",
+        ),
+        (
+            "as_of_date,as_of_time,exposure\nA,2027-01-06,18:00:00+01:00,1\n",
+            "[A 1.00]",
+        ),
+        (
+            "as_of,cob_date,ccy,currency,exposure\nA,20270106,06.01.2027,eur,EUR,1\n",
+            "[A 1.00]",
+        ),
+    ]);
+    assert_sheet_cases(&[
+        ("currency|ccy|exposure\nA|EUR|JPY|1", "ccy \"JPY\""),
+        (
+            "as_of_date|as_of_time|exposure\nA|46393~d-mmm|0.7083333333333334~hh:mm|1",
+            "[A 1.00]",
+        ),
+    ]);
+    for column in ["currency=reporting_currency", "currency="] {
+        let actual = read_amounts(
+            format!("counterparty_id,{currencies}"),
+            json!({"column": column}),
+        );
+        assert_eq!(actual, "[A 16000.00, B 2.00]");
+    }
+}
+
+#[test]
+fn midnight_is_a_day_only_under_the_heading_of_a_date() {
+    let refusal = "or its date without a time";
+    assert_csv_cases(&[
+        ("as_of_time,exposure\nA,2027-01-06 00:00:00,1\n", refusal),
+        ("as_of,exposure\nA,2027-01-06T00:00,1\n", refusal),
+        ("as_at,exposure\nA,1/6/2027 12:00 AM,1\n", refusal),
+        (
+            "as_of_date,as_of_time,exposure\nA,2027-01-06,00:00:00,1\n",
+            refusal,
+        ),
+        ("as_of,exposure\nA,2027-01-06,1\n", "[A 1.00]"),
+        ("as_of,exposure\nA,06 Jan 2027,1\n", "[A 1.00]"),
+        (
+            "COB Date,exposure\nA,2027-01-06 00:00:00.000,1\n",
+            "[A 1.00]",
+        ),
+    ]);
+    assert_sheet_cases(&[
+        ("as_of|exposure\nA|46393~yyyy-mm-dd hh:mm|1", refusal),
+        ("as_of|exposure\nA|46393~yyyy-mm-dd|1", "[A 1.00]"),
+        (
+            "as_of_date|exposure\nA|46393~yyyy-mm-dd hh:mm|1",
+            "[A 1.00]",
+        ),
+    ]);
+}

@@ -1,0 +1,96 @@
+"""Converts the values of known types into cells, exactly. No other object is turned into text."""
+
+import numbers
+import operator
+from collections.abc import Iterator
+from datetime import date, time
+from decimal import Decimal
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from quorate.errors import InvalidInputError
+
+# The text of a cell and its kind. The text of an unsupported cell is the name of its type.
+Cell: TypeAlias = tuple[str, int]
+TEXT, NUMBER, UNSUPPORTED = range(3)
+
+_MISSING_CELL = ("", TEXT)
+# The library that owns a column converts this many values at once, and holds the GIL meanwhile.
+_BATCH_SIZE = 10_000
+# The parser refuses longer numbers, so their digits need not be written out.
+_MAX_EXPONENT = 400
+# A part of the name of a data type in NumPy, pandas, Arrow or Polars.
+_NARROW_FLOAT_TYPES = {
+    "float16": np.float16,
+    "halffloat": np.float16,
+    "float32": np.float32,
+    "float[": np.float32,
+}
+
+
+def iter_values(column: Any) -> Iterator[Any]:
+    """Yields the values of a column or an index. A float keeps its precision."""
+    data_type = getattr(column, "dtype", None)
+    type_name = str(getattr(getattr(data_type, "categories", None), "dtype", data_type)).lower()
+    float_type = next(
+        (type_ for key, type_ in _NARROW_FLOAT_TYPES.items() if key in type_name), None
+    )
+    batches = [column]
+    if data_type is not None:
+        rows = getattr(column, "iloc", column)
+        batches = [
+            rows[start : start + _BATCH_SIZE] for start in range(0, len(column), _BATCH_SIZE)
+        ]
+    for batch in batches:
+        for value in batch.to_list():
+            yield float_type(value) if float_type and isinstance(value, float) else value
+
+
+def convert_cell(value: object) -> Cell:
+    """Returns the cell of `value`. A float stands for its shortest decimal and is never rounded."""
+    if isinstance(value, str):
+        return str.__str__(value), TEXT
+    if isinstance(value, bool | np.bool_):
+        return str(bool(value)), TEXT
+    if isinstance(value, float):
+        return (float.__repr__(value), NUMBER) if value == value else _MISSING_CELL
+    if _is_integer(value):
+        return repr(int(operator.index(value))), NUMBER  # type: ignore[arg-type]
+    if isinstance(value, np.floating):
+        return (
+            _MISSING_CELL
+            if np.isnan(value)
+            else (np.format_float_positional(value, trim="0"), NUMBER)
+        )
+    if isinstance(value, Decimal):
+        style = "f" if abs(value.adjusted()) <= _MAX_EXPONENT else "e"
+        return _MISSING_CELL if value.is_nan() else (Decimal.__format__(value, style), NUMBER)
+    if value is None or value is np.ma.masked or type(value).__name__ in ("NAType", "NaTType"):
+        return _MISSING_CELL
+    if isinstance(value, date | time):
+        return value.isoformat(), TEXT
+    if isinstance(value, np.datetime64):
+        return _MISSING_CELL if np.isnat(value) else (str(np.datetime_as_string(value)), TEXT)
+    if type(value) is np.ndarray and value.ndim == 0 and value.dtype != object:
+        return convert_cell(value[()])
+    return type(value).__name__, UNSUPPORTED
+
+
+def convert_id(value: object) -> Cell:
+    """Returns the cell of an ID that is not in a data frame."""
+    if isinstance(value, str) or (_is_integer(value) and not isinstance(value, bool)):
+        return convert_cell(value)
+    raise InvalidInputError(f"an ID must be a string or an integer, not {value!r}")
+
+
+def convert_amount(value: object, name: str = "an amount") -> Cell:
+    """Returns the cell of an amount that is not in a data frame."""
+    text, kind = convert_cell(value)
+    if kind == UNSUPPORTED:
+        raise InvalidInputError(f"{name} has the type {text}, expected a number or a string")
+    return (text, kind) if text or isinstance(value, str) else ("nan", NUMBER)
+
+
+def _is_integer(value: object) -> bool:
+    return isinstance(value, int | numbers.Integral) and not isinstance(value, np.timedelta64)
