@@ -23,7 +23,7 @@ use serde::Deserialize;
 
 use self::changes::AmendedJob;
 use crate::client::Client;
-use crate::creation::await_completion;
+use crate::creation::store_blobs;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
@@ -167,8 +167,7 @@ async fn prepare_amendment<E: Environment>(
     let build = move || (changes.0).apply_to(&roster, &policy, &job, changes.1.as_ref());
     let amended = client.environment.run_blocking(build).await?;
     if amended.specification != *current.instance.get_specification() {
-        let request = RequestBody::StoreContent(amended.blobs.clone());
-        await_completion(client, "storing the job's content", request, deadline).await?;
+        store_blobs(client, &amended.blobs, deadline).await?;
     }
     Ok(amended)
 }

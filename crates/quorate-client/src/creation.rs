@@ -33,6 +33,8 @@ const DEFAULT_INPUT_AGE_PERIOD_COUNT: u32 = 3;
 const MIN_OFFERED_LIST_BYTES: u64 = 256 << 10;
 /// The limit of the other blobs, which every repetition of an offer carries.
 const MAX_OFFER_BYTES: u64 = 16 << 10;
+/// The tables of a set are stored by requests of at most this size, or of one table.
+const MAX_BATCH_BYTES: usize = 8 << 20;
 /// The index of the list among the blobs of [`JobParameters::build_specification`].
 const LIST_BLOB_INDEX: usize = 1;
 
@@ -230,6 +232,8 @@ pub(crate) async fn store_content<E: Environment>(
     mut blobs: Vec<Bytes>,
     deadline: Timestamp,
 ) -> Result<(), ClientError> {
+    let tables = blobs.split_off(count_batched_blobs(&blobs, LIST_BLOB_INDEX + 1));
+    store_blobs(client, &tables, deadline).await?;
     let request = RequestBody::StoreContent(blobs.clone());
     let size_bytes = request.get_upload_size_bytes() as u64;
     let mut exchange = Exchange::new(client, "storing the job's content", request, deadline);
@@ -243,6 +247,31 @@ pub(crate) async fn store_content<E: Environment>(
     exchange.send_request(client.roster.get_parties());
     let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
     exchange.collect_quorum(accept).await.map(drop)
+}
+
+/// Stores `blobs` at a quorum. Each fits a request, but their total size has no limit.
+pub(crate) async fn store_blobs<E: Environment>(
+    client: &Client<E>,
+    mut blobs: &[Bytes],
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    while !blobs.is_empty() {
+        let (batch, rest) = blobs.split_at(count_batched_blobs(blobs, 1));
+        let request = RequestBody::StoreContent(batch.to_vec());
+        await_completion(client, "storing the job's content", request, deadline).await?;
+        blobs = rest;
+    }
+    Ok(())
+}
+
+/// Returns how many of the first `blobs` share a request. The first `min_count` always do.
+fn count_batched_blobs(blobs: &[Bytes], min_count: usize) -> usize {
+    let mut size_bytes = 0;
+    let batch = blobs.iter().enumerate().take_while(|(index, blob)| {
+        size_bytes += blob.len();
+        *index < min_count || size_bytes <= MAX_BATCH_BYTES
+    });
+    batch.count()
 }
 
 /// Proposes a new job. Returns the decided definition of its ID, unless another member created it.

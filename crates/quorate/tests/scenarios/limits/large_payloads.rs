@@ -1,17 +1,20 @@
-//! Jobs whose layers, corrections, checkpoints and results exceed the network's message limit.
+//! Jobs whose tables, layers, corrections, checkpoints or results exceed the network's message limit.
 
 use std::time::Duration;
 
+use quorate_api::specification::get_table_id;
 use quorate_circuit::Program;
 use quorate_circuit::custom::{
     Array, BinaryOperator, Definition, Input, Notation, Operation, Output,
 };
-use quorate_client::{Job, JobParameters, compute_program_digest};
+use quorate_client::{
+    AmendmentOptions, Job, JobOptions, JobParameters, ListSource, compute_program_digest,
+};
 use quorate_math::SharingParameters;
 use quorate_protocol::storage::BlobName;
 
 use crate::cluster::{Cluster, sleep_seconds};
-use crate::world::{LATENCY, MAX_MESSAGE_BYTES};
+use crate::world::{LATENCY, MAX_MESSAGE_BYTES, Packet};
 
 /// The products of all pairs of this many values take 9.7 MB.
 const LENGTH: usize = 1100;
@@ -132,5 +135,60 @@ async fn a_checkpoint_above_the_message_limit_is_handed_off() {
         let world = cluster.lock_world();
         let statistics = world.nodes[3].party.as_ref().unwrap().get_statistics();
         assert!(statistics.engine.handoff_count > 0, "is_dealt: {is_dealt}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_whose_tables_together_exceed_the_message_limit_is_created_and_amended() {
+    // Each table has the ID of the group of every row.
+    let build_list = |name: &str| {
+        let rows = (0..5000).map(|index| format!("C{index},n,{}{index}\n", name.repeat(50)));
+        format!("counterparty_id,name,group\n{}", String::from_iter(rows))
+    };
+    let build_report = |index| format!("[[report]]\nname = 'r{index}'\ngroup_by = 'group'\n");
+    let mut options = JobOptions {
+        every: Some(Duration::from_secs(3600)),
+        reports: Some((0..40).map(build_report).collect()),
+        ..JobOptions::default()
+    };
+    let amendment = AmendmentOptions {
+        reports: options.reports.clone(),
+        ..AmendmentOptions::default()
+    };
+    let list = options.parse_list("list", build_list("a").as_bytes());
+    let parameters = options.build_report("set".parse().unwrap(), list.unwrap());
+    let (cluster, parameters) = (start_cluster(false).await, parameters.unwrap());
+    let commands = async {
+        let created = cluster.create_job(&parameters).await.unwrap();
+        let list = Some(ListSource::File("list".to_owned(), build_list("b").into()));
+        let amended =
+            (cluster.desk).amend_series(&parameters.id, amendment, list, cluster.get_deadline());
+        [created, amended.await.unwrap()]
+    };
+    let drop_requests = async {
+        loop {
+            cluster.lock_world().packets.retain(|packet| {
+                !matches!(packet, Packet::Request(.., request)
+                    if request.body.get_upload_size_bytes() > MAX_MESSAGE_BYTES)
+            });
+            tokio::time::sleep(LATENCY / 2).await;
+        }
+    };
+    let jobs = tokio::select! {
+        biased;
+        jobs = commands => jobs,
+        () = drop_requests => unreachable!(),
+    };
+    for job in jobs {
+        let Program::ReportSet(set) = &*job.program else {
+            panic!("expected a set");
+        };
+        let tables = Vec::from_iter(set.reports.iter().map(|report| get_table_id(report)));
+        assert!(tables.iter().map(|id| id.size_bytes).sum::<u64>() > MAX_MESSAGE_BYTES as u64);
+        for node in &cluster.lock_world().nodes {
+            assert!(
+                (tables.iter()).all(|id| node.blobs.contains_key(&BlobName::Content(id.digest)))
+            );
+        }
     }
 }
